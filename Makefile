@@ -1,0 +1,38 @@
+# Entry points. The only prerequisite is micromamba, mamba or conda on PATH.
+
+SPLITPLAN_ENVIRONMENT ?= $(CURDIR)/build/env
+CONDA := $(firstword $(shell command -v micromamba; command -v mamba; command -v conda))
+DUCKDB_VERSION := $(shell sed -n 's/.*libduckdb=//p' environment.yml)
+DUCKDB_SOURCE_SHA256 := 502bcc065fabfd50fece0549300d2710063ea540e74a2c57e6c7d36342227186
+DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
+ENVIRONMENT_STAMP := $(SPLITPLAN_ENVIRONMENT)/.created-$(firstword $(shell cksum environment.yml))
+JOB_COUNT ?= $(shell nproc)
+
+export PATH := $(SPLITPLAN_ENVIRONMENT)/bin:$(PATH)
+export AWS_EC2_METADATA_DISABLED := true
+
+CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLITPLAN_ENVIRONMENT) \
+	-DCMAKE_CXX_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-g++ \
+	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
+	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
+
+.PHONY: build environment
+
+build: build/build.ninja
+	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
+
+environment: $(ENVIRONMENT_STAMP)
+
+build/build.ninja: $(ENVIRONMENT_STAMP)
+	env $(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release
+
+# libduckdb ships no C++ headers; they come from the source tree in DuckDB's npm package.
+$(ENVIRONMENT_STAMP):
+	$(if $(CONDA),,$(error micromamba, mamba or conda must be on PATH))
+	rm -rf $(SPLITPLAN_ENVIRONMENT)
+	$(CONDA) env create --yes --quiet --prefix $(SPLITPLAN_ENVIRONMENT) --file environment.yml
+	mkdir -p $(DUCKDB_SOURCE)
+	cd $(DUCKDB_SOURCE) && npm pack --silent duckdb@$(DUCKDB_VERSION) \
+		&& echo "$(DUCKDB_SOURCE_SHA256)  duckdb-$(DUCKDB_VERSION).tgz" | sha256sum --check --quiet \
+		&& tar -xzf duckdb-$(DUCKDB_VERSION).tgz --strip-components=3 package/src/duckdb
+	touch $@

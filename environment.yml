@@ -1,0 +1,35 @@
+name: splitplan
+channels:
+  - conda-forge
+dependencies:
+  - python=3.11
+  - libduckdb=1.4.3
+  - duckdb-cli=1.4.3
+  - python-duckdb=1.4.3
+  - gxx_linux-64=14
+  - libgrpc=1.83.1
+  - aws-sdk-cpp=1.11.833
+  - croaring=4.7
+  - libhwy=1.4
+  - zstd=1.5
+  - xxhash=0.8
+  - cli11=2.7
+  - spdlog=1.17
+  - nlohmann_json=3.12
+  - prometheus-cpp=1.3
+  - jwt-cpp=0.7
+  - gtest=1.18
+  - cmake=4
+  - ninja=1
+  - ccache=4
+  - mold=2
+  - etcd=3.4.16
+  - garage=2.2.0
+  - clang-tools=22.1
+  - nodejs=26
+  - pandas=3
+  - pytz
+  - pytest=9
+  - pytest-xdist=3
+  - ruff=0.16
+  - mypy=2.3

@@ -1,0 +1,12 @@
+// Synchronous handling of SIGTERM and SIGINT for server processes.
+#pragma once
+
+namespace splitplan {
+
+/// Blocks both signals in the calling thread and its future threads. Call it before any thread starts.
+void BlockShutdownSignals();
+
+/// Returns when either signal arrives.
+void WaitForShutdownSignal();
+
+}  // namespace splitplan

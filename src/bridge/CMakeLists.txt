@@ -1,0 +1,1 @@
+add_module(bridge MODULES rpc LIBRARIES duckdb zstd::libzstd_shared)

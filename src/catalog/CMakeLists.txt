@@ -1,0 +1,1 @@
+add_module(catalog MODULES rpc)

@@ -1,0 +1,1 @@
+add_module(coordinator MODULES planner storage)

@@ -1,0 +1,11 @@
+// The entry point of a coordinator process.
+#pragma once
+
+#include "proto/config.pb.h"
+
+namespace splitplan {
+
+/// Serves until a shutdown signal arrives, then drains and returns.
+void RunCoordinator(const proto::NodeConfig& config);
+
+}  // namespace splitplan

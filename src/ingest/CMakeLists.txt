@@ -1,0 +1,1 @@
+add_module(ingest MODULES bridge)

@@ -1,0 +1,31 @@
+// The interface to the blob store. Objects are immutable and their keys are never reused for other content.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/config.pb.h"
+
+namespace splitplan {
+
+/// Methods throw OBJECT_NOT_FOUND, or UNAVAILABLE after bounded retries. Thread-safe.
+class ObjectStore {
+public:
+    virtual ~ObjectStore() = default;
+
+    /// Returns once the object is durable.
+    virtual void PutObject(const std::string& key, std::string_view content) = 0;
+    virtual std::string GetObject(const std::string& key) = 0;
+    /// Returns fewer than `byte_count` bytes only if the object ends within the range.
+    virtual std::string GetObjectRange(const std::string& key, uint64_t offset, uint64_t byte_count) = 0;
+    /// Returns the keys that start with `prefix` and sort after `start_after`, in ascending order.
+    virtual std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) = 0;
+    virtual void DeleteObjects(const std::vector<std::string>& keys) = 0;
+};
+
+std::unique_ptr<ObjectStore> CreateS3ObjectStore(const proto::ObjectStoreConfig& config);
+
+}  // namespace splitplan

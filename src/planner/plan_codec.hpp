@@ -1,0 +1,34 @@
+// The wire format of logical plans, and the DuckDB instances that accept them.
+#pragma once
+
+#include <google/protobuf/map.h>
+#include <duckdb/main/database.hpp>
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <string>
+#include <string_view>
+
+namespace splitplan {
+
+using PlanSettings = google::protobuf::Map<std::string, std::string>;
+
+/// Serializes an optimized plan whose expressions still refer to column bindings.
+std::string SerializePlan(duckdb::LogicalOperator& plan);
+
+/// Returns the plan with its types resolved. Requires an active transaction. Throws INVALID_PLAN.
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes);
+
+std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types);
+duckdb::vector<duckdb::LogicalType> DeserializeTypes(std::string_view bytes);
+
+/// Returns the client's settings that affect a plan's result, such as TimeZone.
+PlanSettings CapturePlanSettings(duckdb::ClientContext& context);
+
+/// Applies the output of CapturePlanSettings to the session `context`. Throws INVALID_PLAN for any other setting.
+void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& settings);
+
+/// Creates an in-memory instance for untrusted plans: no background threads, optimizer, external access or extension
+/// loading, and with the plan leaves registered. An empty `spill_directory` disables spilling.
+std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory);
+
+}  // namespace splitplan

@@ -1,0 +1,58 @@
+// The two leaf operators of a remote plan. Each exposes the column bindings of the subtree that it replaces, so a plan
+// can be cut without rewriting the operators above the cut. A worker replaces them before physical planning.
+#pragma once
+
+#include <duckdb/planner/operator/logical_extension_operator.hpp>
+
+#include <optional>
+
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+class LogicalLeaf : public duckdb::LogicalExtensionOperator {
+public:
+    duckdb::vector<duckdb::ColumnBinding> bindings;
+    duckdb::vector<duckdb::LogicalType> column_types;
+
+    duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return bindings; }
+    [[nodiscard]] std::string GetExtensionName() const override;
+    void Serialize(duckdb::Serializer& serializer) const override;
+    /// Throws INTERNAL.
+    duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& context,
+                                         duckdb::PhysicalPlanGenerator& planner) override;
+
+protected:
+    void ResolveTypes() override { types = column_types; }
+};
+
+/// Reads every row of a remote table. Predicates remain in a LogicalFilter above it.
+class LogicalRemoteScan final : public LogicalLeaf {
+public:
+    /// The id of a column whose values are never read, as in count(*). It yields NULL.
+    static constexpr uint32_t kPlaceholderColumnId = 0;
+
+    proto::TableSchema table;
+    std::optional<uint64_t> at_snapshot_id;
+    duckdb::vector<uint32_t> column_ids;  ///< Parallel to `bindings`.
+
+    [[nodiscard]] std::string GetName() const override { return "REMOTE_SCAN"; }
+    void Serialize(duckdb::Serializer& serializer) const override;
+};
+
+/// Reads an upload or the output of another stage, in order. Several leaves can read one `input_id`.
+class LogicalInput final : public LogicalLeaf {
+public:
+    uint32_t input_id = 0;
+
+    [[nodiscard]] std::string GetName() const override { return "INPUT"; }
+    void Serialize(duckdb::Serializer& serializer) const override;
+};
+
+/// Returns a LogicalInput with the bindings, types and estimated cardinality of `subtree`.
+duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& subtree, uint32_t input_id);
+
+/// Enables `database` to deserialize and copy plans that contain the leaves.
+void RegisterPlanLeaves(duckdb::DatabaseInstance& database);
+
+}  // namespace splitplan

@@ -1,0 +1,27 @@
+// Divides a remote plan into stages joined by exchanges.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <functional>
+#include <vector>
+
+#include "proto/plan.pb.h"
+
+namespace splitplan {
+
+struct StagePlannerOptions {
+    std::vector<proto::Upload> uploads;
+    /// Returns the row count of the segments that match `scan.ranges`. It is called for every scan, so it is also where
+    /// the caller checks grants and schemas; its exceptions propagate.
+    std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
+    uint32_t worker_count = 1;
+    /// A join shuffles both sides if neither is estimated to fit in this size.
+    uint64_t max_broadcast_bytes = 256 << 20;
+};
+
+/// Validates the untrusted `plan` and divides it. Requires an active transaction. Throws INVALID_PLAN.
+proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::LogicalOperator> plan,
+                            const StagePlannerOptions& options);
+
+}  // namespace splitplan

@@ -1,0 +1,52 @@
+// gRPC channels from clients to coordinators and between cluster nodes. Each attaches its credentials to every call.
+#pragma once
+
+#include <grpcpp/channel.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "proto/config.pb.h"
+
+namespace splitplan {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr int kMaxMessageBytes = 256 << 20;
+
+struct ClientOptions {
+    std::string endpoints;  ///< Comma-separated host:port list. Empty: SPLITPLAN_ENDPOINT.
+    std::string token;      ///< Empty: SPLITPLAN_TOKEN.
+    std::string ca_file;    ///< Empty: SPLITPLAN_CA_FILE.
+};
+
+/// A client's connection to any one of a cluster's coordinators. Thread-safe.
+class ClusterConnection {
+public:
+    explicit ClusterConnection(const ClientOptions& options);
+    ~ClusterConnection();
+
+    /// Invokes `call` with the current endpoint. If it throws UNAVAILABLE or COMMIT_RESULT_UNKNOWN, moves to the next
+    /// endpoint and invokes it again, with backoff, until the failover timeout. `call` must be safe to repeat.
+    void CallWithFailover(
+        const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call);
+
+private:
+    struct State;
+    std::unique_ptr<State> state_;
+};
+
+/// One shared channel per cluster node: coordinator, worker or catalog member. Thread-safe.
+class ChannelPool {
+public:
+    explicit ChannelPool(const proto::SecurityConfig& security);
+    ~ChannelPool();
+
+    std::shared_ptr<grpc::Channel> GetChannel(const std::string& address);
+
+private:
+    struct State;
+    std::unique_ptr<State> state_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,1 @@
+add_module(scan MODULES bridge storage LIBRARIES hwy::hwy roaring::roaring)

@@ -1,0 +1,1 @@
+add_module(storage MODULES catalog object_store)

@@ -1,0 +1,25 @@
+// A pinned, immutable state of the database.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "proto/query.pb.h"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+/// Its objects are protected from garbage collection for this object's lifetime. Thread-safe.
+class Snapshot {
+public:
+    virtual ~Snapshot() = default;
+
+    [[nodiscard]] virtual const proto::SnapshotReference& GetReference() const = 0;
+    [[nodiscard]] virtual const std::vector<proto::TableDescription>& ListTables() const = 0;
+    /// Returns the segments of `table_id` whose column ranges overlap all of `ranges`, in a repeatable order.
+    [[nodiscard]] virtual std::vector<proto::Segment> FindSegments(
+        uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const = 0;
+    [[nodiscard]] virtual uint64_t GetSegmentCount(uint64_t table_id) const = 0;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,1 @@
+add_module(worker MODULES planner scan ingest)

@@ -1,0 +1,11 @@
+// The entry point of a worker process.
+#pragma once
+
+#include "proto/config.pb.h"
+
+namespace splitplan {
+
+/// Serves until a shutdown signal arrives, then drains and returns.
+void RunWorker(const proto::NodeConfig& config);
+
+}  // namespace splitplan
