@@ -38,6 +38,7 @@ namespace splitplan {
     ENTRY(kSnapshotExpired, "SNAPSHOT_EXPIRED", true)               \
     ENTRY(kLeaseExpired, "LEASE_EXPIRED", true)                     \
     ENTRY(kUnitLost, "UNIT_LOST", true)                             \
+    ENTRY(kWorkersCrashed, "WORKERS_CRASHED", true)                 \
     ENTRY(kCommitConflict, "COMMIT_CONFLICT", true)                 \
     ENTRY(kCommitResultUnknown, "COMMIT_RESULT_UNKNOWN", true)
 
