@@ -16,6 +16,7 @@ public:
     duckdb::vector<duckdb::LogicalType> column_types;
 
     duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return bindings; }
+    [[nodiscard]] duckdb::vector<duckdb::idx_t> GetTableIndex() const override;
     [[nodiscard]] std::string GetExtensionName() const override;
     void Serialize(duckdb::Serializer& serializer) const override;
     /// Throws INTERNAL.

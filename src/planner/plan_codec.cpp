@@ -1,0 +1,133 @@
+#include "planner/plan_codec.hpp"
+
+#include <duckdb/common/error_data.hpp>
+#include <duckdb/common/serializer/binary_deserializer.hpp>
+#include <duckdb/common/serializer/binary_serializer.hpp>
+#include <duckdb/common/serializer/memory_stream.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/planner/extension_callback.hpp>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.hpp"
+#include "planner/plan_leaves.hpp"
+
+namespace splitplan {
+namespace {
+
+/// The settings that DuckDB reads while it rebinds or executes an optimized plan.
+constexpr std::array kPlanSettingNames = {"TimeZone",
+                                          "Calendar",
+                                          "default_collation",
+                                          "default_order",
+                                          "default_null_order",
+                                          "ieee_floating_point_ops",
+                                          "old_implicit_casting",
+                                          "scalar_subquery_error_on_multiple_rows"};
+
+class OptimizerDisabler final : public duckdb::ExtensionCallback {
+public:
+    void OnConnectionOpened(duckdb::ClientContext& context) override { context.config.enable_optimizer = false; }
+};
+
+template <typename WriteFields>
+std::string SerializeObject(const WriteFields& write_fields) {
+    static const duckdb::SerializationOptions kOptions = [] {
+        duckdb::SerializationOptions options;
+        options.serialization_compatibility = duckdb::SerializationCompatibility::Latest();
+        return options;
+    }();
+    duckdb::MemoryStream stream;
+    duckdb::BinarySerializer serializer(stream, kOptions);
+    serializer.Begin();
+    write_fields(serializer);
+    serializer.End();
+    return {duckdb::const_char_ptr_cast(stream.GetData()), stream.GetPosition()};
+}
+
+template <typename ReadFields>
+auto DeserializeObject(std::string_view bytes, const ReadFields& read_fields) {
+    try {
+        duckdb::MemoryStream stream(duckdb::data_ptr_cast(const_cast<char*>(bytes.data())), bytes.size());
+        duckdb::BinaryDeserializer deserializer(stream);
+        deserializer.Begin();
+        auto result = read_fields(deserializer);
+        deserializer.End();
+        return result;
+    } catch (const Error&) {
+        throw;
+    } catch (const std::exception& exception) {
+        throw Error(ErrorCode::kInvalidPlan, "cannot deserialize the plan: {}",
+                    duckdb::ErrorData(exception).RawMessage());
+    }
+}
+
+}  // namespace
+
+std::string SerializePlan(duckdb::LogicalOperator& plan) {
+    return SerializeObject([&](duckdb::Serializer& serializer) { plan.Serialize(serializer); });
+}
+
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes) {
+    duckdb::bound_parameter_map_t parameters;
+    return DeserializeObject(bytes, [&](duckdb::Deserializer& deserializer) {
+        deserializer.Set<duckdb::ClientContext&>(context);
+        deserializer.Set<duckdb::bound_parameter_map_t&>(parameters);
+        auto plan = duckdb::LogicalOperator::Deserialize(deserializer);
+        plan->ResolveOperatorTypes();
+        return plan;
+    });
+}
+
+std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types) {
+    return SerializeObject([&](duckdb::Serializer& serializer) { serializer.WriteProperty(100, "types", types); });
+}
+
+duckdb::vector<duckdb::LogicalType> DeserializeTypes(std::string_view bytes) {
+    return DeserializeObject(bytes, [](duckdb::Deserializer& deserializer) {
+        return deserializer.ReadProperty<duckdb::vector<duckdb::LogicalType>>(100, "types");
+    });
+}
+
+PlanSettings CapturePlanSettings(duckdb::ClientContext& context) {
+    PlanSettings settings;
+    for (const char* name : kPlanSettingNames) {
+        duckdb::Value value;
+        if (context.TryGetCurrentSetting(name, value) && !value.IsNull()) {
+            settings[name] = value.ToString();
+        }
+    }
+    return settings;
+}
+
+void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& settings) {
+    auto& variables = context.config.set_variables;
+    for (const char* name : kPlanSettingNames) {
+        variables.erase(name);
+    }
+    for (const auto& [name, value] : settings) {
+        if (std::ranges::find(kPlanSettingNames, name) == kPlanSettingNames.end()) {
+            throw Error(ErrorCode::kInvalidPlan, "a plan cannot change the setting '{}'", name);
+        }
+        variables[name] = duckdb::Value(value);
+    }
+}
+
+std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory) {
+    duckdb::DBConfig config;
+    config.options.maximum_threads = 1;
+    config.options.maximum_memory = memory_limit_bytes;
+    config.options.use_temporary_directory = !spill_directory.empty();
+    config.options.temporary_directory = spill_directory;
+    config.options.enable_external_access = false;
+    config.options.autoinstall_known_extensions = false;
+    config.options.autoload_known_extensions = false;
+    config.options.lock_configuration = true;
+    auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+    RegisterPlanLeaves(*database->instance);
+    database->instance->config.extension_callbacks.push_back(duckdb::make_uniq<OptimizerDisabler>());
+    return database;
+}
+
+}  // namespace splitplan
