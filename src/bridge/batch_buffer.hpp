@@ -1,0 +1,64 @@
+// Sequences of encoded batches that stay in memory within a shared budget and spill to disk beyond it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace splitplan {
+
+/// The memory budget and spill directory of a set of BatchBuffers, which it must outlive. Thread-safe.
+class BatchStorage {
+public:
+    /// Creates `spill_directory` if it is missing.
+    BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes);
+
+    [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes_; }
+    [[nodiscard]] uint64_t GetSpilledBytes() const { return spilled_bytes_; }
+
+private:
+    friend class BatchBuffer;
+
+    bool TryReserveMemory(uint64_t byte_count);
+
+    std::filesystem::path spill_directory_;
+    uint64_t memory_capacity_bytes_;
+    std::atomic<uint64_t> memory_bytes_ = 0;
+    std::atomic<uint64_t> spilled_bytes_ = 0;
+};
+
+/// An append-only sequence of batches. Its spill file is unlinked, so it cannot outlive the buffer or the process.
+/// Concurrent reads are safe once appending has ended.
+class BatchBuffer {
+public:
+    explicit BatchBuffer(BatchStorage& storage) : storage_(storage) {}
+    BatchBuffer(const BatchBuffer&) = delete;
+    BatchBuffer& operator=(const BatchBuffer&) = delete;
+    ~BatchBuffer();
+
+    /// Throws OVERLOADED if the batch must spill and cannot be written.
+    void AppendBatch(std::string batch);
+    [[nodiscard]] std::string ReadBatch(uint64_t batch_index) const;
+    [[nodiscard]] uint64_t GetBatchCount() const { return batches_.size(); }
+    [[nodiscard]] uint64_t GetByteCount() const { return memory_bytes_ + spilled_bytes_; }
+
+private:
+    struct StoredBatch {
+        std::string content;  ///< Empty if the batch is in the spill file.
+        uint64_t file_offset = 0;
+        uint64_t file_byte_count = 0;
+    };
+
+    void SpillBatch(std::string_view batch);
+    [[noreturn]] void ThrowSpillError(std::string_view operation) const;
+
+    BatchStorage& storage_;
+    std::vector<StoredBatch> batches_;
+    int file_descriptor_ = -1;
+    uint64_t memory_bytes_ = 0;
+    uint64_t spilled_bytes_ = 0;
+};
+
+}  // namespace splitplan
