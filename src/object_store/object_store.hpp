@@ -28,4 +28,7 @@ public:
 
 std::unique_ptr<ObjectStore> CreateS3ObjectStore(const proto::ObjectStoreConfig& config);
 
+/// Creates `config.bucket` unless the caller already owns it.
+void CreateS3Bucket(const proto::ObjectStoreConfig& config);
+
 }  // namespace splitplan

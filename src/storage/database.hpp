@@ -13,7 +13,8 @@ namespace splitplan {
 /// Thread-safe.
 class Database {
 public:
-    Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store);
+    Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
+             const std::string& node_name = "coordinator");
     ~Database();
 
     /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a transaction.
