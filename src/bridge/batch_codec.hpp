@@ -37,7 +37,6 @@ private:
 /// Decodes one untrusted batch. Throws INVALID_BATCH. Not thread-safe.
 class BatchDecoder {
 public:
-    /// `batch` must outlive the decoder.
     BatchDecoder(const duckdb::vector<duckdb::LogicalType>& types, std::string_view batch);
     BatchDecoder(BatchDecoder&&) noexcept;
     ~BatchDecoder();

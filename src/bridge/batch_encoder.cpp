@@ -1,0 +1,201 @@
+// A batch is its row count followed by its columns. A column is one validity byte per row followed by the content of
+// its non-NULL rows: fixed-width values or 32-bit lengths, then string bytes, then child columns.
+
+#include <numeric>
+#include <span>
+
+#include "base/error.hpp"
+#include "bridge/batch_codec.hpp"
+#include "bridge/byte_stream.hpp"
+#include "bridge/column_layout.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::PhysicalType;
+
+constexpr uint64_t kFullBatchBytes = 1 << 20;
+constexpr uint64_t kFullBatchRows = 1 << 17;
+
+/// Accumulates the streams of one column.
+class ColumnWriter {
+public:
+    explicit ColumnWriter(const duckdb::LogicalType& type) : width_(GetStoredWidth(type)) {
+        for (const auto& child_type : GetChildTypes(type)) {
+            children_.emplace_back(child_type);
+        }
+    }
+
+    void AppendRows(duckdb::Vector& source, duckdb::idx_t source_size, std::span<const uint32_t> rows) {
+        if (rows.empty()) {
+            return;
+        }
+        duckdb::Vector vector(source);
+        if (width_ == 0) {
+            vector.Flatten(source_size);
+        }
+        duckdb::UnifiedVectorFormat format;
+        vector.ToUnifiedFormat(source_size, format);
+        const auto indexes = AppendValidity(format, rows);
+        switch (vector.GetType().InternalType()) {
+            case PhysicalType::VARCHAR:
+                AppendStrings(format, indexes);
+                break;
+            case PhysicalType::LIST:
+                AppendLists(vector, format, indexes);
+                break;
+            case PhysicalType::ARRAY:
+                children_[0].AppendRows(duckdb::ArrayVector::GetEntry(vector),
+                                        source_size * duckdb::ArrayType::GetSize(vector.GetType()),
+                                        ListArrayElements(vector.GetType(), indexes));
+                break;
+            case PhysicalType::STRUCT:
+                for (size_t index = 0; index < children_.size(); ++index) {
+                    children_[index].AppendRows(*duckdb::StructVector::GetEntries(vector)[index], source_size, indexes);
+                }
+                break;
+            default:
+                AppendFixedValues(format.data, indexes);
+        }
+    }
+
+    [[nodiscard]] uint64_t GetByteCount() const {
+        uint64_t byte_count = validity_.size() + values_.size() + string_bytes_.size();
+        for (const auto& child : children_) {
+            byte_count += child.GetByteCount();
+        }
+        return byte_count;
+    }
+
+    void FlushStreams(ByteStreamWriter& writer) {
+        writer.WriteBytes(validity_);
+        if (width_ > 0) {
+            writer.WriteValues(values_, width_);
+        }
+        writer.WriteBytes(string_bytes_);
+        for (auto& child : children_) {
+            child.FlushStreams(writer);
+        }
+        validity_.clear();
+        values_.clear();
+        string_bytes_.clear();
+    }
+
+private:
+    /// Returns the indexes into `format.data` of the non-NULL `rows`.
+    std::span<const uint32_t> AppendValidity(const duckdb::UnifiedVectorFormat& format,
+                                             std::span<const uint32_t> rows) {
+        const size_t offset = validity_.size();
+        validity_.append(rows.size(), 1);
+        if (format.validity.AllValid() && !format.sel->IsSet()) {
+            return rows;
+        }
+        valid_indexes_.clear();
+        for (size_t position = 0; position < rows.size(); ++position) {
+            const auto index = format.sel->get_index(rows[position]);
+            if (format.validity.RowIsValid(index)) {
+                valid_indexes_.push_back(index);
+            } else {
+                validity_[offset + position] = 0;
+            }
+        }
+        return valid_indexes_;
+    }
+
+    template <size_t kWidth = 16>
+    void AppendFixedValues(const uint8_t* values, std::span<const uint32_t> indexes) {
+        if constexpr (kWidth > 1) {
+            if (width_ < kWidth) {
+                AppendFixedValues<kWidth / 2>(values, indexes);
+                return;
+            }
+        }
+        const size_t offset = values_.size();
+        values_.resize(offset + indexes.size() * kWidth);
+        char* output = values_.data() + offset;
+        for (const uint32_t index : indexes) {
+            std::memcpy(output, values + index * kWidth, kWidth);
+            output += kWidth;
+        }
+    }
+
+    void AppendLength(uint32_t length) { values_.append(reinterpret_cast<const char*>(&length), sizeof(length)); }
+
+    void AppendStrings(const duckdb::UnifiedVectorFormat& format, std::span<const uint32_t> indexes) {
+        const auto* strings = duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format);
+        for (const uint32_t index : indexes) {
+            AppendLength(strings[index].GetSize());
+            string_bytes_.append(strings[index].GetData(), strings[index].GetSize());
+        }
+    }
+
+    void AppendLists(duckdb::Vector& vector, const duckdb::UnifiedVectorFormat& format,
+                     std::span<const uint32_t> indexes) {
+        const auto* entries = duckdb::UnifiedVectorFormat::GetData<duckdb::list_entry_t>(format);
+        std::vector<uint32_t> elements;
+        for (const uint32_t index : indexes) {
+            AppendLength(entries[index].length);
+            AppendIndexRange(elements, entries[index].offset, entries[index].length);
+        }
+        children_[0].AppendRows(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector),
+                                elements);
+    }
+
+    size_t width_;
+    std::string validity_;
+    std::string values_;
+    std::string string_bytes_;
+    std::vector<ColumnWriter> children_;
+    std::vector<uint32_t> valid_indexes_;
+};
+
+}  // namespace
+
+struct BatchEncoder::State {
+    BatchCompression compression;
+    std::vector<ColumnWriter> columns;
+    uint32_t row_count = 0;
+
+    [[nodiscard]] uint64_t GetByteCount() const {
+        return std::transform_reduce(columns.begin(), columns.end(), uint64_t{sizeof(row_count)}, std::plus(),
+                                     std::mem_fn(&ColumnWriter::GetByteCount));
+    }
+};
+
+BatchEncoder::BatchEncoder(const duckdb::vector<duckdb::LogicalType>& types, BatchCompression compression)
+    : state_(std::make_unique<State>(compression, std::vector<ColumnWriter>(types.begin(), types.end()))) {}
+
+BatchEncoder::BatchEncoder(BatchEncoder&&) noexcept = default;
+BatchEncoder::~BatchEncoder() = default;
+
+void BatchEncoder::AppendChunk(duckdb::DataChunk& chunk) {
+    std::vector<uint32_t> rows;
+    AppendIndexRange(rows, 0, chunk.size());
+    for (size_t index = 0; index < state_->columns.size(); ++index) {
+        state_->columns[index].AppendRows(chunk.data[index], chunk.size(), rows);
+    }
+    state_->row_count += chunk.size();
+}
+
+uint64_t BatchEncoder::GetRowCount() const { return state_->row_count; }
+
+bool BatchEncoder::IsFull() const {
+    return state_->row_count >= kFullBatchRows || state_->GetByteCount() >= kFullBatchBytes;
+}
+
+std::string BatchEncoder::FinishBatch() {
+    if (state_->GetByteCount() > ByteStreamReader::kMaxDecodedBytes) {
+        throw Error(ErrorCode::kLimitExceeded,
+                    "row_count={} consecutive rows take byte_count={}, above max_batch_bytes={}; select shorter values",
+                    state_->row_count, state_->GetByteCount(), ByteStreamReader::kMaxDecodedBytes);
+    }
+    ByteStreamWriter writer(state_->compression == BatchCompression::kCompact);
+    writer.WriteBytes({reinterpret_cast<const char*>(&state_->row_count), sizeof(state_->row_count)});
+    for (auto& column : state_->columns) {
+        column.FlushStreams(writer);
+    }
+    state_->row_count = 0;
+    return writer.TakeOutput();
+}
+
+}  // namespace splitplan
