@@ -11,8 +11,17 @@
 
 namespace splitplan {
 
+inline constexpr std::string_view kAuthorizationHeader = "authorization";
+inline constexpr std::string_view kBearerPrefix = "Bearer ";
+/// Nodes do not use the authorization header, which etcd would read as one of its own tokens.
+inline constexpr std::string_view kClusterSecretHeader = "splitplan-cluster-secret";
+
 /// Each role includes the preceding ones.
 enum class Role : uint8_t { kReader, kWriter, kAdmin };
+
+std::string_view GetRoleName(Role role);
+/// Throws INVALID_ARGUMENT unless `name` is "reader", "writer" or "admin".
+Role ParseRole(std::string_view name);
 
 struct Principal {
     std::string user;
@@ -24,6 +33,9 @@ struct Principal {
     void RequireRole(Role required_role) const;
     void RequireTableGrant(std::string_view table_name) const;
 };
+
+/// Returns a signed bearer token that authenticates as `principal`.
+std::string CreateToken(const Principal& principal, const proto::SecurityConfig& security);
 
 /// Verifies the call's bearer token. Throws UNAUTHENTICATED.
 Principal AuthenticateUser(const grpc::ServerContextBase& context, const proto::SecurityConfig& security);

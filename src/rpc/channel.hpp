@@ -2,10 +2,15 @@
 #pragma once
 
 #include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <unordered_map>
+#include <vector>
 
 #include "proto/config.pb.h"
 
@@ -24,7 +29,6 @@ struct ClientOptions {
 class ClusterConnection {
 public:
     explicit ClusterConnection(const ClientOptions& options);
-    ~ClusterConnection();
 
     /// Invokes `call` with the current endpoint. If it throws UNAVAILABLE or COMMIT_RESULT_UNKNOWN, moves to the next
     /// endpoint and invokes it again, with backoff, until the failover timeout. `call` must be safe to repeat.
@@ -32,21 +36,28 @@ public:
         const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call);
 
 private:
-    struct State;
-    std::unique_ptr<State> state_;
+    struct Endpoint {
+        std::string address;
+        std::shared_ptr<grpc::Channel> channel;
+    };
+
+    std::vector<Endpoint> endpoints_;
+    std::atomic<size_t> endpoint_index_ = 0;
+    std::atomic<bool> has_connected_ = false;
 };
 
 /// One shared channel per cluster node: coordinator, worker or catalog member. Thread-safe.
 class ChannelPool {
 public:
     explicit ChannelPool(const proto::SecurityConfig& security);
-    ~ChannelPool();
 
     std::shared_ptr<grpc::Channel> GetChannel(const std::string& address);
 
 private:
-    struct State;
-    std::unique_ptr<State> state_;
+    std::shared_ptr<grpc::ChannelCredentials> tls_credentials_;  ///< Null if the node has no certificate.
+    std::string cluster_secret_;
+    std::mutex mutex_;
+    std::unordered_map<std::string, std::shared_ptr<grpc::Channel>> channels_;
 };
 
 }  // namespace splitplan

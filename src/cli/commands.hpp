@@ -1,0 +1,11 @@
+// The subcommands of the splitplan binary. Each is defined in its own NAME_command.cpp, runs in a CLI11 callback and
+// reports a failure by throwing.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace splitplan {
+
+void AddServerCommands(CLI::App& app);
+
+}  // namespace splitplan

@@ -1,0 +1,16 @@
+// The locations of the files that ship with the splitplan binary. A build directory has the layout of a package.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace splitplan {
+
+std::filesystem::path GetExecutablePath();
+
+/// `program_name` is "duckdb", "etcd", "etcdctl" or "garage".
+std::filesystem::path GetBundledProgramPath(std::string_view program_name);
+
+std::filesystem::path GetExtensionPath();
+
+}  // namespace splitplan

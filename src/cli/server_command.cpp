@@ -1,0 +1,33 @@
+// `splitplan coordinator` and `splitplan worker`.
+#include "base/json_file.hpp"
+#include "base/logging.hpp"
+#include "base/shutdown_signal.hpp"
+#include "cli/commands.hpp"
+#include "coordinator/coordinator.hpp"
+#include "worker/worker.hpp"
+
+namespace splitplan {
+namespace {
+
+using ServerFunction = void (*)(const proto::NodeConfig& config);
+
+void RunServer(const std::string& config_path, ServerFunction server_function) {
+    BlockShutdownSignals();
+    const auto config = ReadJsonFile<proto::NodeConfig>(config_path);
+    ConfigureServerLogging(config.name());
+    server_function(config);
+}
+
+void AddServerCommand(CLI::App& command, ServerFunction server_function) {
+    const auto* config = command.add_option("--config", "JSON configuration file")->type_name("FILE")->required();
+    command.callback([=] { RunServer(config->as<std::string>(), server_function); });
+}
+
+}  // namespace
+
+void AddServerCommands(CLI::App& app) {
+    AddServerCommand(*app.add_subcommand("coordinator", "Run a coordinator in the foreground"), RunCoordinator);
+    AddServerCommand(*app.add_subcommand("worker", "Run a worker in the foreground"), RunWorker);
+}
+
+}  // namespace splitplan

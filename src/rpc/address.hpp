@@ -1,0 +1,23 @@
+// Parsing and classification of network addresses.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace splitplan {
+
+struct Address {
+    std::string host;  ///< A name, or an IP address without brackets.
+    uint16_t port = 0;
+};
+
+/// Throws INVALID_ARGUMENT unless `address` is host:port or [IPv6]:port.
+Address ParseAddress(const std::string& address);
+
+/// Returns true for "localhost", 127.0.0.0/8 and ::1. Does not resolve names.
+bool IsLoopbackHost(const std::string& host);
+
+/// Throws INVALID_ARGUMENT if `address` is not on loopback, the only interface that can be used without TLS.
+void RequireLoopbackAddress(const std::string& address);
+
+}  // namespace splitplan

@@ -1,0 +1,181 @@
+#include "rpc/channel.hpp"
+
+#include <absl/strings/str_split.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/support/client_interceptor.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "rpc/address.hpp"
+#include "rpc/authentication.hpp"
+#include "rpc/transport.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using Header = std::pair<std::string, std::string>;
+
+constexpr KeepalivePolicy kNodeKeepalive{.interval = 2s, .timeout = 5s};
+/// A client's ping can queue behind an upload on a slow link.
+constexpr KeepalivePolicy kClientKeepalive{.interval = 3s, .timeout = 8s};
+constexpr auto kInitialBackoff = 20ms;
+constexpr auto kMaxBackoff = 500ms;
+constexpr auto kFailoverTimeout = 30s;
+/// Applies until an endpoint has accepted a connection, so that a wrong endpoint is reported quickly.
+constexpr auto kFirstConnectionTimeout = 2s;
+constexpr size_t kMinAttemptCount = 3;
+
+class HeaderInterceptor final : public grpc::experimental::Interceptor {
+public:
+    explicit HeaderInterceptor(const Header& header) : header_(header) {}
+
+    void Intercept(grpc::experimental::InterceptorBatchMethods* methods) override {
+        if (methods->QueryInterceptionHookPoint(
+                grpc::experimental::InterceptionHookPoints::PRE_SEND_INITIAL_METADATA)) {
+            methods->GetSendInitialMetadata()->insert(header_);
+        }
+        methods->Proceed();
+    }
+
+private:
+    const Header& header_;
+};
+
+/// Adds one header to every call. Unlike gRPC's call credentials, it also works on a plaintext channel.
+class HeaderInterceptorFactory final : public grpc::experimental::ClientInterceptorFactoryInterface {
+public:
+    explicit HeaderInterceptorFactory(Header header) : header_(std::move(header)) {}
+
+    grpc::experimental::Interceptor* CreateClientInterceptor(grpc::experimental::ClientRpcInfo* /*info*/) override {
+        return new HeaderInterceptor(header_);
+    }
+
+private:
+    Header header_;
+};
+
+std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& address,
+                                                          const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                                          Header header, const KeepalivePolicy& keepalive) {
+    grpc::ChannelArguments arguments;
+    for (const auto& [name, value] : GetTransportArguments(keepalive)) {
+        arguments.SetInt(name, value);
+    }
+    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+    arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+    arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+    arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kInitialBackoff.count());
+    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kMaxBackoff.count());
+    // Despite its name, this argument is the timeout of one connection attempt.
+    arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(keepalive.timeout.count()));
+    std::vector<std::unique_ptr<grpc::experimental::ClientInterceptorFactoryInterface>> interceptors;
+    interceptors.push_back(std::make_unique<HeaderInterceptorFactory>(std::move(header)));
+    return grpc::experimental::CreateCustomChannelWithInterceptors("dns:///" + address, credentials, arguments,
+                                                                   std::move(interceptors));
+}
+
+std::string GetOptionOrVariable(const std::string& option, const char* variable_name) {
+    const char* variable = std::getenv(variable_name);
+    return std::string(absl::StripAsciiWhitespace(option.empty() && variable != nullptr ? variable : option.c_str()));
+}
+
+Header CreateAuthorizationHeader(const std::string& token) {
+    if (token.empty()) {
+        throw Error(ErrorCode::kUnauthenticated, "no token was given; set SPLITPLAN_TOKEN");
+    }
+    // gRPC aborts the process on a header value with such characters.
+    if (!std::ranges::all_of(token, absl::ascii_isgraph)) {
+        throw Error(ErrorCode::kUnauthenticated,
+                    "the token contains whitespace or non-ASCII characters; check SPLITPLAN_TOKEN");
+    }
+    return {std::string(kAuthorizationHeader), std::string(kBearerPrefix) + token};
+}
+
+/// Without `ca_file`, a loopback endpoint is plaintext and any other is verified against the default root certificates.
+std::shared_ptr<grpc::ChannelCredentials> CreateClientCredentials(const Address& address, const std::string& ca_file) {
+    if (!ca_file.empty()) {
+        return grpc::SslCredentials({.pem_root_certs = ReadFile(ca_file)});
+    }
+    return IsLoopbackHost(address.host) ? grpc::InsecureChannelCredentials() : grpc::SslCredentials({});
+}
+
+}  // namespace
+
+ClusterConnection::ClusterConnection(const ClientOptions& options) {
+    const std::vector<std::string> addresses = absl::StrSplit(
+        GetOptionOrVariable(options.endpoints, "SPLITPLAN_ENDPOINT"), absl::ByAnyChar(", "), absl::SkipEmpty());
+    if (addresses.empty()) {
+        throw Error(ErrorCode::kInvalidArgument, "no endpoint was given; pass host:port or set SPLITPLAN_ENDPOINT");
+    }
+    const Header header = CreateAuthorizationHeader(GetOptionOrVariable(options.token, "SPLITPLAN_TOKEN"));
+    const std::string ca_file = GetOptionOrVariable(options.ca_file, "SPLITPLAN_CA_FILE");
+    for (const auto& address : addresses) {
+        const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
+        endpoints_.emplace_back(address, CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive));
+    }
+    // A random first endpoint spreads clients over the coordinators.
+    endpoint_index_ = std::random_device()() % endpoints_.size();
+}
+
+void ClusterConnection::CallWithFailover(
+    const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call) {
+    auto backoff = kInitialBackoff;
+    auto first_failure_time = std::chrono::steady_clock::time_point::max();
+    for (size_t attempt_count = 1;; ++attempt_count) {
+        size_t index = endpoint_index_;
+        const Endpoint& endpoint = endpoints_[index];
+        try {
+            call(endpoint.channel, endpoint.address);
+            has_connected_ = true;
+            return;
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kUnavailable && error.GetCode() != ErrorCode::kCommitResultUnknown) {
+                throw;
+            }
+            if (endpoint.channel->GetState(false) == GRPC_CHANNEL_READY) {
+                has_connected_ = true;
+            }
+            endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
+            const auto now = std::chrono::steady_clock::now();
+            first_failure_time = std::min(first_failure_time, now);
+            if (attempt_count >= std::max(kMinAttemptCount, endpoints_.size()) &&
+                now - first_failure_time >= (has_connected_ ? kFailoverTimeout : kFirstConnectionTimeout)) {
+                throw;
+            }
+        }
+        if (attempt_count % endpoints_.size() == 0) {
+            std::this_thread::sleep_for(backoff);
+            backoff = std::min(backoff * 2, kMaxBackoff);
+        }
+    }
+}
+
+ChannelPool::ChannelPool(const proto::SecurityConfig& security) : cluster_secret_(security.cluster_secret()) {
+    if (!security.certificate_file().empty()) {
+        tls_credentials_ = grpc::SslCredentials({.pem_root_certs = ReadFile(security.ca_file()),
+                                                 .pem_private_key = ReadFile(security.private_key_file()),
+                                                 .pem_cert_chain = ReadFile(security.certificate_file())});
+    }
+}
+
+std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const std::string& address) {
+    const std::scoped_lock lock(mutex_);
+    auto& channel = channels_[address];
+    if (!channel) {
+        if (!tls_credentials_) {
+            RequireLoopbackAddress(address);
+        }
+        channel = CreateAuthenticatedChannel(address,
+                                             tls_credentials_ ? tls_credentials_ : grpc::InsecureChannelCredentials(),
+                                             {std::string(kClusterSecretHeader), cluster_secret_}, kNodeKeepalive);
+    }
+    return channel;
+}
+
+}  // namespace splitplan

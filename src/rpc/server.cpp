@@ -1,0 +1,71 @@
+#include "rpc/server.hpp"
+
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server_builder.h>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "rpc/address.hpp"
+#include "rpc/transport.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Cancels the calls of a caller that is gone. Nothing waits for this timeout, so it is longer than the caller's.
+constexpr KeepalivePolicy kServerKeepalive{.interval = 10s, .timeout = 20s};
+/// gRPC ends a handler thread when this many are idle. Its default of 2 creates a thread for most concurrent calls.
+constexpr int kMaxIdleThreadCount = 64;
+
+std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const std::string& address,
+                                                           const proto::SecurityConfig& security,
+                                                           grpc_ssl_client_certificate_request_type request_type) {
+    if (security.certificate_file().empty()) {
+        RequireLoopbackAddress(address);
+        return grpc::InsecureServerCredentials();
+    }
+    grpc::SslServerCredentialsOptions options(request_type);
+    options.pem_root_certs = ReadFile(security.ca_file());
+    options.pem_key_cert_pairs.push_back(
+        {.private_key = ReadFile(security.private_key_file()), .cert_chain = ReadFile(security.certificate_file())});
+    return grpc::SslServerCredentials(options);
+}
+
+std::unique_ptr<grpc::Server> StartServer(const std::string& address,
+                                          const std::shared_ptr<grpc::ServerCredentials>& credentials,
+                                          const std::vector<grpc::Service*>& services) {
+    grpc::ServerBuilder builder;
+    for (const auto& [name, value] : GetTransportArguments(kServerKeepalive)) {
+        builder.AddChannelArgument(name, value);
+    }
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kMaxIdleThreadCount);
+    builder.AddListeningPort(address, credentials);
+    for (auto* service : services) {
+        builder.RegisterService(service);
+    }
+    auto server = builder.BuildAndStart();
+    if (!server) {
+        throw Error(ErrorCode::kUnavailable,
+                    "cannot listen on address {}; check that the port is free and the certificate is valid", address);
+    }
+    return server;
+}
+
+}  // namespace
+
+std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
+                                                const std::vector<grpc::Service*>& services) {
+    return StartServer(address, CreateCredentials(address, security, GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE),
+                       services);
+}
+
+std::unique_ptr<grpc::Server> StartInternalServer(const std::string& address, const proto::SecurityConfig& security,
+                                                  const std::vector<grpc::Service*>& services) {
+    return StartServer(address,
+                       CreateCredentials(address, security, GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY),
+                       services);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,19 @@
+#include "rpc/transport.hpp"
+
+#include "rpc/channel.hpp"
+
+namespace splitplan {
+
+std::map<std::string, int> GetTransportArguments(const KeepalivePolicy& keepalive) {
+    return {
+        {GRPC_ARG_MAX_RECEIVE_MESSAGE_LENGTH, kMaxMessageBytes},
+        {GRPC_ARG_MAX_SEND_MESSAGE_LENGTH, kMaxMessageBytes},
+        {GRPC_ARG_KEEPALIVE_TIME_MS, keepalive.interval.count()},
+        {GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive.timeout.count()},
+        // A long query's stream is silent, so neither side can limit the number of pings without data.
+        {GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0},
+        {GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0},
+    };
+}
+
+}  // namespace splitplan
