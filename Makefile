@@ -16,10 +16,24 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
 	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
 
-.PHONY: build environment
+.PHONY: build test lint demo bench environment
 
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
+
+test: build
+	command -v haproxy >/dev/null || (apt-get update -qq && apt-get install -qq -y haproxy)
+	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadfile $(PYTEST_ARGUMENTS)
+
+lint: build
+	scripts/lint.sh
+
+demo: build
+	env PYTHONPATH=tests python -m bench.demo
+
+bench: build
+	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@2.0.1-r.2
+	env PYTHONPATH=tests python -m bench.single_query $(BENCH_ARGUMENTS)
 
 environment: $(ENVIRONMENT_STAMP)
 

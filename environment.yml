@@ -26,9 +26,16 @@ dependencies:
   - etcd=3.4.16
   - garage=2.2.0
   - clang-tools=22.1
+  - clang-22=22.1
+  - patchelf=0.19
   - nodejs=26
   - pandas=3
   - pytz
+  - psutil=7
+  - matplotlib-base=3
+  - polars=1
+  - sqlalchemy=2.0
+  - duckdb-engine=0.15
   - pytest=9
   - pytest-xdist=3
   - ruff=0.16

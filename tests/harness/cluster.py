@@ -1,0 +1,123 @@
+"""Starts a cluster of real processes on loopback and connects stock DuckDB to it."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import psutil
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("SPLITPLAN_BUILD_DIRECTORY", REPOSITORY_ROOT / "build"))
+BINARY_PATH = BUILD_DIRECTORY / "bin" / "splitplan"
+EXTENSION_PATH = BUILD_DIRECTORY / "lib" / "splitplan.duckdb_extension"
+
+
+def quote_literal(value: object) -> str:
+    return "'" + str(value).replace("'", "''") + "'"
+
+
+def wait_until(predicate: Callable[[], object], timeout_seconds: float = 60) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"predicate is still false after timeout_seconds={timeout_seconds}")
+        time.sleep(0.05)
+
+
+def connect_plain_duckdb(database: str | Path = ":memory:", **config: Any) -> duckdb.DuckDBPyConnection:
+    """Opens DuckDB without the extension. It never downloads extensions."""
+    connection = duckdb.connect(database, config={"autoinstall_known_extensions": False, **config})
+    connection.execute("SET enable_progress_bar = false")
+    return connection
+
+
+def connect_warehouse(endpoint: str, token: str, **config: Any) -> duckdb.DuckDBPyConnection:
+    """Opens a new DuckDB instance with the cluster at `endpoint` attached as `wh`."""
+    connection = connect_plain_duckdb(allow_unsigned_extensions=True, **config)
+    connection.execute(f"LOAD {quote_literal(EXTENSION_PATH)}")
+    connection.execute(f"ATTACH {quote_literal('splitplan:' + endpoint)} AS wh (TOKEN {quote_literal(token)})")
+    return connection
+
+
+def get_last_query(connection: duckdb.DuckDBPyConnection) -> dict[str, Any]:
+    """Returns the row of splitplan_last_query() by column name."""
+    (row,) = connection.execute("FROM splitplan_last_query()").fetchall()
+    return {column[0]: value for column, value in zip(connection.description, row, strict=True)}
+
+
+class LocalCluster:
+    """Drives `splitplan cluster` on `data_directory`. `up_arguments` are passed to every `cluster up`."""
+
+    def __init__(self, data_directory: Path, *up_arguments: object) -> None:
+        self.data_directory = data_directory
+        self.up_arguments = up_arguments
+        self.endpoint = ""
+        self.token = ""
+        self.processes: list[dict[str, Any]] = []
+
+    def start_processes(self) -> None:
+        """Starts every process that is not running."""
+        self.run_command("cluster", "up", "--data-dir", self.data_directory, *self.up_arguments)
+        state = json.loads((self.data_directory / "cluster.json").read_text())
+        self.endpoint, self.token, self.processes = state["endpoint"], state["token"], state["processes"]
+
+    def stop_processes(self) -> None:
+        self.run_command("cluster", "down", "--data-dir", self.data_directory, check=False)
+
+    def list_pids(self, role: str | None = None) -> list[int]:
+        return [process["pid"] for process in self.processes if role in (None, process["role"])]
+
+    def get_pid(self, name: str) -> int:
+        return next(int(process["pid"]) for process in self.processes if process["name"] == name)
+
+    def kill_process(self, name: str) -> None:
+        """Sends SIGKILL and waits for the process to exit."""
+        process = psutil.Process(self.get_pid(name))
+        process.kill()
+        with suppress(psutil.NoSuchProcess):
+            wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1)
+
+    def get_environment(self) -> dict[str, str]:
+        return {**os.environ, "SPLITPLAN_ENDPOINT": self.endpoint, "SPLITPLAN_TOKEN": self.token}
+
+    def run_command(self, *arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `splitplan` against this cluster. `options` are passed to subprocess.run."""
+        command = [str(BINARY_PATH), *map(str, arguments)]
+        options = {"env": self.get_environment(), "timeout": 1800, **options}
+        result = subprocess.run(command, capture_output=True, text=True, check=False, **options)
+        if check and result.returncode != 0:
+            raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stderr}")
+        return result
+
+    def load_files(self, table_name: str, *arguments: object) -> dict[str, int]:
+        """Runs `splitplan load` and returns its snapshot_id and row_count."""
+        return dict(json.loads(self.run_command("load", table_name, *arguments).stdout))
+
+    def load_query(self, table_name: str, sql: str, *arguments: object) -> dict[str, int]:
+        """Loads the result of the local query `sql` through a temporary Parquet file."""
+        path = self.data_directory / f"input-{os.urandom(8).hex()}.parquet"
+        with connect_plain_duckdb() as connection:
+            connection.execute(f"COPY ({sql}) TO {quote_literal(path)}")
+        try:
+            return self.load_files(table_name, path, *arguments)
+        finally:
+            path.unlink()
+
+    def connect_client(self, **config: Any) -> duckdb.DuckDBPyConnection:
+        return connect_warehouse(self.endpoint, self.token, **config)
+
+
+@contextmanager
+def run_cluster(data_directory: Path, *up_arguments: object) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(data_directory, *up_arguments)
+    try:
+        cluster.start_processes()
+        yield cluster
+    finally:
+        cluster.stop_processes()

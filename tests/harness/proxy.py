@@ -1,0 +1,71 @@
+"""A loopback TCP proxy that counts, and optionally records, the bytes on a client's socket."""
+
+import socket
+import threading
+from contextlib import suppress
+from typing import Self
+
+
+class CountingProxy:
+    """Forwards connections from `endpoint` to the first address in `target_endpoints`."""
+
+    def __init__(self, target_endpoints: str, record_uploads: bool = False) -> None:
+        host, port = target_endpoints.split(",")[0].rsplit(":", 1)
+        self._target = (host, int(port))
+        self._record_uploads = record_uploads
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._sockets: list[socket.socket] = []
+        self._lock = threading.Lock()
+        self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.bytes_uploaded = 0
+        self.bytes_downloaded = 0
+        self.uploaded_streams: list[bytearray] = []
+
+    def __enter__(self) -> Self:
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._sockets.append(self._listener)
+        self.drop_connections()
+
+    def reset_counters(self) -> None:
+        with self._lock:
+            self.bytes_uploaded = self.bytes_downloaded = 0
+
+    def drop_connections(self) -> None:
+        connections, self._sockets = self._sockets, []
+        for connection in connections:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+            connection.close()
+
+    def _accept_connections(self) -> None:
+        while self._listener.fileno() >= 0:
+            with suppress(OSError):
+                self._connect_client(self._listener.accept()[0])
+
+    def _connect_client(self, client: socket.socket) -> None:
+        server = socket.create_connection(self._target)
+        self._sockets += [client, server]
+        for source, destination in ((client, server), (server, client)):
+            source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            arguments = (source, destination, source is client)
+            threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
+
+    def _forward_bytes(self, source: socket.socket, destination: socket.socket, is_upload: bool) -> None:
+        stream = bytearray()
+        if is_upload:
+            self.uploaded_streams.append(stream)
+        with suppress(OSError):
+            while data := source.recv(1 << 20):
+                with self._lock:
+                    if is_upload:
+                        self.bytes_uploaded += len(data)
+                    else:
+                        self.bytes_downloaded += len(data)
+                if is_upload and self._record_uploads:
+                    stream += data
+                destination.sendall(data)
+        with suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)

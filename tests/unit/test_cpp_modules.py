@@ -1,0 +1,15 @@
+"""Runs each module's GoogleTest executable."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import BUILD_DIRECTORY
+
+MODULE_NAMES = sorted({path.parent.name for path in Path(__file__).parent.glob("*/*_test.cpp")})
+
+
+@pytest.mark.parametrize("module_name", MODULE_NAMES)
+def test_module(module_name):
+    assert subprocess.run([BUILD_DIRECTORY / "tests" / f"{module_name}_test"], timeout=1800).returncode == 0
