@@ -34,6 +34,14 @@ std::optional<std::string> UnitReader::ReadBatch() {
     }
 }
 
+bool UnitReader::IsNextBatchRemote() const {
+    if (unit_index_ == request_.units_size()) {
+        return false;
+    }
+    const std::string& address = request_.units(unit_index_).worker_address();
+    return !address.empty() && address != local_address_;
+}
+
 std::vector<proto::Unit> UnitReader::ListLostUnits() const {
     std::vector<proto::Unit> lost_units;
     for (int index = unit_index_; index < request_.units_size(); ++index) {

@@ -24,6 +24,9 @@ public:
     /// Returns nullopt at the end. Throws CANCELLED or UNIT_LOST; the reader cannot continue afterwards.
     std::optional<std::string> ReadBatch();
 
+    /// Returns true if the next ReadBatch can wait for the network.
+    [[nodiscard]] bool IsNextBatchRemote() const;
+
     /// After UNIT_LOST, returns the unit that failed and the unread units of the same worker.
     [[nodiscard]] std::vector<proto::Unit> ListLostUnits() const;
 

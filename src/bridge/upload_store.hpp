@@ -1,105 +1,37 @@
 // Holds uploads, or values derived from them, separately for each user and for a bounded time.
 #pragma once
 
-#include <chrono>
-#include <condition_variable>
-#include <list>
-#include <map>
-#include <memory>
-#include <mutex>
 #include <string>
-#include <thread>
+
+#include "bridge/expiring_cache.hpp"
 
 namespace splitplan {
 
 inline constexpr std::chrono::minutes kDefaultUploadTtl{10};
 
-/// A map from (user, digest) to a shared `Value`, which provides a thread-safe GetByteCount().
-///
-/// An entry is in use while a caller holds its pointer, and is never evicted then. Other entries are evicted when they
-/// have been unused for `ttl`, and in LRU order while the total size exceeds `capacity_bytes`. Thread-safe.
+/// An ExpiringCache in which a digest is visible only to the user who inserted it. Thread-safe.
 template <typename Value>
 class UploadStore {
 public:
     explicit UploadStore(uint64_t capacity_bytes, std::chrono::milliseconds ttl = kDefaultUploadTtl)
-        : capacity_bytes_(capacity_bytes),
-          ttl_(ttl),
-          eviction_thread_([this](const std::stop_token& stop_token) { EvictPeriodically(stop_token); }) {}
+        : cache_(capacity_bytes, ttl) {}
 
     /// Returns nullptr if `user` has no entry for `digest`.
     std::shared_ptr<Value> FindUpload(const std::string& user, const std::string& digest) {
-        const std::scoped_lock lock(mutex_);
-        const auto position = index_.find({user, digest});
-        return position == index_.end() ? nullptr : MarkUsed(position->second);
+        return cache_.FindValue({user, digest});
     }
 
     /// Stores `value` unless the entry exists. Returns the stored value.
     std::shared_ptr<Value> InsertUpload(const std::string& user, const std::string& digest,
                                         std::shared_ptr<Value> value) {
-        const std::scoped_lock lock(mutex_);
-        const auto [position, is_new] = index_.try_emplace({user, digest});
-        if (is_new) {
-            position->second = entries_.insert(entries_.end(), {.key = position->first, .value = std::move(value)});
-        }
-        return MarkUsed(position->second);
+        return cache_.InsertValue({user, digest}, std::move(value));
     }
 
     /// Applies the TTL and the capacity, which also happens every second. Returns the size of the remaining entries.
-    uint64_t EvictUploads() {
-        std::list<Entry> evicted_entries;  // Destroyed after the mutex is released.
-        const std::scoped_lock lock(mutex_);
-        uint64_t total_bytes = 0;
-        for (const Entry& entry : entries_) {
-            total_bytes += entry.value->GetByteCount();
-        }
-        const auto now = Clock::now();
-        for (auto next = entries_.begin(); next != entries_.end();) {
-            const auto entry = next++;
-            if (entry->value.use_count() > 1) {
-                entry->last_use_time = now;
-            } else if (total_bytes > capacity_bytes_ || now - entry->last_use_time >= ttl_) {
-                total_bytes -= std::min<uint64_t>(total_bytes, entry->value->GetByteCount());
-                index_.erase(entry->key);
-                evicted_entries.splice(evicted_entries.end(), entries_, entry);
-            }
-        }
-        return total_bytes;
-    }
+    uint64_t EvictUploads() { return cache_.EvictValues(); }
 
 private:
-    using Clock = std::chrono::steady_clock;
-    using Key = std::pair<std::string, std::string>;
-
-    struct Entry {
-        Key key;
-        std::shared_ptr<Value> value;
-        Clock::time_point last_use_time;
-    };
-    using EntryIterator = typename std::list<Entry>::iterator;
-
-    std::shared_ptr<Value> MarkUsed(EntryIterator entry) {
-        entry->last_use_time = Clock::now();
-        entries_.splice(entries_.end(), entries_, entry);
-        return entry->value;
-    }
-
-    void EvictPeriodically(const std::stop_token& stop_token) {
-        const auto interval = std::min<std::chrono::milliseconds>(ttl_, std::chrono::seconds(1));
-        std::mutex sleep_mutex;
-        std::unique_lock sleep_lock(sleep_mutex);
-        std::condition_variable_any stop_requested;
-        while (
-            !stop_requested.wait_for(sleep_lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
-            EvictUploads();
-        }
-    }
-
-    uint64_t capacity_bytes_;
-    std::chrono::milliseconds ttl_;
-    std::mutex mutex_;
-    std::list<Entry> entries_;  ///< Least recently used first.
-    std::map<Key, EntryIterator> index_;
-    std::jthread eviction_thread_;
+    ExpiringCache<std::pair<std::string, std::string>, Value> cache_;
 };
 
 }  // namespace splitplan

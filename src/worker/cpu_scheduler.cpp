@@ -1,0 +1,155 @@
+#include "worker/cpu_scheduler.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+
+using std::chrono::steady_clock;
+
+bool ScheduledTask::YieldCpu() {
+    if (is_blocked_ || steady_clock::now() - slice_start_time_ < scheduler_->options_.time_slice) {
+        return false;
+    }
+    std::unique_lock lock(scheduler_->mutex_);
+    scheduler_->ReleaseSlot(*this);
+    scheduler_->WaitForSlot(*this, lock);
+    return true;
+}
+
+void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
+    if (is_blocked_) {
+        operation();
+        return;
+    }
+    {
+        const std::scoped_lock lock(scheduler_->mutex_);
+        scheduler_->ReleaseSlot(*this);
+        scheduler_->DispatchTasks();
+    }
+    is_blocked_ = true;
+    const absl::Cleanup reacquire_slot = [this] {
+        is_blocked_ = false;
+        std::unique_lock lock(scheduler_->mutex_);
+        scheduler_->WaitForSlot(*this, lock);
+    };
+    operation();
+}
+
+CpuScheduler::CpuScheduler(const SchedulerOptions& options)
+    : options_(options), run_queue_(options), free_slot_count_(options.slot_count) {}
+
+CpuScheduler::~CpuScheduler() {
+    std::unique_lock lock(mutex_);
+    tasks_finished_.wait(lock, [this] { return tasks_.empty(); });
+    is_stopping_ = true;
+    for (Thread& thread : threads_) {
+        thread.slot_granted.notify_one();
+    }
+}
+
+void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group_id,
+                               std::vector<TaskFunction> functions, const std::stop_token& stop_token) {
+    const std::scoped_lock lock(mutex_);
+    if (tasks_.size() >= options_.max_queued_task_count) {
+        throw Error(ErrorCode::kOverloaded,
+                    "the worker has reached max_queued_task_count={}; run the query again later",
+                    options_.max_queued_task_count);
+    }
+    for (TaskFunction& function : functions) {
+        ScheduledTask& task = tasks_.emplace_back();
+        task.scheduler_ = this;
+        task.function_ = std::move(function);
+        task.stop_token_ = stop_token;
+        task.position_ = std::prev(tasks_.end());
+        task.group_ = &run_queue_.AddTask(user, group_id, task);
+    }
+    DispatchTasks();
+}
+
+void CpuScheduler::PromoteCancelledTasks() {
+    const std::scoped_lock lock(mutex_);
+    run_queue_.RemoveTasksIf([this](ScheduledTask* task) {
+        const bool is_cancelled = task->stop_token_.stop_requested();
+        if (is_cancelled) {
+            cancelled_tasks_.push_back(task);
+        }
+        return is_cancelled;
+    });
+    DispatchTasks();
+}
+
+void CpuScheduler::RunThread(Thread& thread) {
+    std::unique_lock lock(mutex_);
+    while (true) {
+        thread.slot_granted.wait(lock, [&] { return thread.running_task != nullptr || is_stopping_; });
+        if (is_stopping_) {
+            return;
+        }
+        ScheduledTask& task = *thread.running_task;
+        lock.unlock();
+        task.slice_start_time_ = steady_clock::now();
+        std::exchange(task.function_, nullptr)(task);
+        lock.lock();
+        ReleaseSlot(task);
+        RunQueue::FinishTask(*task.group_);
+        tasks_.erase(task.position_);
+        --started_task_count_;
+        idle_threads_.push_back(&thread);  // Last in, first out: this thread runs the next task without a switch.
+        DispatchTasks();
+        tasks_finished_.notify_one();
+    }
+}
+
+void CpuScheduler::DispatchTasks() {
+    while (free_slot_count_ > 0) {
+        ScheduledTask* task = nullptr;
+        if (cancelled_tasks_.empty()) {
+            task = run_queue_.PopTask(started_task_count_);
+        } else {
+            task = cancelled_tasks_.front();
+            cancelled_tasks_.pop_front();
+        }
+        if (task == nullptr) {
+            return;
+        }
+        if (task->thread_ == nullptr) {
+            task->thread_ = &AcquireThread();
+            ++started_task_count_;
+        }
+        --free_slot_count_;
+        task->thread_->running_task = task;
+        task->thread_->slot_granted.notify_one();
+    }
+}
+
+CpuScheduler::Thread& CpuScheduler::AcquireThread() {
+    if (idle_threads_.empty()) {
+        Thread& thread = threads_.emplace_back();
+        thread.handle = std::jthread([this, &thread] { RunThread(thread); });
+        return thread;
+    }
+    Thread& thread = *idle_threads_.back();
+    idle_threads_.pop_back();
+    return thread;
+}
+
+void CpuScheduler::ReleaseSlot(ScheduledTask& task) {
+    run_queue_.ChargeService(*task.group_, steady_clock::now() - task.slice_start_time_);
+    task.thread_->running_task = nullptr;
+    ++free_slot_count_;
+}
+
+void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock) {
+    if (task.stop_token_.stop_requested()) {
+        cancelled_tasks_.push_back(&task);
+    } else {
+        RunQueue::RequeueTask(*task.group_, task);
+    }
+    DispatchTasks();
+    task.thread_->slot_granted.wait(lock, [&] { return task.thread_->running_task != nullptr; });
+    task.slice_start_time_ = steady_clock::now();
+}
+
+}  // namespace splitplan

@@ -1,0 +1,84 @@
+// Runs tasks on a fixed number of CPU slots and preempts them at their yield points.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "worker/run_queue.hpp"
+
+namespace splitplan {
+
+class CpuScheduler;
+
+/// A task's handle to the scheduler. Only the task's own thread can call it.
+class ScheduledTask {
+public:
+    /// If the time slice has ended, blocks while tasks of higher priority run, and returns true.
+    bool YieldCpu();
+    /// Releases the CPU slot for the duration of `operation`.
+    void RunBlocking(const std::function<void()>& operation);
+
+private:
+    friend class CpuScheduler;
+
+    struct Thread {
+        std::condition_variable slot_granted;
+        ScheduledTask* running_task = nullptr;  ///< Set while the thread holds a CPU slot.
+        std::jthread handle;
+    };
+
+    CpuScheduler* scheduler_ = nullptr;
+    RunQueue::Group* group_ = nullptr;
+    std::function<void(ScheduledTask&)> function_;
+    std::stop_token stop_token_;
+    Thread* thread_ = nullptr;  ///< Null until the task starts.
+    std::list<ScheduledTask>::iterator position_;
+    std::chrono::steady_clock::time_point slice_start_time_;
+    bool is_blocked_ = false;
+};
+
+/// A started task owns a thread, so it can be preempted at any stack depth. At most `slot_count` of the threads run at
+/// once, in the order that RunQueue defines. Thread-safe.
+class CpuScheduler {
+public:
+    /// Must not throw.
+    using TaskFunction = std::function<void(ScheduledTask& task)>;
+
+    explicit CpuScheduler(const SchedulerOptions& options);
+    /// Waits for all submitted tasks.
+    ~CpuScheduler();
+
+    /// Queues tasks whose service is charged to `group_id`. Throws OVERLOADED if the queue is full.
+    void SubmitTasks(const std::string& user, const std::string& group_id, std::vector<TaskFunction> functions,
+                     const std::stop_token& stop_token);
+    /// Gives the highest priority to the waiting tasks whose stop token is set, so that they can exit.
+    void PromoteCancelledTasks();
+
+private:
+    friend class ScheduledTask;
+    using Thread = ScheduledTask::Thread;
+
+    void RunThread(Thread& thread);
+    // The caller of these methods holds `mutex_`.
+    void DispatchTasks();
+    Thread& AcquireThread();
+    void ReleaseSlot(ScheduledTask& task);
+    void WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock);
+
+    const SchedulerOptions options_;
+    std::mutex mutex_;
+    std::condition_variable tasks_finished_;
+    RunQueue run_queue_;
+    std::list<ScheduledTask> tasks_;
+    std::deque<ScheduledTask*> cancelled_tasks_;
+    uint32_t free_slot_count_;
+    uint32_t started_task_count_ = 0;
+    bool is_stopping_ = false;
+    std::vector<Thread*> idle_threads_;
+    std::list<Thread> threads_;
+};
+
+}  // namespace splitplan

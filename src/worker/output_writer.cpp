@@ -1,0 +1,109 @@
+#include "worker/output_writer.hpp"
+
+#include "bridge/unit_checksum.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Bounds the unencoded rows of a task with many partitions.
+constexpr uint64_t kMaxPendingRowCount = 512 << 10;
+
+/// DuckDB's hash tables take their bucket, radix partition and salt from the bits of the same hash. Mixing it first
+/// keeps all those bits uniform within one partition.
+uint64_t GetPartitionIndex(duckdb::hash_t hash, uint64_t partition_count) {
+    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+    return (((hash * kGoldenRatio) >> 32) * partition_count) >> 32;
+}
+
+}  // namespace
+
+OutputWriter::OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& request, const proto::Task& task)
+    : request_(request),
+      partition_count_(
+          request.stage().partition_column_indexes().empty() ? 1 : std::max(request.output_partition_count(), 1U)),
+      partition_column_indexes_(request.stage().partition_column_indexes().begin(),
+                                request.stage().partition_column_indexes().end()),
+      output_(std::make_shared<TaskOutput>(storage, partition_count_)),
+      row_indexes_(partition_count_) {
+    for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
+        proto::Unit& unit = *units_.Add();
+        unit.mutable_unit_id()->set_stage_id(request.stage().stage_id());
+        unit.mutable_unit_id()->set_task_index(task.task_index());
+        unit.mutable_unit_id()->set_partition_index(partition_index);
+        unit.set_attempt_id(task.attempt_id());
+    }
+}
+
+void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
+    while (encoders_.size() < partition_count_) {
+        encoders_.emplace_back(chunk.GetTypes(), BatchCompression::kFast);
+    }
+    if (partition_count_ == 1) {
+        AppendToPartition(0, chunk);
+    } else {
+        ScatterChunk(chunk);
+    }
+}
+
+google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryOutputs& outputs,
+                                                                          const std::string& worker_address) {
+    for (uint32_t partition_index = 0; partition_index < encoders_.size(); ++partition_index) {
+        FlushPartition(partition_index);
+    }
+    if (output_->batches.GetByteCount() > kMaxInlineBytes) {
+        for (proto::Unit& unit : units_) {
+            unit.set_worker_address(worker_address);
+        }
+        outputs.AddOutput(request_.user(), units_[0], std::move(output_));
+        return std::move(units_);
+    }
+    for (proto::Unit& unit : units_) {
+        for (const uint64_t batch_index : output_->batch_indexes[unit.unit_id().partition_index()]) {
+            unit.add_inline_batches(output_->batches.ReadBatch(batch_index));
+        }
+    }
+    return std::move(units_);
+}
+
+void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
+    duckdb::Vector hash_vector(duckdb::LogicalType::HASH);
+    chunk.Hash(partition_column_indexes_, hash_vector);
+    hash_vector.Flatten(chunk.size());
+    const auto* hashes = duckdb::FlatVector::GetData<duckdb::hash_t>(hash_vector);
+    for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {
+        row_indexes_[GetPartitionIndex(hashes[row_index], partition_count_)].push_back(row_index);
+    }
+    duckdb::DataChunk slice;
+    slice.InitializeEmpty(chunk.GetTypes());
+    for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
+        auto& row_indexes = row_indexes_[partition_index];
+        if (!row_indexes.empty()) {
+            slice.Slice(chunk, duckdb::SelectionVector(row_indexes.data()), row_indexes.size());
+            AppendToPartition(partition_index, slice);
+            row_indexes.clear();
+        }
+    }
+}
+
+void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk) {
+    BatchEncoder& encoder = encoders_[partition_index];
+    encoder.AppendChunk(chunk);
+    if (encoder.IsFull() || encoder.GetRowCount() >= kMaxPendingRowCount / partition_count_) {
+        FlushPartition(partition_index);
+    }
+}
+
+void OutputWriter::FlushPartition(uint32_t partition_index) {
+    BatchEncoder& encoder = encoders_[partition_index];
+    if (encoder.GetRowCount() == 0) {
+        return;
+    }
+    proto::Unit& unit = units_[static_cast<int>(partition_index)];
+    unit.set_row_count(unit.row_count() + encoder.GetRowCount());
+    std::string batch = encoder.FinishBatch();
+    AddBatchToChecksum(unit, batch);
+    output_->batch_indexes[partition_index].push_back(output_->batches.GetBatchCount());
+    output_->batches.AppendBatch(std::move(batch));
+}
+
+}  // namespace splitplan

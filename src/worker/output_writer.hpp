@@ -1,0 +1,37 @@
+// Encodes a task's output rows into one unit per partition.
+#pragma once
+
+#include "bridge/batch_codec.hpp"
+#include "worker/unit_store.hpp"
+
+namespace splitplan {
+
+/// Rows keep their order within a partition. Rows with equal partition columns of equal types go to the same
+/// partition on every worker. Not thread-safe.
+class OutputWriter {
+public:
+    /// A task whose whole output is at most this size returns it inline.
+    static constexpr uint64_t kMaxInlineBytes = 256 << 10;
+
+    OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& request, const proto::Task& task);
+
+    void AppendChunk(duckdb::DataChunk& chunk);
+    /// Returns the units. Unless they are inline, they name `worker_address` and their content is added to `outputs`.
+    google::protobuf::RepeatedPtrField<proto::Unit> FinishUnits(QueryOutputs& outputs,
+                                                                const std::string& worker_address);
+
+private:
+    void ScatterChunk(duckdb::DataChunk& chunk);
+    void AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk);
+    void FlushPartition(uint32_t partition_index);
+
+    const proto::RunTasksRequest& request_;
+    uint32_t partition_count_;
+    duckdb::vector<duckdb::idx_t> partition_column_indexes_;
+    std::shared_ptr<TaskOutput> output_;
+    google::protobuf::RepeatedPtrField<proto::Unit> units_;
+    std::vector<BatchEncoder> encoders_;                   ///< Created from the types of the first chunk.
+    std::vector<std::vector<duckdb::sel_t>> row_indexes_;  ///< For each partition, its rows in the current chunk.
+};
+
+}  // namespace splitplan

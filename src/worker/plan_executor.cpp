@@ -1,0 +1,134 @@
+#include "worker/plan_executor.hpp"
+
+#include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/prepared_statement_data.hpp>
+#include <duckdb/parser/statement/logical_plan_statement.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+
+namespace splitplan {
+namespace {
+
+/// Passes each chunk to a callback, which leaves the materialized result empty.
+class PhysicalCallbackCollector final : public duckdb::PhysicalMaterializedCollector {
+public:
+    PhysicalCallbackCollector(duckdb::PhysicalPlan& plan, duckdb::PreparedStatementData& statement,
+                              const PlanCallbacks& callbacks)
+        : PhysicalMaterializedCollector(plan, statement, /*parallel=*/false), callbacks_(callbacks) {}
+
+    duckdb::SinkResultType Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
+                                duckdb::OperatorSinkInput& input) const override {
+        callbacks_.consume_chunk(chunk);
+        callbacks_.yield_cpu();
+        return duckdb::SinkResultType::NEED_MORE_INPUT;
+    }
+
+private:
+    const PlanCallbacks& callbacks_;
+};
+
+void CheckResult(const duckdb::BaseQueryResult& result) {
+    if (result.HasError()) {
+        result.ThrowError();
+    }
+}
+
+}  // namespace
+
+PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory)
+    : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory)) {}
+
+void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks) {
+    try {
+        if (!connection_) {
+            connection_ = std::make_unique<duckdb::Connection>(*database_);
+        }
+        ApplyPlanSettings(*connection_->context, settings);
+        RunTransaction(callbacks);
+    } catch (const std::exception& exception) {
+        is_reusable_ = ConvertExecutionError(exception).GetCode() != ErrorCode::kInternal;
+        if (connection_) {
+            connection_->Interrupt();  // Closing a connection otherwise runs its queued pipelines to completion.
+            connection_->context->Destroy();
+            connection_.reset();
+        }
+        throw ConvertExecutionError(exception);
+    }
+}
+
+uint64_t PlanExecutor::GetUsedMemoryBytes() const { return database_->instance->GetBufferManager().GetUsedMemory(); }
+
+void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
+    duckdb::ClientContext& context = *connection_->context;
+    context.config.get_result_collector =
+        [&callbacks](duckdb::ClientContext&, duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
+        return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
+    };
+    context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.
+    auto plan = callbacks.create_plan(context);
+    plan->ResolveOperatorTypes();
+    const auto pending = context.PendingQuery(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)), false);
+    CheckResult(*pending);
+    while (!duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask())) {
+        callbacks.yield_cpu();
+    }
+    CheckResult(*pending);
+    CheckResult(*pending->Execute());
+    context.transaction.Commit();
+}
+
+PlanExecutorPool::PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem::path spill_directory,
+                                   uint32_t initial_count)
+    : memory_limit_bytes_(memory_limit_bytes), spill_directory_(std::move(spill_directory)) {
+    std::filesystem::create_directories(spill_directory_);
+    while (idle_executors_.size() < initial_count) {
+        idle_executors_.push_back(CreateExecutor());
+    }
+}
+
+PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor() {
+    const auto release = [this](PlanExecutor* executor) { ReleaseExecutor(std::unique_ptr<PlanExecutor>(executor)); };
+    {
+        const std::scoped_lock lock(mutex_);
+        if (!idle_executors_.empty()) {
+            Lease lease(idle_executors_.back().release(), release);
+            idle_executors_.pop_back();
+            return lease;
+        }
+    }
+    return {CreateExecutor().release(), release};
+}
+
+std::unique_ptr<PlanExecutor> PlanExecutorPool::CreateExecutor() {
+    return std::make_unique<PlanExecutor>(memory_limit_bytes_, spill_directory_ / std::to_string(created_count_++));
+}
+
+void PlanExecutorPool::ReleaseExecutor(std::unique_ptr<PlanExecutor> executor) {
+    if (executor->IsReusable()) {
+        const std::scoped_lock lock(mutex_);
+        idle_executors_.push_back(std::move(executor));
+    }
+}
+
+Error ConvertExecutionError(const std::exception& exception) {
+    const duckdb::ErrorData data(exception);
+    switch (data.Type()) {
+        case duckdb::ExceptionType::INVALID:  // DuckDB's type for every exception that is not its own.
+            return Error::Parse(data.RawMessage()).value_or(Error(ErrorCode::kInternal, "{}", data.RawMessage()));
+        case duckdb::ExceptionType::INTERNAL:
+        case duckdb::ExceptionType::FATAL:
+            return {ErrorCode::kInternal, "{}", data.RawMessage()};
+        case duckdb::ExceptionType::IO:
+            return {ErrorCode::kOverloaded, "a task cannot spill: {}; check the worker's disk", data.RawMessage()};
+        case duckdb::ExceptionType::OUT_OF_MEMORY:
+            return {ErrorCode::kLimitExceeded,
+                    "an operator cannot spill enough to stay within a task's memory limit: {}; select fewer rows or "
+                    "raise the workers' memory_limit_bytes",
+                    data.RawMessage().substr(0, data.RawMessage().find('\n'))};
+        default:
+            return {ErrorCode::kQueryFailed, "{}", data.Message()};
+    }
+}
+
+}  // namespace splitplan

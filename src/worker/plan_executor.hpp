@@ -1,0 +1,67 @@
+// Disposable single-threaded DuckDB instances that execute stage plans on the calling thread.
+#pragma once
+
+#include <duckdb/main/connection.hpp>
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+
+#include "base/error.hpp"
+#include "planner/plan_codec.hpp"
+
+namespace splitplan {
+
+struct PlanCallbacks {
+    /// Returns the executable plan. It runs inside the plan's transaction.
+    std::function<duckdb::unique_ptr<duckdb::LogicalOperator>(duckdb::ClientContext& context)> create_plan;
+    /// Receives the output in order.
+    std::function<void(duckdb::DataChunk& chunk)> consume_chunk;
+    /// Runs between execution steps.
+    std::function<void()> yield_cpu;
+};
+
+/// One DuckDB instance, with its own memory limit and spill directory. Not thread-safe.
+class PlanExecutor {
+public:
+    PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory);
+
+    /// Throws Error. All operator state is destroyed before the method returns or throws.
+    void ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks);
+    [[nodiscard]] uint64_t GetUsedMemoryBytes() const;
+    /// Returns false after an internal error, which can leave the instance in any state.
+    [[nodiscard]] bool IsReusable() const { return is_reusable_; }
+
+private:
+    void RunTransaction(const PlanCallbacks& callbacks);
+
+    std::unique_ptr<duckdb::DuckDB> database_;
+    std::unique_ptr<duckdb::Connection> connection_;
+    bool is_reusable_ = true;
+};
+
+/// Reuses executors, because creating one costs far more than a small task. Thread-safe.
+class PlanExecutorPool {
+public:
+    /// Returns the executor to the pool on destruction.
+    using Lease = std::unique_ptr<PlanExecutor, std::function<void(PlanExecutor*)>>;
+
+    PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem::path spill_directory, uint32_t initial_count);
+
+    Lease AcquireExecutor();
+
+private:
+    std::unique_ptr<PlanExecutor> CreateExecutor();
+    void ReleaseExecutor(std::unique_ptr<PlanExecutor> executor);
+
+    uint64_t memory_limit_bytes_;
+    std::filesystem::path spill_directory_;
+    std::atomic<uint64_t> created_count_ = 0;
+    std::mutex mutex_;
+    std::vector<std::unique_ptr<PlanExecutor>> idle_executors_;
+};
+
+/// Returns the Error that `exception` is or wraps, or the one that corresponds to its DuckDB exception type.
+Error ConvertExecutionError(const std::exception& exception);
+
+}  // namespace splitplan

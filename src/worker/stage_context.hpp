@@ -1,0 +1,16 @@
+// What the tasks of one RunTasks call share.
+#pragma once
+
+#include "worker/worker_resources.hpp"
+
+namespace splitplan {
+
+struct StageContext {
+    WorkerResources& worker;
+    const proto::RunTasksRequest& request;
+    std::stop_token stop_token;
+    std::shared_ptr<QueryOutputs> outputs;
+    std::map<uint32_t, CompleteInput> complete_inputs;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,152 @@
+#include "worker/task_runner.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "worker/input_fetch.hpp"
+#include "worker/input_source.hpp"
+#include "worker/operators/scan_binding.hpp"
+#include "worker/output_writer.hpp"
+
+namespace splitplan {
+namespace {
+
+uint64_t GetThreadCpuMicroseconds() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return (time.tv_sec * 1'000'000) + (time.tv_nsec / 1'000);
+}
+
+void RecordFailure(const StageContext& stage, const std::exception& exception, proto::TaskResult& result) {
+    const Error error = ConvertExecutionError(exception);
+    result.set_error(error.what());
+    if (error.GetCode() != ErrorCode::kCancelled) {
+        spdlog::warn("task failed query_id={} stage_id={} code={}", stage.request.query_id(),
+                     stage.request.stage().stage_id(), error.GetCodeName());
+    }
+}
+
+class TaskExecution {
+public:
+    TaskExecution(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task,
+                  proto::TaskResult& result)
+        : stage_(stage),
+          task_(task),
+          scheduled_task_(scheduled_task),
+          result_(result),
+          memory_(stage.worker.operator_memory),
+          scan_task_{.column_cache = stage.worker.column_cache,
+                     .scan = stage.request.stage().scan(),
+                     .splits = task.splits(),
+                     .yield_cpu = [this] { YieldCpu(); },
+                     .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task),
+                     .statistics = *result.mutable_statistics()} {
+        for (const auto& [input_id, input] : stage.complete_inputs) {
+            if (input.relation) {
+                scan_task_.inputs.emplace(input_id, input.relation);
+            }
+        }
+    }
+
+    void ExecuteTask() {
+        CheckCancellation();
+        OutputWriter output(stage_.worker.batch_storage, stage_.request, task_);
+        executor_ = stage_.worker.executors.AcquireExecutor();
+        executor_->ExecutePlan(stage_.request.settings(),
+                               {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
+                                .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &output),
+                                .yield_cpu = scan_task_.yield_cpu});
+        *result_.mutable_units() = output.FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
+    }
+
+private:
+    duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
+        auto plan = DeserializePlan(context, stage_.request.stage().plan());
+        if (stage_.request.stage().has_scan()) {
+            plan = BindScan(context, std::move(plan), scan_task_);
+        }
+        BindInputs(plan, [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+            return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
+                YieldCpu();
+                return read_chunk(chunk);
+            };
+        });
+        return plan;
+    }
+
+    ChunkReader OpenInput(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+        for (const proto::TaskInput& input : task_.partitioned_inputs()) {
+            if (input.input_id() == input_id) {
+                return MakeDecodingReader(types, OpenUnits(stage_, input, result_, scan_task_.run_blocking));
+            }
+        }
+        const auto position = stage_.complete_inputs.find(input_id);
+        if (position == stage_.complete_inputs.end()) {
+            throw Error(ErrorCode::kInvalidPlan, "the plan reads input_id={}, which the task does not supply",
+                        input_id);
+        }
+        const CompleteInput& input = position->second;
+        if (input.relation) {
+            return MakeRelationReader(input.relation);
+        }
+        return MakeDecodingReader(types, [&batches = *input.batches, next_index = uint64_t{0}]() mutable {
+            return next_index < batches.GetBatchCount() ? std::optional(batches.ReadBatch(next_index++)) : std::nullopt;
+        });
+    }
+
+    void YieldCpu() {
+        if (scheduled_task_.YieldCpu() && !memory_.UpdateUsage(executor_->GetUsedMemoryBytes())) {
+            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stage_.stop_token); });
+        }
+        CheckCancellation();
+    }
+
+    void CheckCancellation() const {
+        if (stage_.stop_token.stop_requested()) {
+            throw Error(ErrorCode::kCancelled, "query_id={} was cancelled", stage_.request.query_id());
+        }
+    }
+
+    const StageContext& stage_;
+    const proto::Task& task_;
+    ScheduledTask& scheduled_task_;
+    proto::TaskResult& result_;
+    OperatorMemory::Reservation memory_;
+    PlanExecutorPool::Lease executor_;
+    ScanTask scan_task_;
+};
+
+}  // namespace
+
+std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
+    const auto& declared_inputs = stage.request.stage().inputs();
+    proto::TaskResult failure;
+    try {
+        for (const proto::TaskInput& input : stage.request.complete_inputs()) {
+            const auto declaration = std::ranges::find(declared_inputs, input.input_id(), &proto::StageInput::input_id);
+            if (declaration == declared_inputs.end()) {
+                throw Error(ErrorCode::kInvalidPlan, "the stage does not declare input_id={}", input.input_id());
+            }
+            stage.complete_inputs[input.input_id()] =
+                stage.worker.inputs.LoadInput(stage.request.user(), input, declaration->column_types(),
+                                              [&] { return FetchCompleteInput(stage, input, failure); });
+        }
+        return std::nullopt;
+    } catch (const std::exception& exception) {
+        RecordFailure(stage, exception, failure);
+        return failure;
+    }
+}
+
+proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
+    const uint64_t start_cpu_microseconds = GetThreadCpuMicroseconds();
+    proto::TaskResult result;
+    try {
+        TaskExecution(stage, task, scheduled_task, result).ExecuteTask();
+    } catch (const std::exception& exception) {
+        RecordFailure(stage, exception, result);
+    }
+    result.mutable_statistics()->set_cpu_microseconds(GetThreadCpuMicroseconds() - start_cpu_microseconds);
+    return result;
+}
+
+}  // namespace splitplan

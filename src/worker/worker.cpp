@@ -1,0 +1,50 @@
+#include "worker/worker.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "base/shutdown_signal.hpp"
+#include "catalog/membership.hpp"
+#include "rpc/server.hpp"
+#include "worker/worker_service.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Calls that are still running after this time are cancelled, and coordinators retry them on other workers.
+constexpr std::chrono::seconds kDrainTimeout{5};
+
+/// Each retained task output that has spilled holds a file descriptor.
+void RaiseOpenFileLimit() {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+void RunWorker(const proto::NodeConfig& config) {
+    RaiseOpenFileLimit();
+    const auto object_store = CreateS3ObjectStore(config.object_store());
+    WorkerResources worker(config, *object_store);
+    const proto::WorkerConfig& limits = worker.config.worker();
+    WorkerService worker_service(worker);
+    WorkerExchangeService exchange_service(worker);
+    const auto server =
+        StartInternalServer(config.internal_address(), config.security(), {&worker_service, &exchange_service});
+    {
+        const WorkerRegistration registration(config.catalog(), worker.channels,
+                                              {.name = config.name(),
+                                               .address = config.internal_address(),
+                                               .thread_count = limits.thread_count(),
+                                               .memory_limit_bytes = limits.memory_limit_bytes()});
+        spdlog::info("worker started address={} thread_count={} memory_limit_bytes={}", config.internal_address(),
+                     limits.thread_count(), limits.memory_limit_bytes());
+        WaitForShutdownSignal();
+    }
+    spdlog::info("worker is draining");
+    server->Shutdown(std::chrono::system_clock::now() + kDrainTimeout);
+}
+
+}  // namespace splitplan

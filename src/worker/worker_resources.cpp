@@ -1,0 +1,73 @@
+#include "worker/worker_resources.hpp"
+
+#include <sched.h>
+#include <duckdb/common/local_file_system.hpp>
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kMinQueryMemoryBytes = 128 << 20;
+constexpr uint64_t kDefaultDiskCacheBytes = 64ULL << 30;
+
+// Shares of the memory that the column cache does not take. The remainder covers DuckDB instances, RPC buffers and
+// fragmentation.
+constexpr uint64_t kOperatorPercent = 55;
+constexpr uint64_t kInputPercent = 20;
+constexpr uint64_t kBatchPercent = 10;
+
+uint32_t CountAvailableCores(duckdb::FileSystem& file_system) {
+    cpu_set_t allowed_cores{};
+    sched_getaffinity(0, sizeof(allowed_cores), &allowed_cores);
+    return std::clamp<uint32_t>(CPU_COUNT(&allowed_cores), 1, duckdb::DBConfig::GetSystemMaxThreads(file_system));
+}
+
+proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
+    duckdb::LocalFileSystem file_system;
+    proto::WorkerConfig worker;
+    worker.set_thread_count(CountAvailableCores(file_system));
+    worker.set_memory_limit_bytes(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 4 * 3);
+    worker.set_disk_cache_bytes(kDefaultDiskCacheBytes);
+    worker.set_upload_ttl_seconds(std::chrono::seconds(kDefaultUploadTtl).count());
+    worker.MergeFrom(config.worker());
+    if (worker.memory_cache_bytes() == 0) {
+        worker.set_memory_cache_bytes(worker.memory_limit_bytes() / 5 * 2);
+    }
+    if (worker.memory_limit_bytes() < worker.memory_cache_bytes() + kMinQueryMemoryBytes) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "memory_limit_bytes={} must exceed memory_cache_bytes={} by {} or more",
+                    worker.memory_limit_bytes(), worker.memory_cache_bytes(), kMinQueryMemoryBytes);
+    }
+    *config.mutable_worker() = worker;
+    return config;
+}
+
+uint64_t GetMemoryShare(const proto::NodeConfig& config, uint64_t percent) {
+    return (config.worker().memory_limit_bytes() - config.worker().memory_cache_bytes()) / 100 * percent;
+}
+
+std::filesystem::path ResetSpillDirectory(const proto::NodeConfig& config, std::string_view name) {
+    auto directory = std::filesystem::path(config.data_directory()) / "spill" / name;
+    std::filesystem::remove_all(directory);
+    std::filesystem::create_directories(directory);
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+    return directory;
+}
+
+}  // namespace
+
+WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectStore& object_store)
+    : config(ApplyDefaults(node_config)),
+      channels(config.security()),
+      column_cache(object_store, {.directory = std::filesystem::path(config.data_directory()) / "column_cache",
+                                  .memory_capacity_bytes = config.worker().memory_cache_bytes(),
+                                  .disk_capacity_bytes = config.worker().disk_cache_bytes(),
+                                  .thread_count = config.worker().thread_count()}),
+      batch_storage(ResetSpillDirectory(config, "batches"), GetMemoryShare(config, kBatchPercent)),
+      inputs(GetMemoryShare(config, kInputPercent), std::chrono::seconds(config.worker().upload_ttl_seconds())),
+      operator_memory(GetMemoryShare(config, kOperatorPercent), config.worker().thread_count()),
+      executors(operator_memory.GetTaskLimitBytes(), ResetSpillDirectory(config, "operators"),
+                config.worker().thread_count()),
+      scheduler({.slot_count = config.worker().thread_count(),
+                 .max_started_task_count = 16 + (8 * config.worker().thread_count())}) {}
+
+}  // namespace splitplan

@@ -1,0 +1,127 @@
+#include "worker/worker_service.hpp"
+
+#include "bridge/batch_stream.hpp"
+#include "rpc/authentication.hpp"
+#include "rpc/status.hpp"
+#include "worker/task_runner.hpp"
+
+namespace splitplan {
+namespace {
+
+/// gRPC's synchronous API does not notify a handler of cancellation.
+constexpr std::chrono::milliseconds kCancellationPollInterval{25};
+
+/// One RunTasks call. Tasks refer to it, so RunTasks returns only after each has queued its result.
+class RunTasksCall {
+public:
+    RunTasksCall(WorkerResources& worker, const proto::RunTasksRequest& request)
+        : stage_{.worker = worker,
+                 .request = request,
+                 .stop_token = stop_source_.get_token(),
+                 .outputs = worker.units.OpenQuery(request.query_id())} {}
+
+    void RunTasks(const grpc::ServerContext& context, grpc::ServerWriter<proto::TaskResult>& writer) {
+        if (const auto failure = LoadCompleteInputs(stage_)) {
+            for (const proto::Task& task : stage_.request.tasks()) {
+                QueueResult(task, *failure);
+            }
+        } else {
+            SubmitTasks();
+        }
+        for (int remaining_count = stage_.request.tasks_size(); remaining_count > 0;) {
+            bool is_cancelled = false;
+            if (const auto result = WaitForResult(); !result) {
+                is_cancelled = context.IsCancelled();
+            } else if (--remaining_count > 0) {
+                is_cancelled = !writer.Write(*result);
+            } else {
+                writer.WriteLast(*result, {});
+            }
+            if (is_cancelled && stop_source_.request_stop()) {
+                stage_.worker.scheduler.PromoteCancelledTasks();
+            }
+        }
+    }
+
+private:
+    void SubmitTasks() {
+        const proto::RunTasksRequest& request = stage_.request;
+        std::vector<CpuScheduler::TaskFunction> functions;
+        for (const proto::Task& task : request.tasks()) {
+            functions.emplace_back([this, &task](ScheduledTask& scheduled_task) {
+                QueueResult(task, RunTask(stage_, task, scheduled_task));
+            });
+        }
+        stage_.worker.scheduler.SubmitTasks(request.user(),
+                                            std::format("{}/{}", request.query_id(), request.stage().stage_id()),
+                                            std::move(functions), stage_.stop_token);
+    }
+
+    void QueueResult(const proto::Task& task, proto::TaskResult result) {
+        result.set_task_index(task.task_index());
+        result.set_attempt_id(task.attempt_id());
+        const std::scoped_lock lock(mutex_);
+        results_.push_back(std::move(result));
+        result_queued_.notify_one();
+    }
+
+    std::optional<proto::TaskResult> WaitForResult() {
+        std::unique_lock lock(mutex_);
+        if (!result_queued_.wait_for(lock, kCancellationPollInterval, [this] { return !results_.empty(); })) {
+            return std::nullopt;
+        }
+        auto result = std::move(results_.front());
+        results_.pop_front();
+        return result;
+    }
+
+    std::stop_source stop_source_;
+    StageContext stage_;
+    std::mutex mutex_;
+    std::condition_variable result_queued_;
+    std::deque<proto::TaskResult> results_;
+};
+
+}  // namespace
+
+grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                                     grpc::ServerWriter<proto::TaskResult>* writer) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, worker_.config.security());
+        RunTasksCall(worker_, *request).RunTasks(*context, *writer);
+    });
+}
+
+grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
+                                           proto::ReleaseQueriesResponse* response) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, worker_.config.security());
+        for (const std::string& query_id : request->query_ids()) {
+            worker_.units.ReleaseQuery(query_id);
+        }
+    });
+}
+
+grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,
+                                                 const proto::FetchBatchesRequest* request,
+                                                 grpc::ServerWriter<proto::BatchList>* writer) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, worker_.config.security());
+        BatchStreamWriter stream(*writer);
+        if (request->has_upload()) {
+            const auto batches = worker_.inputs.GetUpload(request->user(), request->upload().digest());
+            for (uint64_t batch_index = 0; batch_index < batches->GetBatchCount(); ++batch_index) {
+                stream.WriteBatch(batches->ReadBatch(batch_index));
+            }
+        }
+        for (const proto::Unit& unit : request->units()) {
+            const auto output = worker_.units.GetOutput(request->query_id(), request->user(), unit);
+            for (const uint64_t batch_index : output->batch_indexes[unit.unit_id().partition_index()]) {
+                stream.WriteBatch(output->batches.ReadBatch(batch_index));
+            }
+        }
+        stream.FinishStream();
+    });
+}
+
+}  // namespace splitplan

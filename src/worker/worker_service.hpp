@@ -1,0 +1,35 @@
+// The gRPC services that a worker offers to other cluster nodes.
+#pragma once
+
+#include "proto/task.grpc.pb.h"
+#include "worker/worker_resources.hpp"
+
+namespace splitplan {
+
+/// Runs tasks for coordinators. Cancelling a RunTasks call cancels its tasks. Thread-safe.
+class WorkerService final : public proto::WorkerService::Service {
+public:
+    explicit WorkerService(WorkerResources& worker) : worker_(worker) {}
+
+    grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                          grpc::ServerWriter<proto::TaskResult>* writer) override;
+    grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
+                                proto::ReleaseQueriesResponse* response) override;
+
+private:
+    WorkerResources& worker_;
+};
+
+/// Serves the worker's retained units and cached uploads. Thread-safe.
+class WorkerExchangeService final : public proto::ExchangeService::Service {
+public:
+    explicit WorkerExchangeService(WorkerResources& worker) : worker_(worker) {}
+
+    grpc::Status FetchBatches(grpc::ServerContext* context, const proto::FetchBatchesRequest* request,
+                              grpc::ServerWriter<proto::BatchList>* writer) override;
+
+private:
+    WorkerResources& worker_;
+};
+
+}  // namespace splitplan
