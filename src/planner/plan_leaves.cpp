@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "planner/aggregate_finalizers.hpp"
 
 namespace splitplan {
 namespace {
@@ -111,6 +112,7 @@ duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& su
 
 void RegisterPlanLeaves(duckdb::DatabaseInstance& database) {
     duckdb::DBConfig::GetConfig(database).operator_extensions.push_back(duckdb::make_uniq<LeafExtension>());
+    RegisterAggregateFinalizers(database);
 }
 
 }  // namespace splitplan

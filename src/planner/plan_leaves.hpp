@@ -5,8 +5,9 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
 #include <optional>
+#include <vector>
 
-#include "proto/table.pb.h"
+#include "proto/plan.pb.h"
 
 namespace splitplan {
 
@@ -36,6 +37,9 @@ public:
     proto::TableSchema table;
     std::optional<uint64_t> at_snapshot_id;
     duckdb::vector<uint32_t> column_ids;  ///< Parallel to `bindings`.
+    /// Derived by the stage planner, which copies them to the StageScan. Not serialized.
+    std::vector<proto::ColumnRange> ranges;
+    std::vector<proto::KeyFilter> key_filters;
 
     [[nodiscard]] std::string GetName() const override { return "REMOTE_SCAN"; }
     void Serialize(duckdb::Serializer& serializer) const override;
@@ -45,6 +49,8 @@ public:
 class LogicalInput final : public LogicalLeaf {
 public:
     uint32_t input_id = 0;
+    /// Set by the stage planner, which copies it to the StageInput. Not serialized.
+    bool is_partitioned = false;
 
     [[nodiscard]] std::string GetName() const override { return "INPUT"; }
     void Serialize(duckdb::Serializer& serializer) const override;
@@ -53,7 +59,7 @@ public:
 /// Returns a LogicalInput with the bindings, types and estimated cardinality of `subtree`.
 duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& subtree, uint32_t input_id);
 
-/// Enables `database` to deserialize and copy plans that contain the leaves.
+/// Enables `database` to deserialize and copy plans that contain the leaves or decomposed aggregates.
 void RegisterPlanLeaves(duckdb::DatabaseInstance& database);
 
 }  // namespace splitplan

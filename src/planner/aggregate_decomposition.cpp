@@ -1,0 +1,212 @@
+#include "planner/aggregate_decomposition.hpp"
+
+#include <duckdb/planner/expression/bound_case_expression.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
+
+#include <string_view>
+#include <unordered_map>
+
+#include "base/error.hpp"
+#include "planner/aggregate_finalizers.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::BoundCastExpression;
+using duckdb::ExpressionType;
+using duckdb::LogicalTypeId;
+using duckdb::Value;
+
+enum class MergeRule : uint8_t { kNone, kSameFunction, kSum, kCount, kAverage, kFirst, kArgMin, kArgMax, kVariance };
+
+MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
+    using enum MergeRule;
+    static const std::unordered_map<std::string_view, MergeRule> kRules = {{"min", kSameFunction},
+                                                                           {"max", kSameFunction},
+                                                                           {"bool_and", kSameFunction},
+                                                                           {"bool_or", kSameFunction},
+                                                                           {"bit_and", kSameFunction},
+                                                                           {"bit_or", kSameFunction},
+                                                                           {"bit_xor", kSameFunction},
+                                                                           {"any_value", kSameFunction},
+                                                                           {"sum", kSum},
+                                                                           {"sum_no_overflow", kSum},
+                                                                           {"count_if", kSum},
+                                                                           {"countif", kSum},
+                                                                           {"count", kCount},
+                                                                           {"count_star", kCount},
+                                                                           {"avg", kAverage},
+                                                                           {"mean", kAverage},
+                                                                           {"first", kFirst},
+                                                                           {"arbitrary", kFirst},
+                                                                           {"last", kFirst},
+                                                                           {"arg_min", kArgMin},
+                                                                           {"argmin", kArgMin},
+                                                                           {"min_by", kArgMin},
+                                                                           {"arg_min_null", kArgMin},
+                                                                           {"arg_max", kArgMax},
+                                                                           {"argmax", kArgMax},
+                                                                           {"max_by", kArgMax},
+                                                                           {"arg_max_null", kArgMax},
+                                                                           {"var_pop", kVariance},
+                                                                           {"var_samp", kVariance},
+                                                                           {"variance", kVariance},
+                                                                           {"stddev", kVariance},
+                                                                           {"stddev_pop", kVariance},
+                                                                           {"stddev_samp", kVariance}};
+    const auto entry = kRules.find(aggregate.function.name);
+    if (entry == kRules.end() || aggregate.order_bys || aggregate.IsVolatile()) {
+        return kNone;
+    }
+    const auto& arguments = aggregate.children;
+    if (entry->second == kArgMin || entry->second == kArgMax) {
+        // Strings are excluded because min and arg_min apply collations differently.
+        const bool is_supported = arguments.size() == 2 && !aggregate.IsDistinct() &&
+                                  duckdb::TypeIsConstantSize(arguments[1]->return_type.InternalType());
+        return is_supported ? entry->second : kNone;
+    }
+    const bool is_temporal_average = entry->second == kAverage && aggregate.return_type.id() != LogicalTypeId::DOUBLE;
+    return arguments.size() > 1 || is_temporal_average ? kNone : entry->second;
+}
+
+ExpressionPointer MakeIsPositive(ExpressionPointer number) {
+    auto zero = MakeConstant(Value::Numeric(number->return_type, 0));
+    return MakeComparison(ExpressionType::COMPARE_GREATERTHAN, std::move(number), std::move(zero));
+}
+
+}  // namespace
+
+bool IsDecomposable(const duckdb::Expression& expression) {
+    return IsDecomposableOverDisjointValues(expression) &&
+           !expression.Cast<duckdb::BoundAggregateExpression>().IsDistinct();
+}
+
+bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression) {
+    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE &&
+           GetMergeRule(expression.Cast<duckdb::BoundAggregateExpression>()) != MergeRule::kNone;
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeAggregate(const duckdb::Expression& expression) {
+    return BoundCastExpression::AddCastToType(context_, BuildResult(expression.Cast<Aggregate>()),
+                                              expression.return_type);
+}
+
+ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {
+    const auto& name = source.function.name;
+    switch (GetMergeRule(source)) {
+        case MergeRule::kSameFunction:
+            return AddMerge(name, MakeExpressionList(AddPartial(source, name)));
+        case MergeRule::kSum:
+            return SumPartials(source, "sum");
+        case MergeRule::kCount:
+            return DecomposeCount(source);
+        case MergeRule::kAverage:
+            return DecomposeAverage(source);
+        case MergeRule::kFirst:
+            return DecomposeFirst(source);
+        case MergeRule::kArgMin:
+            return DecomposeArgumentOfExtremum(source, "min");
+        case MergeRule::kArgMax:
+            return DecomposeArgumentOfExtremum(source, "max");
+        case MergeRule::kVariance:
+            return DecomposeVariance(source);
+        case MergeRule::kNone:
+            break;
+    }
+    throw Error(ErrorCode::kInternal, "the aggregate {} is not decomposable", name);
+}
+
+ExpressionPointer AggregateDecomposer::AddPartial(const Aggregate& source, const std::string& name,
+                                                  ExpressionList arguments, ExpressionPointer condition) {
+    auto partial = BindAggregateCall(context_, name, std::move(arguments));
+    partial->aggr_type = source.aggr_type;
+    if (source.filter && condition) {
+        partial->filter = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(
+            ExpressionType::CONJUNCTION_AND, source.filter->Copy(), std::move(condition));
+    } else {
+        partial->filter = source.filter ? source.filter->Copy() : std::move(condition);
+    }
+    return AddOutputColumn(partial_aggregates, partial_index_, std::move(partial));
+}
+
+ExpressionPointer AggregateDecomposer::AddPartial(const Aggregate& source, const std::string& name) {
+    return AddPartial(source, name, CopyExpressions(source.children));
+}
+
+ExpressionPointer AggregateDecomposer::AddMerge(const std::string& name, ExpressionList arguments,
+                                                ExpressionPointer filter) {
+    auto merge = BindAggregateCall(context_, name, std::move(arguments));
+    merge->filter = std::move(filter);
+    return AddOutputColumn(merge_aggregates, merge_index_, std::move(merge));
+}
+
+ExpressionPointer AggregateDecomposer::SumPartials(const Aggregate& source, const std::string& partial_name) {
+    return AddMerge("sum", MakeExpressionList(AddPartial(source, partial_name)));
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeCount(const Aggregate& source) {
+    auto total = SumPartials(source, source.children.empty() ? "count_star" : "count");
+    auto count =
+        duckdb::make_uniq<duckdb::BoundOperatorExpression>(ExpressionType::OPERATOR_COALESCE, LogicalTypeId::BIGINT);
+    count->children =
+        MakeExpressionList(BoundCastExpression::AddCastToType(context_, std::move(total), LogicalTypeId::BIGINT),
+                           MakeConstant(Value::BIGINT(0)));
+    return count;
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeAverage(const Aggregate& source) {
+    auto arguments = MakeExpressionList(SumPartials(source, "sum"));
+    arguments.push_back(DecomposeCount(source));
+    const auto argument_type = source.children[0]->return_type.InternalType();
+    if (argument_type == duckdb::PhysicalType::DOUBLE) {
+        return BindScalarCall(context_, "/", std::move(arguments));
+    }
+    arguments.push_back(MakeConstant(Value::BOOLEAN(argument_type != duckdb::PhysicalType::INT16)));
+    return BindScalarCall(context_, kFinalizeAverageName, std::move(arguments));
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeFirst(const Aggregate& source) {
+    // first and last do not skip NULL, so the NULL of an empty subset must not reach the merge.
+    auto has_rows = MakeIsPositive(AddPartial(source, "count_star", {}));
+    const auto& name = source.function.name;
+    return AddMerge(name, MakeExpressionList(AddPartial(source, name)), std::move(has_rows));
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeArgumentOfExtremum(const Aggregate& source,
+                                                                   const std::string& extremum_name) {
+    const auto& name = source.function.name;
+    auto is_candidate = name.ends_with("_null") ? nullptr : MakeIsNotNull(source.children[0]->Copy());
+    auto arguments = MakeExpressionList(AddPartial(source, name));
+    arguments.push_back(
+        AddPartial(source, extremum_name, MakeExpressionList(source.children[1]->Copy()), std::move(is_candidate)));
+    return AddMerge(name, std::move(arguments));
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeVariance(const Aggregate& source) {
+    ExpressionList moments;
+    for (const char* partial_name : {"count", "avg", "var_pop"}) {
+        moments.push_back(
+            BoundCastExpression::AddCastToType(context_, AddPartial(source, partial_name), LogicalTypeId::DOUBLE));
+    }
+    auto has_rows = MakeIsPositive(AddPartial(source, "count"));
+    auto moment_list = AddMerge("list", MakeExpressionList(BindScalarCall(context_, "array_value", std::move(moments))),
+                                std::move(has_rows));
+    auto squared_deviation = BindScalarCall(context_, kMergeMomentsName, MakeExpressionList(std::move(moment_list)));
+
+    const auto& name = source.function.name;
+    auto divisor = DecomposeCount(source);
+    if (!name.ends_with("_pop")) {
+        divisor = BindScalarCall(context_, "-", MakeExpressionList(std::move(divisor), MakeConstant(Value::BIGINT(1))));
+    }
+    auto result = BindScalarCall(context_, "/", MakeExpressionList(std::move(squared_deviation), divisor->Copy()));
+    if (name.starts_with("stddev")) {
+        result = BindScalarCall(context_, "sqrt", MakeExpressionList(std::move(result)));
+    }
+    return duckdb::make_uniq<duckdb::BoundCaseExpression>(
+        MakeIsPositive(std::move(divisor)), std::move(result),
+        MakeConstant(Value(duckdb::LogicalType(LogicalTypeId::DOUBLE))));
+}
+
+}  // namespace splitplan

@@ -1,0 +1,17 @@
+// Scalar functions that compute an aggregate's result from merged partial results where SQL arithmetic is too inexact.
+#pragma once
+
+#include <duckdb/main/database.hpp>
+
+namespace splitplan {
+
+/// (sum HUGEINT or DECIMAL(38, s), count BIGINT, uses_long_double BOOLEAN) -> DOUBLE. Rounds as DuckDB's avg does: in
+/// double precision for 16-bit arguments, and in extended precision for wider ones.
+inline constexpr const char* kFinalizeAverageName = "__splitplan_finalize_avg";
+
+/// (list of [count, mean, population variance]) -> DOUBLE. Returns the sum of squared deviations from the overall mean.
+inline constexpr const char* kMergeMomentsName = "__splitplan_merge_moments";
+
+void RegisterAggregateFinalizers(duckdb::DatabaseInstance& database);
+
+}  // namespace splitplan
