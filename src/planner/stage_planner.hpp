@@ -4,6 +4,7 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "proto/plan.pb.h"
@@ -15,9 +16,15 @@ struct StagePlannerOptions {
     /// Returns the row count of the segments that match `scan.ranges`. It is called for every scan, so it is also where
     /// the caller checks grants and schemas; its exceptions propagate.
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
+    /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
+    std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
     uint32_t worker_count = 1;
     /// A join shuffles both sides if neither is estimated to fit in this size.
     uint64_t max_broadcast_bytes = 256 << 20;
+    /// An operator that can be partitioned runs in one task if its input is estimated at no more rows than this.
+    uint64_t max_gather_rows = 250'000;
+    /// A median of more estimated rows is computed from sorted value counts, which can spill to disk.
+    uint64_t max_in_memory_median_rows = 8'000'000;
 };
 
 /// Validates the untrusted `plan` and divides it. Requires an active transaction. Throws INVALID_PLAN.
