@@ -1,0 +1,91 @@
+"""The options and the set-up that the benchmarks share."""
+
+import argparse
+import os
+import tempfile
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.freight.dataset import FreightDataset
+from bench.freight.reference import ReferenceDatabase
+from bench.peer.duckdb_peer import create_peer_database
+from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster
+
+
+@dataclass
+class Testbed:
+    dataset: FreightDataset
+    cluster: LocalCluster
+    peer_database_path: Path
+    reference: ReferenceDatabase
+    server_cores: set[int]
+    client_cores: set[int]
+
+
+def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    server_core_count = min(8, max(1, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--row-count", type=int, default=100_000_000, help="rows of the shipments table")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the data and the traffic")
+    parser.add_argument("--server-cores", type=int, default=server_core_count, help="cores of the cluster or the peer")
+    parser.add_argument("--workers", type=int, default=2, help="worker processes")
+    parser.add_argument("--worker-cache-memory", help="passed to `splitplan cluster up`")
+    parser.add_argument("--unclustered", action="store_true", help="store shipments in arrival order in both systems")
+    parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="keeps generated files")
+    return parser
+
+
+def get_cpu_seconds(pids: Iterable[int]) -> float:
+    """Sums the processes' CPU clocks. The clock id is the one that clock_getcpuclockid(3) returns on Linux."""
+    return sum(time.clock_gettime((~pid << 3) | 2) for pid in pids)
+
+
+@contextmanager
+def restrict_cores(cores: set[int]) -> Iterator[None]:
+    """Restricts the calling thread, and the threads and processes that it starts, to `cores`."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
+
+
+@contextmanager
+def report_duration(step_name: str) -> Iterator[None]:
+    start_time = time.monotonic()
+    yield
+    print(f"{step_name}: {time.monotonic() - start_time:.1f} s", flush=True)
+
+
+@contextmanager
+def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
+    """Loads the same data into a cluster, the peer's database file and the reference database."""
+    all_cores = os.sched_getaffinity(0)
+    server_cores = set(sorted(all_cores)[: options.server_cores])
+    dataset = FreightDataset(options.data_directory, options.row_count, options.seed)
+    print(
+        f"row_count={options.row_count} seed={options.seed} server_cores={len(server_cores)} workers={options.workers}"
+    )
+    with report_duration("Generate the data"):
+        dataset.generate_tables()
+        dataset.generate_daily_plan()
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=dataset.directory)))
+        os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
+        up_arguments = ["--workers", options.workers]
+        if options.worker_cache_memory:
+            up_arguments += ["--worker-cache-memory", options.worker_cache_memory]
+        with restrict_cores(server_cores):
+            cluster = stack.enter_context(run_cluster(directory / "cluster", *up_arguments))
+        with report_duration("Load the cluster"):
+            dataset.load_tables(cluster, not options.unclustered)
+        with report_duration("Load the peer"):
+            create_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
+        client_cores = all_cores - server_cores or all_cores
+        yield Testbed(
+            dataset, cluster, directory / "peer.duckdb", ReferenceDatabase(dataset), server_cores, client_cores
+        )
