@@ -1,40 +1,79 @@
 // A coordinator's handle on the layered database: the catalog's head and pins, and the manifests in the object store.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
+#include "base/periodic_task.hpp"
+#include "catalog/catalog.hpp"
 #include "object_store/object_store.hpp"
 #include "rpc/channel.hpp"
-#include "storage/snapshot.hpp"
+#include "storage/batched_call.hpp"
+#include "storage/commit_log.hpp"
+#include "storage/pinned_snapshot.hpp"
 
 namespace splitplan {
 
-/// Thread-safe.
+/// Initializes an empty catalog on first use if the object store holds no commit records. Methods throw UNAVAILABLE
+/// if the catalog lacks a commit that has a record. Thread-safe.
 class Database {
 public:
     Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
              const std::string& node_name = "coordinator");
     ~Database();
 
-    /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a transaction.
-    std::shared_ptr<const Snapshot> PinHead();
+    /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read.
+    SnapshotPointer PinHead() { return head_call_.GetResult(); }
     /// Throws SNAPSHOT_NOT_FOUND if `snapshot_id` is above the head or below the garbage collection horizon.
-    std::shared_ptr<const Snapshot> PinSnapshot(uint64_t snapshot_id);
+    SnapshotPointer PinSnapshot(uint64_t snapshot_id);
+    /// Stops protecting the snapshots that this process no longer uses. Also runs in the background.
+    void AdvancePin();
+    /// Throws SNAPSHOT_EXPIRED if garbage collection passed `snapshot_id`, which a pinned snapshot suffers only if
+    /// this process could not renew its lease.
+    void CheckRetained(uint64_t snapshot_id);
 
     /// Creates a pin that a client holds across calls and coordinators.
     proto::Pin CreateClientPin(const Snapshot& snapshot, const std::string& user);
-    /// Throws SNAPSHOT_EXPIRED if `pin` has expired or does not belong to `user`.
-    std::shared_ptr<const Snapshot> OpenClientPin(const proto::Pin& pin, const std::string& user);
+    /// Both throw SNAPSHOT_EXPIRED if `pin` has expired or does not belong to `user`.
+    SnapshotPointer OpenClientPin(const proto::Pin& pin, const std::string& user);
     void RenewClientPin(const proto::Pin& pin, const std::string& user);
+    /// Does nothing if `pin` has expired or does not belong to `user`.
     void ReleaseClientPin(const proto::Pin& pin, const std::string& user);
 
     /// Returns the retained snapshots in ascending order.
     std::vector<proto::SnapshotDescription> ListSnapshots();
 
+    /// Makes sure that `head` has a commit record. Throws UNAVAILABLE if the catalog is behind the commit log or
+    /// fenced.
+    void VerifyHead(const proto::CommitRecord& head);
+
+    Catalog& GetCatalog() { return catalog_; }
+    ObjectStore& GetObjectStore() { return object_store_; }
+    ManifestStore& GetManifests() { return manifests_; }
+    CommitLog& GetCommitLog() { return commit_log_; }
+    /// Returns the name under which this process holds pins and writer leases.
+    [[nodiscard]] const std::string& GetHolder() const { return holder_; }
+
 private:
-    struct State;
-    std::unique_ptr<State> state_;
+    SnapshotPointer ReadHead();
+    SnapshotPointer OpenHead(const proto::CommitRecord& record);
+    /// Throws UNAVAILABLE unless the catalog's head has reached `position`.
+    void CheckCatalogReached(const LogPosition& position);
+    bool HoldsClientPin(const proto::Pin& pin, const std::string& user);
+    [[noreturn]] void ThrowSnapshotExpired(uint64_t snapshot_id);
+
+    std::string holder_;
+    Catalog catalog_;
+    ObjectStore& object_store_;
+    ManifestStore manifests_;
+    CommitLog commit_log_;
+    NodePin node_pin_;
+    SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
+    std::atomic<bool> is_catalog_stale_ = false;
+    BatchedCall<SnapshotPointer> head_call_;
+    PeriodicTask pin_task_;
+    PeriodicTask verification_task_;
 };
 
 }  // namespace splitplan

@@ -1,0 +1,188 @@
+#include "catalog/catalog.hpp"
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+using etcdserverpb::Compare;
+using etcdserverpb::KeyValue;
+
+constexpr uint32_t kDefaultLeaseTtlSeconds = 60;
+/// Each record takes two of the 128 operations that etcd allows in a transaction.
+constexpr size_t kRecordsPerTransaction = 64;
+
+constexpr const char* kDatabasePrefix = "database/";
+constexpr const char* kHeadKey = "database/head";
+constexpr const char* kHorizonKey = "database/horizon";
+constexpr const char* kHistoryPrefix = "database/history/";
+constexpr const char* kBatchPrefix = "database/batches/";
+constexpr const char* kWriterPrefix = "database/writers/";
+constexpr const char* kPinPrefix = "database/pins/";
+
+/// The bytewise order of the results equals the numeric order.
+std::string EncodeId(uint64_t snapshot_id) { return std::format("{:020}", snapshot_id); }
+
+std::string MakeHistoryKey(uint64_t snapshot_id) { return kHistoryPrefix + EncodeId(snapshot_id); }
+
+std::string MakeWriterKey(LeaseId lease_id) { return std::format("{}{:016x}", kWriterPrefix, lease_id); }
+
+std::string MakePinKey(const PinKey& pin) {
+    return std::format("{}{}/{:016x}", kPinPrefix, EncodeId(pin.snapshot_id), pin.lease_id);
+}
+
+proto::CommitRecord ParseRecord(const KeyValue& entry) {
+    proto::CommitRecord record;
+    if (!record.ParseFromString(entry.value())) {
+        throw Error(ErrorCode::kCorruptObject, "catalog key={} does not hold a commit record", entry.key());
+    }
+    return record;
+}
+
+void PutRecord(EtcdTransaction& transaction, const proto::CommitRecord& record) {
+    const std::string value = record.SerializeAsString();
+    transaction.PutValue(MakeHistoryKey(record.snapshot().snapshot_id()), value);
+    if (!record.batch_id().empty()) {
+        transaction.PutValue(kBatchPrefix + record.batch_id(), value);
+    }
+}
+
+void DeleteRecord(EtcdTransaction& transaction, const proto::CommitRecord& record) {
+    transaction.DeleteRange({.begin = MakeHistoryKey(record.snapshot().snapshot_id())});
+    transaction.DeleteRange({.begin = kBatchPrefix + record.batch_id()});
+}
+
+}  // namespace
+
+Catalog::Catalog(const proto::CatalogConfig& config, ChannelPool& channels)
+    : client_(config, channels),
+      lease_ttl_(config.lease_ttl_seconds() == 0 ? kDefaultLeaseTtlSeconds : config.lease_ttl_seconds()) {}
+
+HeadState Catalog::ReadHead(const PinKey& pin) {
+    return std::make_from_tuple<HeadState>(ReadRecordAndLease(kHeadKey, MakePinKey(pin)));
+}
+
+void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon) {
+    EtcdTransaction transaction;
+    transaction.RequireAbsent({.begin = kHeadKey})
+        .PutValue(kHeadKey, head.SerializeAsString())
+        .PutValue(kHorizonKey, EncodeId(horizon));
+    PutRecord(transaction, head);
+    client_.RunTransaction(transaction);
+}
+
+bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id) {
+    EtcdTransaction transaction;
+    transaction.RequireValue(kHeadKey, Compare::EQUAL, parent.SerializeAsString())
+        .RequireAbsent({.begin = kBatchPrefix + record.batch_id()})
+        .RequirePresent(MakeWriterKey(writer_lease_id))
+        .PutValue(kHeadKey, record.SerializeAsString())
+        .DeleteRange({.begin = MakeWriterKey(writer_lease_id)});
+    PutRecord(transaction, record);
+    return client_.RunTransaction(transaction).succeeded();
+}
+
+void Catalog::ClearDatabase() {
+    client_.RunTransaction(EtcdTransaction().DeleteRange(MakePrefixRange(kDatabasePrefix)));
+}
+
+std::optional<proto::CommitRecord> Catalog::FindRecord(uint64_t snapshot_id) {
+    std::optional<proto::CommitRecord> record;
+    client_.ScanRange({.begin = MakeHistoryKey(snapshot_id)}, [&](const KeyValue& entry) {
+        record = ParseRecord(entry);
+        return false;
+    });
+    return record;
+}
+
+void Catalog::ScanHistory(uint64_t first_snapshot_id, const std::function<bool(const proto::CommitRecord&)>& visit) {
+    client_.ScanRange({.begin = MakeHistoryKey(first_snapshot_id), .end = MakePrefixRange(kHistoryPrefix).end},
+                      [&](const KeyValue& entry) { return visit(ParseRecord(entry)); });
+}
+
+void Catalog::InsertRecords(std::span<const proto::CommitRecord> records) { ApplyInBatches(records, PutRecord); }
+
+void Catalog::DeleteRecords(std::span<const proto::CommitRecord> records) { ApplyInBatches(records, DeleteRecord); }
+
+void Catalog::RegisterWriter(LeaseId lease_id, const std::string& holder) {
+    client_.PutValue(MakeWriterKey(lease_id), holder, lease_id);
+}
+
+std::unique_ptr<RenewedLease> Catalog::CreateWriter(const std::string& holder) {
+    auto lease = std::make_unique<RenewedLease>(client_, lease_ttl_);
+    RegisterWriter(lease->GetId(), holder);
+    return lease;
+}
+
+void Catalog::DeregisterWriter(LeaseId lease_id) {
+    client_.RunTransaction(EtcdTransaction().DeleteRange({.begin = MakeWriterKey(lease_id)}));
+}
+
+std::optional<std::string> Catalog::FindWriterHolder(LeaseId lease_id) {
+    return client_.GetValue(MakeWriterKey(lease_id));
+}
+
+std::set<LeaseId> Catalog::ListWriters() {
+    std::set<LeaseId> lease_ids;
+    client_.ScanRange(MakePrefixRange(kWriterPrefix), [&](const KeyValue& entry) {
+        lease_ids.insert(entry.lease());
+        return true;
+    });
+    return lease_ids;
+}
+
+WriteState Catalog::ReadWriteState(const std::string& batch_id, LeaseId writer_lease_id) {
+    return std::make_from_tuple<WriteState>(
+        ReadRecordAndLease(kBatchPrefix + batch_id, MakeWriterKey(writer_lease_id)));
+}
+
+bool Catalog::CreatePin(const PinKey& pin, const std::string& holder) {
+    EtcdTransaction transaction;
+    transaction.RequireValue(kHorizonKey, Compare::LESS, EncodeId(pin.snapshot_id + 1))
+        .PutValue(MakePinKey(pin), holder, pin.lease_id);
+    return client_.RunTransaction(transaction).succeeded();
+}
+
+std::optional<std::string> Catalog::FindPinHolder(const PinKey& pin) { return client_.GetValue(MakePinKey(pin)); }
+
+std::vector<PinEntry> Catalog::ListPins() {
+    std::vector<PinEntry> pins;
+    client_.ScanRange(MakePrefixRange(kPinPrefix), [&](const KeyValue& entry) {
+        pins.emplace_back(std::stoull(entry.key().substr(std::string_view(kPinPrefix).size())), entry.value());
+        return true;
+    });
+    return pins;
+}
+
+uint64_t Catalog::ReadHorizon() { return std::stoull(client_.GetValue(kHorizonKey).value_or("0")); }
+
+bool Catalog::AdvanceHorizon(uint64_t horizon) {
+    EtcdTransaction transaction;
+    transaction.RequireValue(kHorizonKey, Compare::LESS, EncodeId(horizon))
+        .RequireAbsent({.begin = kPinPrefix, .end = kPinPrefix + EncodeId(horizon)})
+        .PutValue(kHorizonKey, EncodeId(horizon));
+    return client_.RunTransaction(transaction).succeeded();
+}
+
+void Catalog::ApplyInBatches(std::span<const proto::CommitRecord> records, const RecordOperation& add_operations) {
+    while (!records.empty()) {
+        const auto batch = records.first(std::min(records.size(), kRecordsPerTransaction));
+        EtcdTransaction transaction;
+        for (const auto& record : batch) {
+            add_operations(transaction, record);
+        }
+        client_.RunTransaction(transaction);
+        records = records.subspan(batch.size());
+    }
+}
+
+std::pair<std::optional<proto::CommitRecord>, bool> Catalog::ReadRecordAndLease(const std::string& record_key,
+                                                                                const std::string& leased_key) {
+    const auto response =
+        client_.RunTransaction(EtcdTransaction().ReadRange({.begin = record_key}).ReadRange({.begin = leased_key}));
+    const auto& records = response.responses().at(0).response_range().kvs();
+    return {records.empty() ? std::nullopt : std::optional(ParseRecord(records[0])),
+            !response.responses().at(1).response_range().kvs().empty()};
+}
+
+}  // namespace splitplan

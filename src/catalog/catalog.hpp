@@ -1,0 +1,97 @@
+// The database's mutable state: head, history, batch ids, writer leases, pins and garbage collection horizon.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/etcd_client.hpp"
+#include "catalog/renewed_lease.hpp"
+#include "proto/manifest.pb.h"
+
+namespace splitplan {
+
+struct PinKey {
+    uint64_t snapshot_id = 0;
+    LeaseId lease_id = 0;
+
+    bool operator==(const PinKey&) const = default;
+};
+
+struct PinEntry {
+    uint64_t snapshot_id = 0;
+    std::string holder;
+};
+
+struct HeadState {
+    std::optional<proto::CommitRecord> head;  ///< Absent if the catalog is empty.
+    bool has_pin = false;
+};
+
+struct WriteState {
+    std::optional<proto::CommitRecord> committed_batch;
+    bool is_writer_alive = false;
+};
+
+/// Invariant: no pin lies below the horizon, and the horizon never decreases. A pin therefore protects its snapshot
+/// and every later one. Thread-safe.
+class Catalog {
+public:
+    Catalog(const proto::CatalogConfig& config, ChannelPool& channels);
+
+    EtcdClient& GetClient() { return client_; }
+    [[nodiscard]] std::chrono::seconds GetLeaseTtl() const { return lease_ttl_; }
+
+    /// Reads the head and the existence of `pin` at one revision.
+    HeadState ReadHead(const PinKey& pin = {});
+    /// Sets the head and the horizon, unless the catalog already has a head.
+    void InitializeHead(const proto::CommitRecord& head, uint64_t horizon);
+    /// Makes `record` the head if `parent` is the head, its batch id is absent and the writer is registered.
+    /// Deregisters the writer. A false result can follow a successful attempt whose reply was lost.
+    bool SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id);
+    /// Deletes everything that this class stores.
+    void ClearDatabase();
+
+    std::optional<proto::CommitRecord> FindRecord(uint64_t snapshot_id);
+    /// Visits the records from `first_snapshot_id` in ascending order, until `visit` returns false.
+    void ScanHistory(uint64_t first_snapshot_id, const std::function<bool(const proto::CommitRecord&)>& visit);
+    /// Both apply to the records' history entries and batch ids.
+    void InsertRecords(std::span<const proto::CommitRecord> records);
+    void DeleteRecords(std::span<const proto::CommitRecord> records);
+
+    void RegisterWriter(LeaseId lease_id, const std::string& holder);
+    /// Registers a writer for the lifetime of the result.
+    std::unique_ptr<RenewedLease> CreateWriter(const std::string& holder);
+    void DeregisterWriter(LeaseId lease_id);
+    std::optional<std::string> FindWriterHolder(LeaseId lease_id);
+    std::set<LeaseId> ListWriters();
+    /// Reads the batch id and the writer's registration at one revision.
+    WriteState ReadWriteState(const std::string& batch_id, LeaseId writer_lease_id);
+
+    /// Returns false if the snapshot lies below the horizon.
+    bool CreatePin(const PinKey& pin, const std::string& holder);
+    std::optional<std::string> FindPinHolder(const PinKey& pin);
+    /// Returns the pins in ascending order of snapshot_id.
+    std::vector<PinEntry> ListPins();
+
+    uint64_t ReadHorizon();
+    /// Returns false if a pin lies below `horizon` or the horizon has already reached it.
+    bool AdvanceHorizon(uint64_t horizon);
+
+private:
+    using RecordOperation = std::function<void(EtcdTransaction&, const proto::CommitRecord&)>;
+
+    void ApplyInBatches(std::span<const proto::CommitRecord> records, const RecordOperation& add_operations);
+    /// Returns the record at `record_key` and whether `leased_key` exists.
+    std::pair<std::optional<proto::CommitRecord>, bool> ReadRecordAndLease(const std::string& record_key,
+                                                                           const std::string& leased_key);
+
+    EtcdClient client_;
+    std::chrono::seconds lease_ttl_;
+};
+
+}  // namespace splitplan

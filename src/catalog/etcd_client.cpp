@@ -1,0 +1,193 @@
+#include "catalog/etcd_client.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.hpp"
+#include "proto/etcd.grpc.pb.h"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using etcdserverpb::Compare;
+
+constexpr auto kReadTimeout = 300ms;
+constexpr auto kWriteTimeout = 1500ms;
+constexpr auto kFailoverTimeout = 10s;
+constexpr auto kBackoff = 50ms;
+constexpr int64_t kPageKeyCount = 1000;
+
+etcdserverpb::LeaseRequest MakeLeaseRequest(LeaseId lease_id) {
+    etcdserverpb::LeaseRequest request;
+    request.set_id(lease_id);
+    return request;
+}
+
+template <typename Message>
+Message& SetRange(Message& message, const KeyRange& range) {
+    message.set_key(range.begin);
+    message.set_range_end(range.end);
+    return message;
+}
+
+}  // namespace
+
+KeyRange MakePrefixRange(const std::string& prefix) {
+    KeyRange range{.begin = prefix, .end = prefix};
+    ++range.end.back();
+    return range;
+}
+
+EtcdTransaction& EtcdTransaction::RequireAbsent(const KeyRange& range) {
+    SetRange(*request_.add_compare(), range).set_version(0);
+    return *this;
+}
+
+EtcdTransaction& EtcdTransaction::RequirePresent(const std::string& key) {
+    Compare& compare = SetRange(*request_.add_compare(), {.begin = key});
+    compare.set_result(Compare::GREATER);
+    compare.set_version(0);
+    return *this;
+}
+
+EtcdTransaction& EtcdTransaction::RequireValue(const std::string& key, Compare::CompareResult result,
+                                               const std::string& value) {
+    Compare& compare = SetRange(*request_.add_compare(), {.begin = key});
+    compare.set_target(Compare::VALUE);
+    compare.set_result(result);
+    compare.set_value(value);
+    return *this;
+}
+
+EtcdTransaction& EtcdTransaction::ReadRange(const KeyRange& range, int64_t limit) {
+    SetRange(*request_.add_success()->mutable_request_range(), range).set_limit(limit);
+    return *this;
+}
+
+EtcdTransaction& EtcdTransaction::PutValue(const std::string& key, const std::string& value, LeaseId lease_id) {
+    auto& put = *request_.add_success()->mutable_request_put();
+    put.set_key(key);
+    put.set_value(value);
+    put.set_lease(lease_id);
+    return *this;
+}
+
+EtcdTransaction& EtcdTransaction::DeleteRange(const KeyRange& range) {
+    SetRange(*request_.add_success()->mutable_request_delete_range(), range);
+    return *this;
+}
+
+struct EtcdClient::Member {
+    std::string address;
+    std::unique_ptr<etcdserverpb::KV::Stub> values;
+    std::unique_ptr<etcdserverpb::Lease::Stub> leases;
+};
+
+EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels) {
+    if (config.endpoints().empty()) {
+        throw Error(ErrorCode::kInvalidArgument, "catalog.endpoints is empty; list the host:port of each member");
+    }
+    for (const auto& address : config.endpoints()) {
+        const auto channel = channels.GetChannel(address);
+        members_.emplace_back(address, etcdserverpb::KV::NewStub(channel), etcdserverpb::Lease::NewStub(channel));
+    }
+}
+
+EtcdClient::~EtcdClient() = default;
+
+etcdserverpb::TxnResponse EtcdClient::RunTransaction(const EtcdTransaction& transaction) {
+    const auto& request = transaction.GetRequest();
+    const bool is_read_only = std::ranges::all_of(request.success(), &etcdserverpb::RequestOp::has_request_range);
+    etcdserverpb::TxnResponse response;
+    const auto attempt = [&](Member& member, grpc::ClientContext& context) {
+        return member.values->Txn(&context, request, &response);
+    };
+    if (!CallWithFailover(is_read_only ? kReadTimeout : kWriteTimeout, attempt)) {
+        throw Error(ErrorCode::kLeaseExpired, "a catalog lease expired before its first use; repeat the operation");
+    }
+    return response;
+}
+
+std::optional<std::string> EtcdClient::GetValue(const std::string& key) {
+    std::optional<std::string> value;
+    ScanRange({.begin = key}, [&](const etcdserverpb::KeyValue& entry) {
+        value = entry.value();
+        return false;
+    });
+    return value;
+}
+
+void EtcdClient::PutValue(const std::string& key, const std::string& value, LeaseId lease_id) {
+    RunTransaction(EtcdTransaction().PutValue(key, value, lease_id));
+}
+
+void EtcdClient::ScanRange(KeyRange range, const std::function<bool(const etcdserverpb::KeyValue&)>& visit) {
+    while (true) {
+        const auto response = RunTransaction(EtcdTransaction().ReadRange(range, kPageKeyCount));
+        const auto& page = response.responses().at(0).response_range();
+        if (!std::ranges::all_of(page.kvs(), visit) || !page.more()) {
+            return;
+        }
+        range.begin = page.kvs().rbegin()->key() + '\0';
+    }
+}
+
+LeaseId EtcdClient::GrantLease(std::chrono::seconds ttl) {
+    etcdserverpb::LeaseGrantRequest request;
+    request.set_ttl(ttl.count());
+    etcdserverpb::LeaseResponse response;
+    CallWithFailover(kWriteTimeout, [&](Member& member, grpc::ClientContext& context) {
+        return member.leases->LeaseGrant(&context, request, &response);
+    });
+    return response.id();
+}
+
+bool EtcdClient::RenewLease(LeaseId lease_id) {
+    etcdserverpb::LeaseResponse response;
+    CallWithFailover(kReadTimeout, [&](Member& member, grpc::ClientContext& context) {
+        const auto stream = member.leases->LeaseKeepAlive(&context);
+        stream->WriteLast(MakeLeaseRequest(lease_id), {});
+        stream->Read(&response);
+        return stream->Finish();
+    });
+    return response.ttl() > 0;
+}
+
+void EtcdClient::RevokeLease(LeaseId lease_id) {
+    CallWithFailover(kWriteTimeout, [&](Member& member, grpc::ClientContext& context) {
+        etcdserverpb::LeaseResponse response;
+        return member.leases->LeaseRevoke(&context, MakeLeaseRequest(lease_id), &response);
+    });
+}
+
+bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt) {
+    const auto deadline = std::chrono::steady_clock::now() + kFailoverTimeout;
+    for (size_t attempt_count = 1;; ++attempt_count) {
+        size_t index = current_index_;
+        Member& member = members_[index];
+        grpc::ClientContext context;
+        context.set_deadline(gpr_time_from_millis(attempt_timeout.count(), GPR_TIMESPAN));
+        context.AddMetadata("hasleader", "true");  // A member without a leader then fails at once.
+        const grpc::Status status = attempt(member, context);
+        if (status.ok() || status.error_code() == grpc::StatusCode::NOT_FOUND) {
+            return status.ok();
+        }
+        if (status.error_code() == grpc::StatusCode::INVALID_ARGUMENT) {
+            throw Error(ErrorCode::kInternal, "the catalog refused a request: {}", status.error_message());
+        }
+        current_index_.compare_exchange_strong(index, (index + 1) % members_.size());
+        if (!has_retries_ || std::chrono::steady_clock::now() > deadline) {
+            throw Error(ErrorCode::kUnavailable,
+                        "no catalog member answered (address={}: {}); a majority of the members must be reachable",
+                        member.address, status.error_message());
+        }
+        if (status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED) {
+            attempt_timeout += attempt_timeout / 2;
+        } else if (attempt_count % members_.size() == 0) {
+            std::this_thread::sleep_for(kBackoff);
+        }
+    }
+}
+
+}  // namespace splitplan

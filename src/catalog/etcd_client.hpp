@@ -1,0 +1,85 @@
+// Linearizable transactions and leases on an etcd cluster.
+#pragma once
+
+#include <grpcpp/client_context.h>
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/config.pb.h"
+#include "proto/etcd.pb.h"
+#include "rpc/channel.hpp"
+
+namespace splitplan {
+
+using LeaseId = int64_t;
+
+/// The keys in [begin, end), or `begin` alone if `end` is empty.
+struct KeyRange {
+    std::string begin;
+    std::string end;
+};
+
+/// Returns the range of the keys that start with `prefix`, which must end with an ASCII character.
+KeyRange MakePrefixRange(const std::string& prefix);
+
+/// Builds a transaction whose operations apply atomically if all of its conditions hold.
+class EtcdTransaction {
+public:
+    EtcdTransaction& RequireAbsent(const KeyRange& range);
+    EtcdTransaction& RequirePresent(const std::string& key);
+    /// Requires that `key` exists and that its value compares with `value`, bytewise, as `result`.
+    EtcdTransaction& RequireValue(const std::string& key, etcdserverpb::Compare::CompareResult result,
+                                  const std::string& value);
+
+    EtcdTransaction& ReadRange(const KeyRange& range, int64_t limit = 0);
+    EtcdTransaction& PutValue(const std::string& key, const std::string& value, LeaseId lease_id = 0);
+    EtcdTransaction& DeleteRange(const KeyRange& range);
+
+    [[nodiscard]] const etcdserverpb::TxnRequest& GetRequest() const { return request_; }
+
+private:
+    etcdserverpb::TxnRequest request_;
+};
+
+/// A call that fails or times out is repeated on the next member, so a write can apply more than once and must be
+/// idempotent or conditional. Methods throw UNAVAILABLE after bounded retries, and the outcome of a write is then
+/// unknown. Thread-safe.
+class EtcdClient {
+public:
+    EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels);
+    ~EtcdClient();
+
+    /// Throws LEASE_EXPIRED if the transaction attaches a key to a lease that has ended.
+    etcdserverpb::TxnResponse RunTransaction(const EtcdTransaction& transaction);
+    std::optional<std::string> GetValue(const std::string& key);
+    void PutValue(const std::string& key, const std::string& value, LeaseId lease_id = 0);
+    /// Invokes `visit` in key order until it returns false. Each page of 1,000 keys is read at its own revision.
+    void ScanRange(KeyRange range, const std::function<bool(const etcdserverpb::KeyValue&)>& visit);
+
+    LeaseId GrantLease(std::chrono::seconds ttl);
+    /// Returns false if the lease has ended.
+    bool RenewLease(LeaseId lease_id);
+    /// Deletes the lease's keys. Does nothing if the lease has ended.
+    void RevokeLease(LeaseId lease_id);
+
+    /// Makes current and later calls fail after one attempt, so that shutdown does not wait for an absent catalog.
+    void DisableRetries() { has_retries_ = false; }
+
+private:
+    struct Member;
+    using Attempt = std::function<grpc::Status(Member&, grpc::ClientContext&)>;
+
+    /// Returns false if etcd reports that a lease does not exist. `attempt_timeout` grows with each timeout.
+    bool CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt);
+
+    std::vector<Member> members_;
+    std::atomic<size_t> current_index_ = 0;
+    std::atomic<bool> has_retries_ = true;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,235 @@
+// The ObjectStore implementation on the S3 API.
+#include <aws/core/Aws.h>
+#include <aws/core/auth/AWSCredentials.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/utils/stream/PreallocatedStreamBuf.h>
+#include <aws/s3/S3Client.h>
+#include <aws/s3/model/CreateBucketRequest.h>
+#include <aws/s3/model/DeleteObjectsRequest.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <thread>
+
+#include "base/error.hpp"
+#include "object_store/object_store.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+namespace model = Aws::S3::Model;
+using Aws::Http::HttpResponseCode;
+using Aws::S3::S3Client;
+using Aws::S3::S3Errors;
+
+constexpr auto kRetryTimeout = 15s;
+constexpr auto kMaxBackoff = 1000ms;
+constexpr size_t kMaxKeysPerDelete = 1000;
+
+/// The cause of a failed attempt, or nullopt after a success.
+using Failure = std::optional<std::string>;
+
+/// The SDK is never shut down: clients can outlive any scope that could own it.
+void InitializeSdk() {
+    static std::once_flag flag;
+    std::call_once(flag, [] {
+        // Credentials and region are explicit. The SDK's default-constructed configurations read only this variable.
+        setenv("AWS_EC2_METADATA_DISABLED", "true", 1);  // NOLINT(concurrency-mt-unsafe)
+        Aws::SDKOptions options;
+        options.httpOptions.installSigPipeHandler = true;
+        Aws::InitAPI(options);
+    });
+}
+
+std::unique_ptr<S3Client> CreateClient(const proto::ObjectStoreConfig& config, const std::string& endpoint) {
+    InitializeSdk();
+    Aws::S3::S3ClientConfiguration options(Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = true});
+    options.endpointOverride = endpoint;
+    options.region = config.region().empty() ? "us-east-1" : config.region();
+    options.useVirtualAddressing = false;
+    options.maxConnections = 256;
+    options.connectTimeoutMs = 2000;
+    options.requestTimeoutMs = 5000;  // Without any progress.
+    options.disableExpectHeader = true;
+    options.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);
+    options.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
+    options.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
+    const Aws::Auth::AWSCredentials credentials(config.access_key_id(), config.secret_access_key());
+    return std::make_unique<S3Client>(credentials, nullptr, options);
+}
+
+template <typename Outcome>
+Failure GetFailure(const Outcome& outcome) {
+    if (outcome.IsSuccess()) {
+        return std::nullopt;
+    }
+    const auto& error = outcome.GetError();
+    return std::format("http_status={} {} {}", static_cast<int>(error.GetResponseCode()), error.GetExceptionName(),
+                       error.GetMessage());
+}
+
+Failure ReadBody(model::GetObjectResult& result, std::string& content) {
+    content.resize(result.GetContentLength());
+    const auto byte_count = result.GetBody().read(content.data(), std::ssize(content)).gcount();
+    if (byte_count != std::ssize(content)) {
+        return std::format("the response ended after {} of {} bytes", byte_count, content.size());
+    }
+    return std::nullopt;
+}
+
+class S3ObjectStore final : public ObjectStore {
+public:
+    explicit S3ObjectStore(const proto::ObjectStoreConfig& config) : config_(config) {
+        if (config.endpoints().empty() || config.bucket().empty()) {
+            throw Error(ErrorCode::kInvalidArgument, "object_store.endpoints and object_store.bucket must be set");
+        }
+        for (const auto& endpoint : config.endpoints()) {
+            clients_.push_back(CreateClient(config, endpoint));
+        }
+    }
+
+    void CreateBucket() {
+        const auto request = model::CreateBucketRequest().WithBucket(config_.bucket());
+        CallWithRetries("CreateBucket", config_.bucket(), [&](const S3Client& client) -> Failure {
+            const auto outcome = client.CreateBucket(request);
+            if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == S3Errors::BUCKET_ALREADY_OWNED_BY_YOU) {
+                return std::nullopt;
+            }
+            return GetFailure(outcome);
+        });
+    }
+
+    void PutObject(const std::string& key, std::string_view content) override {
+        CallWithRetries("PutObject", key, [&](const S3Client& client) {
+            // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the SDK only reads the buffer.
+            auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(content.data()));
+            Aws::Utils::Stream::PreallocatedStreamBuf buffer(bytes, content.size());
+            auto request = model::PutObjectRequest().WithBucket(config_.bucket()).WithKey(key);
+            request.SetBody(std::make_shared<Aws::IOStream>(&buffer));
+            return GetFailure(client.PutObject(request));
+        });
+    }
+
+    std::string GetObject(const std::string& key) override {
+        return ReadObject(model::GetObjectRequest().WithKey(key));
+    }
+
+    std::string GetObjectRange(const std::string& key, uint64_t offset, uint64_t byte_count) override {
+        if (byte_count == 0) {
+            return {};
+        }
+        const std::string range = std::format("bytes={}-{}", offset, offset + byte_count - 1);
+        return ReadObject(model::GetObjectRequest().WithKey(key).WithRange(range));
+    }
+
+    std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
+        auto request = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(prefix);
+        if (!start_after.empty()) {
+            request.SetStartAfter(start_after);
+        }
+        std::vector<std::string> keys;
+        model::ListObjectsV2Outcome page;
+        do {
+            CallWithRetries("ListObjects", prefix, [&](const S3Client& client) {
+                page = client.ListObjectsV2(request);
+                return GetFailure(page);
+            });
+            for (const auto& object : page.GetResult().GetContents()) {
+                keys.push_back(object.GetKey());
+            }
+            request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
+        } while (page.GetResult().GetIsTruncated());
+        return keys;
+    }
+
+    void DeleteObjects(const std::vector<std::string>& keys) override {
+        for (size_t index = 0; index < keys.size(); index += kMaxKeysPerDelete) {
+            DeleteBatch(std::span(keys).subspan(index, std::min(kMaxKeysPerDelete, keys.size() - index)));
+        }
+    }
+
+private:
+    std::string ReadObject(model::GetObjectRequest request) {
+        request.SetBucket(config_.bucket());
+        std::string content;
+        CallWithRetries("GetObject", request.GetKey(), [&](const S3Client& client) -> Failure {
+            auto outcome = client.GetObject(request);
+            if (outcome.IsSuccess()) {
+                return ReadBody(outcome.GetResult(), content);
+            }
+            if (outcome.GetError().GetErrorType() == S3Errors::NO_SUCH_KEY) {
+                throw Error(ErrorCode::kObjectNotFound, "object_key={} does not exist in bucket={}", request.GetKey(),
+                            config_.bucket());
+            }
+            if (outcome.GetError().GetResponseCode() == HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE) {
+                return std::nullopt;
+            }
+            return GetFailure(outcome);
+        });
+        return content;
+    }
+
+    void DeleteBatch(std::span<const std::string> keys) {
+        auto objects = model::Delete().WithQuiet(true);
+        for (const auto& key : keys) {
+            objects.AddObjects(model::ObjectIdentifier().WithKey(key));
+        }
+        const auto request = model::DeleteObjectsRequest().WithBucket(config_.bucket()).WithDelete(objects);
+        CallWithRetries("DeleteObjects", keys.front(), [&](const S3Client& client) -> Failure {
+            const auto outcome = client.DeleteObjects(request);
+            if (!outcome.IsSuccess()) {
+                return GetFailure(outcome);
+            }
+            // A successful response can still report failures for individual keys.
+            for (const auto& error : outcome.GetResult().GetErrors()) {
+                if (error.GetCode() != "NoSuchKey") {
+                    return std::format("object_key={} {}", error.GetKey(), error.GetCode());
+                }
+            }
+            return std::nullopt;
+        });
+    }
+
+    /// Invokes `attempt` on successive endpoints until it succeeds. Later calls start at the endpoint that succeeded.
+    void CallWithRetries(std::string_view operation, std::string_view key,
+                         const std::function<Failure(const S3Client&)>& attempt) {
+        const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+        auto backoff = 10ms;
+        for (size_t index = current_index_;; index = (index + 1) % clients_.size()) {
+            const Failure failure = attempt(*clients_[index]);
+            if (!failure) {
+                return;
+            }
+            size_t expected_index = index;
+            current_index_.compare_exchange_strong(expected_index, (index + 1) % clients_.size());
+            if (std::chrono::steady_clock::now() + backoff > deadline) {
+                throw Error(ErrorCode::kUnavailable, "{} of {} failed at endpoint={}: {}; check the object store",
+                            operation, key, config_.endpoints(static_cast<int>(index)), *failure);
+            }
+            std::this_thread::sleep_for(backoff);
+            backoff = std::min(2 * backoff, kMaxBackoff);
+        }
+    }
+
+    proto::ObjectStoreConfig config_;
+    std::vector<std::unique_ptr<S3Client>> clients_;
+    std::atomic<size_t> current_index_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> CreateS3ObjectStore(const proto::ObjectStoreConfig& config) {
+    return std::make_unique<S3ObjectStore>(config);
+}
+
+void CreateS3Bucket(const proto::ObjectStoreConfig& config) { S3ObjectStore(config).CreateBucket(); }
+
+}  // namespace splitplan

@@ -1,0 +1,48 @@
+// The copy of the catalog's history in the object store, from which a lost catalog is rebuilt.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "object_store/object_store.hpp"
+#include "proto/manifest.pb.h"
+
+namespace splitplan {
+
+/// Identifies a commit record, or with snapshot_id=0 the fence that begins a catalog epoch.
+struct LogPosition {
+    uint64_t catalog_epoch = 0;
+    uint64_t snapshot_id = 0;
+
+    auto operator<=>(const LogPosition&) const = default;
+};
+
+LogPosition GetLogPosition(const proto::CommitRecord& record);
+
+/// Returns a record with the current time and no manifest.
+proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation);
+
+/// Invariant: a commit that was acknowledged, or that any query has read, has a record. Thread-safe.
+class CommitLog {
+public:
+    explicit CommitLog(ObjectStore& object_store) : object_store_(object_store) {}
+
+    /// Idempotent.
+    void WriteRecord(const proto::CommitRecord& record);
+    /// Throws CORRUPT_OBJECT if the record does not match its digest.
+    proto::CommitRecord ReadRecord(const LogPosition& position);
+    void DeleteRecords(std::span<const proto::CommitRecord> records);
+    /// Makes catalogs of earlier epochs stop serving.
+    void WriteFence(uint64_t catalog_epoch);
+    /// Returns the records and fences at or after `first`, in ascending order.
+    std::vector<LogPosition> ListPositions(const LogPosition& first = {});
+
+    void WriteHorizon(uint64_t horizon);
+    /// Returns the highest horizon written.
+    uint64_t ReadHorizon();
+
+private:
+    ObjectStore& object_store_;
+};
+
+}  // namespace splitplan

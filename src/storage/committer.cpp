@@ -1,0 +1,152 @@
+#include "storage/committer.hpp"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
+
+#include <random>
+#include <thread>
+
+#include "base/error.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/object_keys.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kCommitTimeout = 60s;
+constexpr size_t kMaxBatchIdBytes = 256;
+constexpr size_t kMaxContentDigestBytes = 64;
+
+void ValidateIdentity(const WriteIdentity& write) {
+    if (write.batch_id.empty() || write.batch_id.size() > kMaxBatchIdBytes) {
+        throw Error(ErrorCode::kInvalidArgument, "batch_id has {} bytes; it must have 1 to {}", write.batch_id.size(),
+                    kMaxBatchIdBytes);
+    }
+    if (write.content_digest.size() > kMaxContentDigestBytes) {
+        throw Error(ErrorCode::kInvalidArgument, "content_digest has {} bytes; the limit is {}",
+                    write.content_digest.size(), kMaxContentDigestBytes);
+    }
+}
+
+void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& write, const std::string& table_name,
+                    const PinnedSnapshot& head) {
+    if (record.content_digest() != write.content_digest || !absl::EqualsIgnoreCase(record.table_name(), table_name)) {
+        throw Error(ErrorCode::kBatchIdReused,
+                    "batch_id={} was committed as snapshot_id={} with different content; use a new batch id",
+                    write.batch_id, record.snapshot().snapshot_id());
+    }
+    // Acknowledging the duplicate would report rows that the table of this name does not hold.
+    const auto* table = head.FindTable(table_name);
+    if (record.added_row_count() > 0 && (table == nullptr || table->schema().table_id() != record.table_id())) {
+        throw Error(ErrorCode::kBatchIdReused,
+                    "batch_id={} was committed as snapshot_id={} to a table that was then dropped; use a new batch id",
+                    write.batch_id, record.snapshot().snapshot_id());
+    }
+}
+
+/// Sleeps for a random fraction of `attempt_duration`, so that competing coordinators do not stay in step.
+void WaitBeforeRetry(Clock::duration attempt_duration) {
+    std::random_device random;
+    std::this_thread::sleep_for(attempt_duration * std::uniform_real_distribution(0.0, 1.0)(random));
+}
+
+}  // namespace
+
+proto::CommitRecord Committer::CommitChange(const WriteIdentity& write, const TableChange& change) {
+    const std::unique_lock lock(mutex_, kCommitTimeout);
+    if (!lock) {
+        throw Error(ErrorCode::kOverloaded, "batch_id={} waited {} for other commits; repeat the operation",
+                    write.batch_id, kCommitTimeout);
+    }
+    bool has_sent_swap = false;
+    try {
+        return RunProtocol(write, change, has_sent_swap);
+    } catch (const Error& error) {
+        if (has_sent_swap && error.GetCode() == ErrorCode::kUnavailable) {
+            throw Error(ErrorCode::kCommitResultUnknown, "{}; repeat the write with batch_id={}", error.GetMessage(),
+                        write.batch_id);
+        }
+        throw;
+    }
+}
+
+std::optional<proto::CommitRecord> Committer::FindCommit(const WriteIdentity& write, const std::string& table_name) {
+    ValidateIdentity(write);
+    Catalog& catalog = database_.GetCatalog();
+    const WriteState state = catalog.ReadWriteState(write.batch_id, write.lease_id);
+    if (!state.committed_batch) {
+        if (!state.is_writer_alive) {
+            throw Error(ErrorCode::kLeaseExpired,
+                        "lease_id={} ended before batch_id={} was committed (lease_ttl={}); repeat the write",
+                        write.lease_id, write.batch_id, catalog.GetLeaseTtl());
+        }
+        return std::nullopt;
+    }
+    const SnapshotPointer head = database_.PinHead();
+    CheckSameBatch(*state.committed_batch, write, table_name, *head);
+    database_.GetCommitLog().WriteRecord(*state.committed_batch);
+    database_.VerifyHead(head->GetRecord());
+    if (state.is_writer_alive) {
+        catalog.DeregisterWriter(write.lease_id);
+    }
+    return state.committed_batch;
+}
+
+proto::CommitRecord Committer::RunProtocol(const WriteIdentity& write, const TableChange& change, bool& has_sent_swap) {
+    const auto deadline = Clock::now() + kCommitTimeout;
+    while (true) {
+        const auto start_time = Clock::now();
+        // The head is read first: if the batch is absent afterwards, `parent` does not contain it.
+        const SnapshotPointer parent = database_.PinHead();
+        if (auto record = FindCommit(write, change.table.name())) {
+            return std::move(*record);
+        }
+        if (start_time > deadline) {
+            throw Error(ErrorCode::kCommitConflict, "batch_id={} lost to concurrent commits for {}; repeat the write",
+                        write.batch_id, kCommitTimeout);
+        }
+        auto checks = std::async(std::launch::async, [&] {
+            CheckSegmentsStored(write.lease_id, change);
+            database_.VerifyHead(parent->GetRecord());
+        });
+        auto [manifest_content, record] = BuildLayer(database_.GetManifests(), *parent, change, write.lease_id);
+        record.set_batch_id(write.batch_id);
+        record.set_content_digest(write.content_digest);
+
+        ReachFaultPoint("commit.before_manifest");
+        record.mutable_snapshot()->set_manifest_digest(
+            database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
+        checks.get();
+        ReachFaultPoint("commit.before_swap");
+        has_sent_swap = true;
+        if (database_.GetCatalog().SwapHead(parent->GetRecord(), record, write.lease_id)) {
+            ReachFaultPoint("commit.before_record");
+            database_.GetCommitLog().WriteRecord(record);
+            ReachFaultPoint("commit.before_acknowledgement");
+            // A restore writes its fence and then lists the records, so it sees this record or is seen here.
+            database_.VerifyHead(record);
+            return record;
+        }
+        WaitBeforeRetry(Clock::now() - start_time);
+    }
+}
+
+void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change) {
+    const auto keys = database_.GetObjectStore().ListObjects(MakeWriterPrefix(lease_id), "");
+    absl::flat_hash_set<std::string_view> unused_keys(keys.begin(), keys.end());
+    for (const auto* segments : {&change.added_segments, &change.rewritten_segments}) {
+        for (const auto& segment : *segments) {
+            if (unused_keys.erase(segment.object_key()) == 0) {
+                const bool is_writer_alive = database_.GetCatalog().FindWriterHolder(lease_id).has_value();
+                throw Error(is_writer_alive ? ErrorCode::kInvalidArgument : ErrorCode::kLeaseExpired,
+                            "object_key={} is listed twice or is not stored under lease_id={}", segment.object_key(),
+                            lease_id);
+            }
+        }
+    }
+}
+
+}  // namespace splitplan

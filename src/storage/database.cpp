@@ -1,0 +1,188 @@
+#include "storage/database.hpp"
+
+#include <absl/strings/numbers.h>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPinAdvanceInterval = 200ms;
+constexpr auto kVerificationInterval = 2s;
+
+/// A malformed pin_id gives a key that does not exist.
+PinKey ParsePinKey(const proto::Pin& pin) {
+    LeaseId lease_id = 0;
+    return {.snapshot_id = pin.snapshot().snapshot_id(),
+            .lease_id = absl::SimpleAtoi(pin.pin_id(), &lease_id) ? lease_id : 0};
+}
+
+proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record) {
+    proto::SnapshotDescription description;
+    description.set_snapshot_id(record.snapshot().snapshot_id());
+    description.set_commit_time_microseconds(record.commit_time_microseconds());
+    description.set_operation(record.operation());
+    description.set_table_name(record.table_name());
+    description.set_batch_id(record.batch_id());
+    description.set_added_row_count(record.added_row_count());
+    description.set_removed_row_count(record.removed_row_count());
+    return description;
+}
+
+}  // namespace
+
+Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
+                   const std::string& node_name)
+    : holder_(kNodeHolderPrefix + node_name),
+      catalog_(config, channels),
+      object_store_(object_store),
+      manifests_(object_store),
+      commit_log_(object_store),
+      node_pin_(catalog_, holder_),
+      head_call_([this] { return ReadHead(); }),
+      pin_task_("pin advance", kPinAdvanceInterval, [this] { AdvancePin(); }),
+      verification_task_("head verification", kVerificationInterval, [this] {
+          const proto::CommitRecord head = PinHead()->GetRecord();
+          VerifyHead(head);
+      }) {}
+
+Database::~Database() { catalog_.GetClient().DisableRetries(); }
+
+SnapshotPointer Database::PinSnapshot(uint64_t snapshot_id) {
+    SnapshotPointer head = PinHead();
+    if (snapshot_id == head->GetId()) {
+        return head;
+    }
+    if (snapshot_id < head->GetId()) {
+        auto hold = std::make_unique<NodePin::Hold>(node_pin_, snapshot_id);
+        if (auto record = catalog_.FindRecord(snapshot_id); record && node_pin_.LowerPin(snapshot_id)) {
+            return std::make_shared<PinnedSnapshot>(manifests_, std::move(*record), std::move(hold));
+        }
+    }
+    throw Error(ErrorCode::kSnapshotNotFound,
+                "snapshot_id={} is outside the retained range {} to {}; splitplan_snapshots() lists the snapshots",
+                snapshot_id, catalog_.ReadHorizon(), head->GetId());
+}
+
+void Database::AdvancePin() {
+    PinHead();
+    node_pin_.AdvancePin();
+}
+
+void Database::CheckRetained(uint64_t snapshot_id) {
+    if (snapshot_id < catalog_.ReadHorizon()) {
+        ThrowSnapshotExpired(snapshot_id);
+    }
+}
+
+proto::Pin Database::CreateClientPin(const Snapshot& snapshot, const std::string& user) {
+    proto::Pin pin;
+    *pin.mutable_snapshot() = snapshot.GetReference();
+    pin.set_pin_id(std::to_string(catalog_.GetClient().GrantLease(catalog_.GetLeaseTtl())));
+    pin.set_lease_ttl_seconds(catalog_.GetLeaseTtl().count());
+    if (!catalog_.CreatePin(ParsePinKey(pin), kUserHolderPrefix + user)) {
+        ThrowSnapshotExpired(pin.snapshot().snapshot_id());
+    }
+    return pin;
+}
+
+SnapshotPointer Database::OpenClientPin(const proto::Pin& pin, const std::string& user) {
+    RenewClientPin(pin, user);
+    return PinSnapshot(pin.snapshot().snapshot_id());
+}
+
+void Database::RenewClientPin(const proto::Pin& pin, const std::string& user) {
+    if (!HoldsClientPin(pin, user) || !catalog_.GetClient().RenewLease(ParsePinKey(pin).lease_id)) {
+        ThrowSnapshotExpired(pin.snapshot().snapshot_id());
+    }
+}
+
+void Database::ReleaseClientPin(const proto::Pin& pin, const std::string& user) {
+    if (HoldsClientPin(pin, user)) {
+        catalog_.GetClient().RevokeLease(ParsePinKey(pin).lease_id);
+    }
+}
+
+std::vector<proto::SnapshotDescription> Database::ListSnapshots() {
+    const SnapshotPointer head = PinHead();
+    std::vector<proto::SnapshotDescription> snapshots;
+    catalog_.ScanHistory(std::max<uint64_t>(catalog_.ReadHorizon(), 1), [&](const proto::CommitRecord& record) {
+        if (record.snapshot().snapshot_id() > head->GetId()) {
+            return false;
+        }
+        snapshots.push_back(DescribeRecord(record));
+        return true;
+    });
+    return snapshots;
+}
+
+void Database::VerifyHead(const proto::CommitRecord& head) {
+    const LogPosition position = GetLogPosition(head);
+    const std::vector<LogPosition> positions = commit_log_.ListPositions(position);
+    if (!positions.empty() && positions.back().catalog_epoch > position.catalog_epoch) {
+        is_catalog_stale_ = true;
+        throw Error(ErrorCode::kUnavailable,
+                    "catalog_epoch={} was fenced by a restore to catalog_epoch={}; use the restored catalog",
+                    position.catalog_epoch, positions.back().catalog_epoch);
+    }
+    if (!positions.empty() && positions.back() > position) {
+        CheckCatalogReached(positions.back());
+    }
+    if (position.snapshot_id > 0 && (positions.empty() || positions.front() != position)) {
+        commit_log_.WriteRecord(head);
+    }
+}
+
+SnapshotPointer Database::ReadHead() {
+    while (true) {
+        const PinKey pin_key = node_pin_.GetKey();
+        const HeadState state = catalog_.ReadHead(pin_key);
+        if (!state.head) {
+            const proto::CommitRecord empty_database = MakeCommitRecord({.catalog_epoch = 1}, "initialize");
+            VerifyHead(empty_database);
+            catalog_.InitializeHead(empty_database, 0);
+        } else if (!state.has_pin) {
+            node_pin_.ReplaceLostPin(pin_key);
+        } else {
+            if (!head_ || is_catalog_stale_ || GetLogPosition(head_->GetRecord()) != GetLogPosition(*state.head)) {
+                head_ = OpenHead(*state.head);
+                is_catalog_stale_ = false;
+            }
+            return head_;
+        }
+    }
+}
+
+SnapshotPointer Database::OpenHead(const proto::CommitRecord& record) {
+    auto verification = std::async(std::launch::async, [&] { VerifyHead(record); });
+    auto hold = std::make_unique<NodePin::Hold>(node_pin_, record.snapshot().snapshot_id());
+    std::packaged_task<SnapshotPointer()> open_snapshot(
+        [&] { return std::make_shared<PinnedSnapshot>(manifests_, record, std::move(hold)); });
+    open_snapshot();
+    verification.get();  // A stale catalog explains a missing manifest, so this error takes precedence.
+    return open_snapshot.get_future().get();
+}
+
+void Database::CheckCatalogReached(const LogPosition& position) {
+    const LogPosition head = GetLogPosition(catalog_.ReadHead().head.value_or(proto::CommitRecord()));
+    if (head < position) {
+        is_catalog_stale_ = true;
+        throw Error(ErrorCode::kUnavailable,
+                    "the catalog ends at snapshot_id={}, but the object store records snapshot_id={}; "
+                    "run `splitplan catalog restore`",
+                    head.snapshot_id, position.snapshot_id);
+    }
+}
+
+bool Database::HoldsClientPin(const proto::Pin& pin, const std::string& user) {
+    return catalog_.FindPinHolder(ParsePinKey(pin)) == kUserHolderPrefix + user;
+}
+
+void Database::ThrowSnapshotExpired(uint64_t snapshot_id) {
+    throw Error(ErrorCode::kSnapshotExpired, "lease on snapshot_id={} expired after lease_ttl={}; run the query again",
+                snapshot_id, catalog_.GetLeaseTtl());
+}
+
+}  // namespace splitplan

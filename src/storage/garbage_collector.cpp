@@ -1,0 +1,162 @@
+#include "storage/garbage_collector.hpp"
+
+#include <absl/time/clock.h>
+
+#include <thread>
+
+#include "base/error.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/object_keys.hpp"
+#include "storage/segment_tree.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPinPollInterval = 50ms;
+
+bool IsOlderThan(const proto::CommitRecord& record, std::chrono::seconds age) {
+    return age == 0s || absl::Now() - absl::FromUnixMicros(record.commit_time_microseconds()) >= absl::FromChrono(age);
+}
+
+/// Returns the snapshot that was the head `retention` ago, or the horizon if that is later.
+uint64_t FindOldestRetainedSnapshot(Database& database, std::chrono::seconds retention) {
+    const uint64_t head_id = database.PinHead()->GetId();
+    uint64_t snapshot_id = database.GetCatalog().ReadHorizon();
+    database.GetCatalog().ScanHistory(snapshot_id + 1, [&](const proto::CommitRecord& record) {
+        if (record.snapshot().snapshot_id() > head_id || !IsOlderThan(record, retention)) {
+            return false;
+        }
+        snapshot_id = record.snapshot().snapshot_id();
+        return true;
+    });
+    return snapshot_id;
+}
+
+void AdvanceHorizon(Database& database, const CollectionOptions& options) {
+    const uint64_t target_id = FindOldestRetainedSnapshot(database, options.retention);
+    const auto deadline = std::chrono::steady_clock::now() + options.pin_advance_timeout;
+    database.AdvancePin();
+    while (true) {
+        const std::vector<PinEntry> pins = database.GetCatalog().ListPins();
+        const bool is_blocked = !pins.empty() && pins.front().snapshot_id < target_id;
+        if (!is_blocked || !pins.front().holder.starts_with(kNodeHolderPrefix) ||
+            std::chrono::steady_clock::now() >= deadline) {
+            ReachFaultPoint("collection.before_horizon");
+            database.GetCatalog().AdvanceHorizon(is_blocked ? pins.front().snapshot_id : target_id);
+            return;
+        }
+        std::this_thread::sleep_for(kPinPollInterval);
+    }
+}
+
+/// The pin keeps a concurrent collection from deleting the manifests and history that this one reads.
+SnapshotPointer PinHorizon(Database& database) {
+    while (true) {
+        const uint64_t horizon = database.GetCatalog().ReadHorizon();
+        try {
+            return database.PinSnapshot(horizon);
+        } catch (const Error&) {
+            if (database.GetCatalog().ReadHorizon() == horizon) {
+                throw;
+            }
+        }
+    }
+}
+
+void ExcludeWriters(std::vector<std::string>& object_keys, const absl::flat_hash_set<std::string>& writer_prefixes) {
+    std::erase_if(object_keys, [&](const std::string& key) { return writer_prefixes.contains(GetWriterPrefix(key)); });
+}
+
+/// Returns the objects whose writers can no longer commit.
+std::vector<std::string> ListCandidates(Database& database) {
+    std::vector<std::string> object_keys = database.GetObjectStore().ListObjects(kDataPrefix, "");
+    std::erase_if(object_keys, [](const std::string& key) { return !IsDataObjectKey(key); });
+    ReachFaultPoint("collection.before_writer_check");
+    absl::flat_hash_set<std::string> writer_prefixes;
+    for (const LeaseId lease_id : database.GetCatalog().ListWriters()) {
+        writer_prefixes.insert(MakeWriterPrefix(lease_id));
+    }
+    ExcludeWriters(object_keys, writer_prefixes);
+    return object_keys;
+}
+
+/// A snapshot after the horizon consists of objects of the horizon and objects of the writers that committed since,
+/// so only one tree is traversed however long the history is.
+void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, std::vector<std::string>& object_keys) {
+    const uint64_t head_id = database.PinHead()->GetId();
+    uint64_t next_id = horizon.GetId() + 1;
+    absl::flat_hash_set<std::string> writer_prefixes;
+    database.GetCatalog().ScanHistory(next_id, [&](const proto::CommitRecord& record) {
+        writer_prefixes.emplace(GetWriterPrefix(record.snapshot().manifest_key()));
+        next_id += record.snapshot().snapshot_id() == next_id ? 1 : 0;
+        return true;
+    });
+    if (next_id <= head_id) {
+        throw Error(ErrorCode::kUnavailable, "the catalog lost snapshot_id={} during collection; nothing was deleted",
+                    next_id);
+    }
+    ExcludeWriters(object_keys, writer_prefixes);
+    const auto reachable_keys = ListReachableObjects(database.GetManifests(), horizon.GetReference());
+    std::erase_if(object_keys, [&](const std::string& key) { return reachable_keys.contains(key); });
+}
+
+void ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOptions& options) {
+    const uint64_t head_id = database.PinHead()->GetId();
+    std::vector<proto::CommitRecord> records;
+    database.GetCatalog().ScanHistory(0, [&](const proto::CommitRecord& record) {
+        const uint64_t snapshot_id = record.snapshot().snapshot_id();
+        if (snapshot_id >= horizon || snapshot_id + options.min_batch_id_count > head_id ||
+            !IsOlderThan(record, options.batch_id_retention)) {
+            return false;
+        }
+        records.push_back(record);
+        return true;
+    });
+    database.GetCommitLog().DeleteRecords(records);
+    ReachFaultPoint("collection.before_batch_expiry");
+    database.GetCatalog().DeleteRecords(records);
+}
+
+}  // namespace
+
+CollectionResult CollectGarbage(Database& database, const CollectionOptions& options) {
+    const proto::CommitRecord initial_head = database.PinHead()->GetRecord();
+    AdvanceHorizon(database, options);
+    ReachFaultPoint("collection.before_listing");
+    std::vector<std::string> object_keys = ListCandidates(database);
+
+    ReachFaultPoint("collection.before_marking");
+    const SnapshotPointer horizon = PinHorizon(database);
+    ExcludeRetainedObjects(database, *horizon, object_keys);
+
+    // A restore that began at any time since initial_head was read is detected here. A later one reads this horizon.
+    database.GetCommitLog().WriteHorizon(horizon->GetId());
+    database.VerifyHead(initial_head);
+    ReachFaultPoint("collection.before_deletion");
+    database.GetObjectStore().DeleteObjects(object_keys);
+    ExpireBatchIds(database, horizon->GetId(), options);
+    return {.horizon_snapshot_id = horizon->GetId(), .deleted_object_count = object_keys.size()};
+}
+
+absl::flat_hash_set<std::string> ListReachableObjects(ManifestStore& manifests,
+                                                      const proto::SnapshotReference& snapshot) {
+    absl::flat_hash_set<std::string> object_keys;
+    if (snapshot.snapshot_id() > 0) {
+        object_keys.insert(snapshot.manifest_key());
+    }
+    const auto enter_node = [&](const proto::NodeReference& node) {
+        object_keys.insert(node.manifest_key());
+        return true;
+    };
+    const auto visit_segment = [&](const proto::Segment& segment) { object_keys.insert(segment.object_key()); };
+    const auto manifest = manifests.ReadManifest(snapshot);
+    for (const auto& table : manifest->tables()) {
+        VisitTree(manifests, table.root(),
+                  {.enter_node = enter_node, .visit_segment = visit_segment, .cache_policy = CachePolicy::kBypass});
+    }
+    return object_keys;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,36 @@
+// Deletes the objects that no retained snapshot and no running write needs.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <chrono>
+#include <string>
+
+#include "storage/database.hpp"
+
+namespace splitplan {
+
+struct CollectionOptions {
+    /// Snapshots that were the head within this period are retained.
+    std::chrono::seconds retention = std::chrono::hours(24);
+    /// The longest wait for other coordinators to move their pins past snapshots that they no longer use.
+    std::chrono::milliseconds pin_advance_timeout{0};
+    std::chrono::seconds batch_id_retention = std::chrono::days(7);
+    /// The batch ids of this many of the latest commits are kept whatever the clock says.
+    uint64_t min_batch_id_count = 10000;
+};
+
+struct CollectionResult {
+    uint64_t horizon_snapshot_id = 0;
+    uint64_t deleted_object_count = 0;
+};
+
+/// Safe to interrupt at any point and to run concurrently with commits, queries and other collections. Clocks decide
+/// only how far the horizon advances.
+CollectionResult CollectGarbage(Database& database, const CollectionOptions& options);
+
+/// Returns the keys of the manifests and segments that are needed to read `snapshot`.
+absl::flat_hash_set<std::string> ListReachableObjects(ManifestStore& manifests,
+                                                      const proto::SnapshotReference& snapshot);
+
+}  // namespace splitplan

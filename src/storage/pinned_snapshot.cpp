@@ -1,0 +1,56 @@
+#include "storage/pinned_snapshot.hpp"
+
+#include <absl/strings/match.h>
+
+#include "base/error.hpp"
+#include "storage/segment_tree.hpp"
+
+namespace splitplan {
+
+PinnedSnapshot::PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord record,
+                               std::unique_ptr<NodePin::Hold> hold)
+    : manifests_(manifests),
+      record_(std::move(record)),
+      hold_(std::move(hold)),
+      manifest_(manifests.ReadManifest(record_.snapshot())) {
+    for (const auto& table : manifest_->tables()) {
+        auto& description = tables_.emplace_back();
+        *description.mutable_schema() = table.schema();
+        description.set_row_count(table.root().row_count());
+    }
+}
+
+std::vector<proto::Segment> PinnedSnapshot::FindSegments(uint64_t table_id,
+                                                         const std::vector<proto::ColumnRange>& ranges) const {
+    return SearchTree(manifests_, GetTable(table_id).root(), ranges);
+}
+
+uint64_t PinnedSnapshot::GetSegmentCount(uint64_t table_id) const { return GetTable(table_id).root().segment_count(); }
+
+const proto::TableState* PinnedSnapshot::FindTable(std::string_view table_name) const {
+    for (const auto& table : manifest_->tables()) {
+        if (absl::EqualsIgnoreCase(table.schema().name(), table_name)) {
+            return &table;
+        }
+    }
+    return nullptr;
+}
+
+const proto::TableState& PinnedSnapshot::GetTable(std::string_view table_name) const {
+    if (const auto* table = FindTable(table_name)) {
+        return *table;
+    }
+    throw Error(ErrorCode::kTableNotFound, "table \"{}\" does not exist in snapshot_id={}; `load --create` creates it",
+                table_name, GetId());
+}
+
+const proto::TableState& PinnedSnapshot::GetTable(uint64_t table_id) const {
+    for (const auto& table : manifest_->tables()) {
+        if (table.schema().table_id() == table_id) {
+            return table;
+        }
+    }
+    throw Error(ErrorCode::kTableNotFound, "table_id={} does not exist in snapshot_id={}", table_id, GetId());
+}
+
+}  // namespace splitplan

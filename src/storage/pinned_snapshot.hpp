@@ -1,0 +1,43 @@
+// The Snapshot implementation over a manifest.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "storage/manifest_store.hpp"
+#include "storage/node_pin.hpp"
+#include "storage/snapshot.hpp"
+
+namespace splitplan {
+
+/// Must not outlive its Database. Thread-safe.
+class PinnedSnapshot final : public Snapshot {
+public:
+    PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord record, std::unique_ptr<NodePin::Hold> hold);
+
+    [[nodiscard]] const proto::SnapshotReference& GetReference() const override { return record_.snapshot(); }
+    [[nodiscard]] const std::vector<proto::TableDescription>& ListTables() const override { return tables_; }
+    [[nodiscard]] std::vector<proto::Segment> FindSegments(
+        uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const override;
+    [[nodiscard]] uint64_t GetSegmentCount(uint64_t table_id) const override;
+
+    [[nodiscard]] uint64_t GetId() const { return record_.snapshot().snapshot_id(); }
+    [[nodiscard]] const proto::CommitRecord& GetRecord() const { return record_; }
+    [[nodiscard]] const proto::Manifest& GetManifest() const { return *manifest_; }
+    /// Ignores ASCII case. Returns null if there is no such table.
+    [[nodiscard]] const proto::TableState* FindTable(std::string_view table_name) const;
+    /// Both throw TABLE_NOT_FOUND.
+    [[nodiscard]] const proto::TableState& GetTable(std::string_view table_name) const;
+    [[nodiscard]] const proto::TableState& GetTable(uint64_t table_id) const;
+
+private:
+    ManifestStore& manifests_;
+    proto::CommitRecord record_;
+    std::unique_ptr<NodePin::Hold> hold_;
+    std::shared_ptr<const proto::Manifest> manifest_;
+    std::vector<proto::TableDescription> tables_;
+};
+
+using SnapshotPointer = std::shared_ptr<const PinnedSnapshot>;
+
+}  // namespace splitplan

@@ -1,0 +1,16 @@
+// Stores the Parquet file of a new segment.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "object_store/object_store.hpp"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+/// Stores `content` under a new key of the writer, and returns a segment with object_key, byte_count and
+/// block_checksums.
+proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content);
+
+}  // namespace splitplan

@@ -1,0 +1,186 @@
+#include "storage/segment_tree.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/error.hpp"
+#include "storage/column_ranges.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Not part of the format: readers accept nodes of any size.
+constexpr int kMaxNodeEntries = 32;
+
+using SortKey = std::tuple<size_t, std::string_view, uint64_t>;
+
+/// Comparing lengths first puts non-negative integers, as well as ISO dates, in their natural order.
+SortKey MakeSortKey(std::string_view partition_value, uint64_t segment_id) {
+    return {partition_value.size(), partition_value, segment_id};
+}
+
+SortKey GetSegmentKey(const proto::Segment& segment) {
+    return MakeSortKey(segment.partition_value(), segment.segment_id());
+}
+
+SortKey GetEditKey(const TreeEdit& edit) { return GetSegmentKey(*edit.segment); }
+
+proto::NodeReference SummarizeSegment(const proto::Segment& segment) {
+    proto::NodeReference summary;
+    summary.set_first_partition_value(segment.partition_value());
+    summary.set_first_segment_id(segment.segment_id());
+    summary.set_segment_count(1);
+    summary.set_row_count(segment.row_count());
+    summary.set_min_segment_row_count(segment.row_count());
+    summary.set_min_segment_byte_count(segment.byte_count());
+    return summary;
+}
+
+void AddToSummary(proto::NodeReference& summary, const proto::NodeReference& entry, const ColumnRanges& ranges) {
+    if (summary.segment_count() == 0) {
+        summary.set_first_partition_value(entry.first_partition_value());
+        summary.set_first_segment_id(entry.first_segment_id());
+        summary.set_min_segment_row_count(UINT64_MAX);
+        summary.set_min_segment_byte_count(UINT64_MAX);
+        *summary.mutable_column_ranges() = ranges;
+    }
+    summary.set_segment_count(summary.segment_count() + entry.segment_count());
+    summary.set_row_count(summary.row_count() + entry.row_count());
+    summary.set_min_segment_row_count(std::min(summary.min_segment_row_count(), entry.min_segment_row_count()));
+    summary.set_min_segment_byte_count(std::min(summary.min_segment_byte_count(), entry.min_segment_byte_count()));
+    WidenRanges(*summary.mutable_column_ranges(), ranges);
+}
+
+proto::NodeReference StoreNode(const proto::TreeNode& node, ManifestBuilder& builder) {
+    proto::NodeReference reference = builder.AddNode(node);
+    for (const auto& segment : node.segments()) {
+        AddToSummary(reference, SummarizeSegment(segment), segment.column_ranges());
+    }
+    for (const auto& child : node.children()) {
+        AddToSummary(reference, child, child.column_ranges());
+    }
+    return reference;
+}
+
+/// Stores any number of `entries` as the fewest nodes of equal size, and appends those to the children of `parent`.
+void StoreEntries(proto::TreeNode entries, ManifestBuilder& builder, proto::TreeNode& parent) {
+    const int64_t entry_count = entries.segments_size() + entries.children_size();
+    const int64_t node_count = (entry_count + kMaxNodeEntries - 1) / kMaxNodeEntries;
+    int entry_index = 0;
+    for (int64_t node_index = 0; node_index < node_count; ++node_index) {
+        proto::TreeNode node;
+        for (; entry_index < entry_count * (node_index + 1) / node_count; ++entry_index) {
+            if (entries.children().empty()) {
+                *node.add_segments() = std::move(*entries.mutable_segments(entry_index));
+            } else {
+                *node.add_children() = std::move(*entries.mutable_children(entry_index));
+            }
+        }
+        *parent.add_children() = StoreNode(node, builder);
+    }
+}
+
+proto::TreeNode EditLeaf(const proto::TreeNode& leaf, std::span<const TreeEdit> edits) {
+    proto::TreeNode entries;
+    auto next = leaf.segments().begin();
+    const auto end = leaf.segments().end();
+    for (const TreeEdit& edit : edits) {
+        for (; next != end && GetSegmentKey(*next) < GetEditKey(edit); ++next) {
+            *entries.add_segments() = *next;
+        }
+        if (!edit.is_removal) {
+            *entries.add_segments() = *edit.segment;
+        } else if (next != end && next->object_key() == edit.segment->object_key()) {
+            ++next;
+        } else {
+            throw Error(ErrorCode::kCommitConflict, "a concurrent commit removed object_key={}; repeat the operation",
+                        edit.segment->object_key());
+        }
+    }
+    entries.mutable_segments()->Add(next, end);
+    return entries;
+}
+
+/// Returns the node's entries after the sorted `edits`. Empty nodes are dropped; underfull ones are not merged, which
+/// keeps the height logarithmic in the number of insertions.
+proto::TreeNode EditNode(ManifestStore& manifests, const proto::NodeReference& reference,
+                         std::span<const TreeEdit> edits, ManifestBuilder& builder) {
+    if (reference.segment_count() == 0) {
+        return EditLeaf({}, edits);
+    }
+    const NodePointer node = manifests.ReadNodes({&reference}).front();
+    if (node->children().empty()) {
+        return EditLeaf(*node, edits);
+    }
+    proto::TreeNode entries;
+    for (int index = 0; index < node->children_size(); ++index) {
+        auto end = edits.end();
+        if (index + 1 < node->children_size()) {
+            const auto& sibling = node->children(index + 1);
+            const SortKey sibling_key = MakeSortKey(sibling.first_partition_value(), sibling.first_segment_id());
+            end = std::ranges::lower_bound(edits, sibling_key, {}, GetEditKey);
+        }
+        if (end == edits.begin()) {
+            *entries.add_children() = node->children(index);
+        } else {
+            StoreEntries(EditNode(manifests, node->children(index), {edits.begin(), end}, builder), builder, entries);
+        }
+        edits = {end, edits.end()};
+    }
+    return entries;
+}
+
+void VisitNode(ManifestStore& manifests, const proto::TreeNode& node, const TreeVisitor& visitor) {
+    for (const auto& segment : node.segments()) {
+        visitor.visit_segment(segment);
+    }
+    std::vector<const proto::NodeReference*> references;
+    for (const auto& child : node.children()) {
+        if (visitor.enter_node(child)) {
+            references.push_back(&child);
+        }
+    }
+    for (const NodePointer& child : manifests.ReadNodes(references, visitor.cache_policy)) {
+        VisitNode(manifests, *child, visitor);
+    }
+}
+
+}  // namespace
+
+void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const TreeVisitor& visitor) {
+    if (root.segment_count() > 0 && visitor.enter_node(root)) {
+        VisitNode(manifests, *manifests.ReadNodes({&root}, visitor.cache_policy).front(), visitor);
+    }
+}
+
+std::vector<proto::Segment> SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
+                                       std::span<const proto::ColumnRange> ranges) {
+    std::vector<proto::Segment> segments;
+    const auto enter_node = [&](const proto::NodeReference& node) {
+        return OverlapsRanges(node.column_ranges(), ranges);
+    };
+    const auto visit_segment = [&](const proto::Segment& segment) {
+        if (OverlapsRanges(segment.column_ranges(), ranges)) {
+            segments.push_back(segment);
+        }
+    };
+    VisitTree(manifests, root, {.enter_node = enter_node, .visit_segment = visit_segment});
+    return segments;
+}
+
+proto::NodeReference UpdateTree(ManifestStore& manifests, const proto::NodeReference& root, std::vector<TreeEdit> edits,
+                                ManifestBuilder& builder) {
+    if (edits.empty()) {
+        return root;
+    }
+    std::ranges::sort(edits, {}, GetEditKey);
+    proto::TreeNode entries = EditNode(manifests, root, edits, builder);
+    while (!entries.segments().empty() || entries.children_size() > 1) {
+        proto::TreeNode parent;
+        StoreEntries(std::move(entries), builder, parent);
+        entries = std::move(parent);
+    }
+    return entries.children().empty() ? proto::NodeReference() : entries.children(0);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,36 @@
+// The copy-on-write B+ tree of a table's segments. A reference with segment_count=0 is the empty tree.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "storage/manifest_store.hpp"
+
+namespace splitplan {
+
+struct TreeVisitor {
+    /// Returns false to skip the node and its descendants.
+    std::function<bool(const proto::NodeReference&)> enter_node;
+    std::function<void(const proto::Segment&)> visit_segment;
+    CachePolicy cache_policy = CachePolicy::kInsert;
+};
+
+/// Visits segments by partition, and within a partition in commit order.
+void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const TreeVisitor& visitor);
+
+/// Returns the segments whose statistics overlap all of `ranges`.
+std::vector<proto::Segment> SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
+                                       std::span<const proto::ColumnRange> ranges);
+
+struct TreeEdit {
+    const proto::Segment* segment = nullptr;
+    bool is_removal = false;
+};
+
+/// Adds the changed nodes to `builder` and returns the new root. An inserted segment must have an unused segment_id.
+/// Throws COMMIT_CONFLICT if a removed segment is not in the tree.
+proto::NodeReference UpdateTree(ManifestStore& manifests, const proto::NodeReference& root, std::vector<TreeEdit> edits,
+                                ManifestBuilder& builder);
+
+}  // namespace splitplan

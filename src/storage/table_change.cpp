@@ -1,0 +1,147 @@
+#include "storage/table_change.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.hpp"
+#include "storage/commit_log.hpp"
+#include "storage/schema_validation.hpp"
+#include "storage/segment_tree.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Every manifest lists every table.
+constexpr int kMaxTableCount = 2000;
+
+/// CommitRecord.operation of each TableOperation.
+constexpr std::array kOperationNames{"append", "replace", "compact", "add_column", "drop_table"};
+
+proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSchema& schema) {
+    if (parent.GetManifest().tables_size() >= kMaxTableCount) {
+        throw Error(ErrorCode::kLimitExceeded, "the database has reached its limit of {} tables; drop a table",
+                    kMaxTableCount);
+    }
+    ValidateSchema(schema);
+    proto::TableState table;
+    *table.mutable_schema() = schema;
+    table.mutable_schema()->set_table_id(parent.GetId() + 1);
+    table.mutable_schema()->set_schema_version(1);
+    for (const auto& column : schema.columns()) {
+        table.set_last_column_id(std::max(table.last_column_id(), column.column_id()));
+    }
+    return table;
+}
+
+/// Returns the state of the table that `change` applies to.
+proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& change) {
+    const proto::TableSchema& schema = change.table;
+    if (change.operation == TableOperation::kAddColumn || change.operation == TableOperation::kDropTable) {
+        return parent.GetTable(schema.name());
+    }
+    if (schema.table_id() == 0 && parent.FindTable(schema.name()) == nullptr) {
+        return CreateTable(parent, schema);
+    }
+    const proto::TableState& table = parent.GetTable(schema.name());
+    CheckSchemaCompatibility(table.schema(), schema);
+    return table;
+}
+
+void AddColumn(proto::TableState& table, proto::ColumnSchema column) {
+    table.set_last_column_id(table.last_column_id() + 1);
+    column.set_column_id(table.last_column_id());
+    proto::TableSchema& schema = *table.mutable_schema();
+    *schema.add_columns() = std::move(column);
+    schema.set_schema_version(schema.schema_version() + 1);
+    ValidateSchema(schema);
+}
+
+void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState& table, const TableChange& change) {
+    if (table.last_segment_id() == change.last_examined_segment_id) {
+        return;
+    }
+    for (const auto& segment : SearchTree(manifests, table.root(), change.replace_ranges)) {
+        if (segment.segment_id() > change.last_examined_segment_id) {
+            throw Error(ErrorCode::kCommitConflict,
+                        "concurrent commits added rows to table \"{}\" that replace_where can match; "
+                        "repeat the operation",
+                        table.schema().name());
+        }
+    }
+}
+
+void UpdateSegments(ManifestStore& manifests, const TableChange& change, proto::TableState& table,
+                    proto::Manifest& manifest, ManifestBuilder& builder) {
+    std::vector<proto::Segment> new_segments = change.rewritten_segments;
+    new_segments.insert(new_segments.end(), change.added_segments.begin(), change.added_segments.end());
+    ValidateSegments(table.schema(), new_segments);
+
+    std::vector<TreeEdit> edits;
+    for (auto& segment : new_segments) {
+        table.set_last_segment_id(table.last_segment_id() + 1);
+        segment.set_segment_id(table.last_segment_id());
+        edits.push_back({.segment = &segment});
+        manifest.add_added_object_keys(segment.object_key());
+    }
+    for (const auto& segment : change.removed_segments) {
+        edits.push_back({.segment = &segment, .is_removal = true});
+        manifest.add_removed_object_keys(segment.object_key());
+    }
+    *table.mutable_root() = UpdateTree(manifests, table.root(), std::move(edits), builder);
+}
+
+uint64_t CountDeletedRows(const TableChange& change) {
+    const uint64_t input_row_count = SumRowCounts(change.removed_segments);
+    const uint64_t output_row_count = SumRowCounts(change.rewritten_segments);
+    if (change.operation == TableOperation::kReplace ? output_row_count > input_row_count
+                                                     : output_row_count != input_row_count) {
+        throw Error(ErrorCode::kInternal, "a rewrite of table \"{}\" turned {} rows into {}; nothing was committed",
+                    change.table.name(), input_row_count, output_row_count);
+    }
+    return input_row_count - output_row_count;
+}
+
+}  // namespace
+
+uint64_t SumRowCounts(std::span<const proto::Segment> segments) {
+    uint64_t row_count = 0;
+    for (const auto& segment : segments) {
+        row_count += segment.row_count();
+    }
+    return row_count;
+}
+
+Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
+                 LeaseId writer_lease_id) {
+    proto::TableState table = ResolveTable(parent, change);
+    if (change.operation == TableOperation::kAddColumn) {
+        AddColumn(table, change.added_column);
+    } else if (change.operation == TableOperation::kReplace) {
+        CheckAllSegmentsExamined(manifests, table, change);
+    }
+    ManifestBuilder builder(writer_lease_id);
+    proto::Manifest manifest;
+    *manifest.mutable_parent() = parent.GetReference();
+    UpdateSegments(manifests, change, table, manifest, builder);
+
+    auto& tables = *manifest.mutable_tables() = parent.GetManifest().tables();
+    const auto get_table_id = [](const proto::TableState& state) { return state.schema().table_id(); };
+    const auto position = std::ranges::find(tables, get_table_id(table), get_table_id);
+    if (change.operation == TableOperation::kDropTable) {
+        tables.erase(position);
+    } else {
+        (position == tables.end() ? *tables.Add() : *position) = table;
+    }
+
+    proto::CommitRecord record =
+        MakeCommitRecord({.catalog_epoch = parent.GetReference().catalog_epoch(), .snapshot_id = parent.GetId() + 1},
+                         kOperationNames.at(static_cast<size_t>(change.operation)));
+    record.mutable_snapshot()->set_manifest_key(builder.GetKey());
+    record.set_table_name(table.schema().name());
+    record.set_table_id(table.schema().table_id());
+    record.set_added_row_count(SumRowCounts(change.added_segments));
+    record.set_removed_row_count(CountDeletedRows(change));
+    return {.manifest_content = builder.FinishManifest(std::move(manifest)), .record = std::move(record)};
+}
+
+}  // namespace splitplan

@@ -1,0 +1,38 @@
+// The content of a commit, and its application to a snapshot.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/pinned_snapshot.hpp"
+
+namespace splitplan {
+
+enum class TableOperation : uint8_t { kAppend, kReplace, kCompact, kAddColumn, kDropTable };
+
+struct TableChange {
+    TableOperation operation = TableOperation::kAppend;
+    /// The schema of the new segments; table_id=0 creates the table. kAddColumn and kDropTable use only the name.
+    proto::TableSchema table;
+    std::vector<proto::Segment> added_segments;
+    std::vector<proto::Segment> removed_segments;
+    std::vector<proto::Segment> rewritten_segments;  ///< The rows of removed_segments that remain in the table.
+    proto::ColumnSchema added_column;
+    /// kReplace conflicts with any segment that overlaps replace_ranges and has an id above last_examined_segment_id.
+    std::vector<proto::ColumnRange> replace_ranges;
+    uint64_t last_examined_segment_id = 0;
+};
+
+struct Layer {
+    std::string manifest_content;
+    proto::CommitRecord record;  ///< Lacks the manifest's digest, the batch id and the content digest.
+};
+
+uint64_t SumRowCounts(std::span<const proto::Segment> segments);
+
+/// Returns the layer that applies `change` to `parent`. Throws COMMIT_CONFLICT if a commit since the change was
+/// prepared invalidates it.
+Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
+                 LeaseId writer_lease_id);
+
+}  // namespace splitplan
