@@ -1,0 +1,48 @@
+#include "coordinator/coordinator.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/shutdown_signal.hpp"
+#include "coordinator/query/query_service.hpp"
+#include "coordinator/write/write_service.hpp"
+#include "rpc/server.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kResultMemoryBytes = 256 << 20;
+constexpr std::chrono::seconds kDrainTimeout{5};
+
+}  // namespace
+
+void RunCoordinator(const proto::NodeConfig& config) {
+    ChannelPool channels(config.security());
+    const auto object_store = CreateS3ObjectStore(config.object_store());
+    Database database(config.catalog(), channels, *object_store, config.name());
+    WorkerDirectory worker_directory(config.catalog(), channels);
+    WorkerPool worker_pool([&] { return worker_directory.ListWorkers(); }, channels);
+
+    const QueryLimits limits = ReadQueryLimits(config.coordinator());
+    const auto spill_directory = std::filesystem::path(config.data_directory()) / "spill";
+    UploadService upload_service(config.security(), spill_directory, limits);
+    QueryEnvironment environment{.config = config,
+                                 .limits = limits,
+                                 .database = database,
+                                 .worker_pool = worker_pool,
+                                 .uploads = upload_service,
+                                 .result_storage = {spill_directory, kResultMemoryBytes}};
+    QueryService query_service(environment);
+    const auto write_service = CreateWriteService(config, database, *object_store, worker_directory, channels);
+
+    const auto internal_server = StartInternalServer(config.internal_address(), config.security(), {&upload_service});
+    const auto client_server = StartClientServer(config.coordinator().client_address(), config.security(),
+                                                 {&query_service, write_service.get()});
+    spdlog::info("coordinator is serving: client_address={}", config.coordinator().client_address());
+    WaitForShutdownSignal();
+
+    // Draining queries still need their uploads, so the internal server stops last.
+    client_server->Shutdown(std::chrono::system_clock::now() + kDrainTimeout);
+    internal_server->Shutdown(std::chrono::system_clock::now());
+}
+
+}  // namespace splitplan

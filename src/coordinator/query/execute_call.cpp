@@ -1,0 +1,223 @@
+#include "coordinator/query/execute_call.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include "base/digest.hpp"
+#include "coordinator/query/result_stream.hpp"
+#include "coordinator/scheduler/stage_scheduler.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kMaxQueryIdLength = 64;
+
+// The id appears in logs and in other users' listings.
+void CheckQueryId(const std::string& query_id) {
+    const auto is_allowed = [](char character) { return absl::ascii_isalnum(character) || character == '-'; };
+    if (query_id.empty() || query_id.size() > kMaxQueryIdLength || !std::ranges::all_of(query_id, is_allowed)) {
+        throw Error(ErrorCode::kInvalidArgument, "query_id must be 1 to {} letters, digits or hyphens",
+                    kMaxQueryIdLength);
+    }
+}
+
+class ExecuteCall final : public QueryListener {
+public:
+    ExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
+                ExecuteStream& stream, const proto::StartQuery& start)
+        : environment_(environment),
+          principal_(principal),
+          context_(context),
+          stream_(stream),
+          start_(start),
+          registration_(environment.registry, DescribeQuery(), [this] { InterruptStream(); }) {}
+
+    void RunQuery() {
+        QueryUploads uploads(environment_.uploads, principal_.user, start_);
+        if (!uploads.GetMissingUploads().digests().empty()) {
+            *response_.mutable_missing_uploads() = uploads.GetMissingUploads();
+            SendResponse();
+        }
+        // A slow upload holds neither an admission slot nor a pin.
+        ReceiveUploads(uploads);
+        SetState("queued");
+        registration_.WaitForAdmission();
+
+        SetState("planning");
+        const std::shared_future<SelectedSnapshot> selected = std::async(std::launch::async, [&] {
+            return SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
+        });
+        ScanResolver scans(environment_.database, principal_, selected);
+        PlannedQuery planned =
+            environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListUsableWorkers().size());
+        AnnouncePin(selected.get().pin);
+        OpenResult(planned);
+        const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.get().pin);
+
+        StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
+        SendSummary(scheduler.RunQuery());
+    }
+
+    void ReportProgress(const QueryProgress& progress) override {
+        if (context_.IsCancelled()) {
+            ThrowDisconnected();
+        }
+        registration_.UpdateDescription([&](proto::QueryDescription& description) {
+            description.set_task_count(progress.task_count);
+            description.set_completed_task_count(progress.completed_task_count);
+            description.set_cpu_microseconds(progress.cpu_microseconds);
+        });
+    }
+
+    void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
+    void AppendResult(const BatchBuffer& batches) override { result_->AppendResult(batches); }
+    void RestartResult() override { result_->RestartResult(); }
+
+private:
+    [[nodiscard]] proto::QueryDescription DescribeQuery() const {
+        proto::QueryDescription description;
+        description.set_query_id(start_.query_id());
+        description.set_user(principal_.user);
+        description.set_state("uploading");
+        description.set_start_time_microseconds(absl::ToUnixMicros(absl::Now()));
+        description.set_coordinator(environment_.config.name());
+        return description;
+    }
+
+    void SetState(const char* state) {
+        registration_.UpdateDescription([&](proto::QueryDescription& description) { description.set_state(state); });
+    }
+
+    void ReceiveUploads(QueryUploads& uploads) {
+        while (!uploads.IsComplete()) {
+            proto::ExecuteRequest request;
+            WaitForClient([&] { return stream_.Read(&request); });
+            registration_.UpdateDescription([&](proto::QueryDescription& description) {
+                description.set_bytes_uploaded(description.bytes_uploaded() + request.ByteSizeLong());
+            });
+            uploads.AppendChunk(std::move(*request.mutable_upload()));
+        }
+    }
+
+    void AnnouncePin(const proto::Pin& pin) {
+        registration_.UpdateDescription([&](proto::QueryDescription& description) {
+            description.set_state("running");
+            description.set_snapshot_id(pin.snapshot().snapshot_id());
+        });
+        *response_.mutable_pin() = pin;
+        // The client must renew a retained pin while the query runs. Any other pin shares the next message.
+        if (start_.snapshot().retain_pin()) {
+            SendResponse();
+        }
+    }
+
+    void OpenResult(const PlannedQuery& planned) {
+        const uint64_t max_bytes = environment_.limits.max_download_bytes;
+        ResultStreamOptions options{.types = planned.result_types,
+                                    .max_download_bytes = start_.max_download_bytes() == 0
+                                                              ? max_bytes
+                                                              : std::min(max_bytes, start_.max_download_bytes()),
+                                    .local_consumer = start_.local_consumer(),
+                                    .resume_position = start_.resume_position(),
+                                    .is_restartable = IsResultRestartable(planned.plan)};
+        result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
+                                                 [this](proto::ResultChunk chunk) {
+                                                     *response_.mutable_result() = std::move(chunk);
+                                                     SendResponse();
+                                                 });
+    }
+
+    ExecutableQuery BuildExecutableQuery(proto::StagePlan plan, ScanResolver& scans, const proto::Pin& pin) {
+        ExecutableQuery query{.plan = std::move(plan), .upload_address = environment_.config.internal_address()};
+        // The suffix separates the units of this call from those of any other call with the same query_id.
+        query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
+        query.request_prototype.set_user(principal_.user);
+        *query.request_prototype.mutable_snapshot() = pin.snapshot();
+        *query.request_prototype.mutable_settings() = start_.settings();
+        for (const proto::Upload& upload : start_.uploads()) {
+            query.uploads_by_digest.emplace(upload.digest(), upload);
+        }
+        query.stage_segments.resize(query.plan.stages_size());
+        for (const proto::Stage& stage : query.plan.stages()) {
+            if (stage.has_scan()) {
+                const ResolvedScan& scan = scans.ResolveScan(stage.scan());
+                query.stage_segments[stage.stage_id()] = scan.segments;
+                scanned_segment_count_ += scan.segments.size();
+                pruned_segment_count_ += scan.pruned_segment_count;
+            }
+        }
+        return query;
+    }
+
+    void SendSummary(proto::QuerySummary summary) {
+        if (auto last_chunk = result_->FinishResult()) {
+            *response_.mutable_result() = std::move(*last_chunk);
+        }
+        summary.mutable_statistics()->set_segments_scanned(scanned_segment_count_);
+        summary.mutable_statistics()->set_segments_pruned(pruned_segment_count_);
+        *response_.mutable_summary() = std::move(summary);
+        stream_.WriteLast(response_, {});  // Sent in one write with the call's status.
+    }
+
+    void SendResponse() {
+        WaitForClient([&] { return stream_.Write(response_); });
+        registration_.UpdateDescription([&](proto::QueryDescription& description) {
+            description.set_bytes_downloaded(description.bytes_downloaded() + response_.ByteSizeLong());
+        });
+        response_.Clear();
+    }
+
+    void WaitForClient(const std::function<bool()>& transfer_message) {
+        registration_.UpdateDescription([&](const proto::QueryDescription&) { is_waiting_for_client_ = true; });
+        if (!transfer_message()) {
+            ThrowDisconnected();
+        }
+        is_waiting_for_client_ = false;
+    }
+
+    // Resetting the stream loses the error message, so it is reserved for a call that cannot observe the cancellation.
+    void InterruptStream() {
+        if (is_waiting_for_client_) {
+            context_.TryCancel();
+        }
+    }
+
+    [[noreturn]] void ThrowDisconnected() const {
+        throw Error(ErrorCode::kCancelled, "the client of query_id={} closed the call", start_.query_id());
+    }
+
+    QueryEnvironment& environment_;
+    const Principal& principal_;
+    grpc::ServerContext& context_;
+    ExecuteStream& stream_;
+    const proto::StartQuery& start_;
+    std::atomic<bool> is_waiting_for_client_ = false;
+    QueryRegistry::Registration registration_;
+    proto::ExecuteResponse response_;  ///< The fields of the next message.
+    std::unique_ptr<ResultStream> result_;
+    uint64_t scanned_segment_count_ = 0;
+    uint64_t pruned_segment_count_ = 0;
+};
+
+}  // namespace
+
+void ServeExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
+                      ExecuteStream& stream) {
+    proto::ExecuteRequest request;
+    if (!stream.Read(&request) || !request.has_start()) {
+        throw Error(ErrorCode::kInvalidArgument, "the first message of Execute must be `start`");
+    }
+    const proto::StartQuery& start = request.start();
+    CheckClientVersions(start.session());
+    CheckQueryId(start.query_id());
+    try {
+        ExecuteCall(environment, principal, context, stream, start).RunQuery();
+    } catch (const Error& error) {
+        spdlog::info("query failed: query_id={} user={} error_code={}", start.query_id(), principal.user,
+                     error.GetCodeName());
+        throw;
+    }
+}
+
+}  // namespace splitplan

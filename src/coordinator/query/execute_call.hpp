@@ -1,0 +1,30 @@
+// One QueryService.Execute call, from its first message to the summary.
+#pragma once
+
+#include "coordinator/query/query_planner.hpp"
+#include "coordinator/query/query_registry.hpp"
+#include "coordinator/query/upload_service.hpp"
+#include "coordinator/scheduler/worker_client.hpp"
+#include "proto/query.grpc.pb.h"
+
+namespace splitplan {
+
+/// What the queries of one coordinator share. Every member is thread-safe.
+struct QueryEnvironment {
+    const proto::NodeConfig& config;
+    QueryLimits limits;
+    Database& database;
+    WorkerPool& worker_pool;
+    UploadService& uploads;
+    BatchStorage result_storage;
+    QueryRegistry registry{limits};
+    QueryPlanner planner;
+};
+
+using ExecuteStream = grpc::ServerReaderWriter<proto::ExecuteResponse, proto::ExecuteRequest>;
+
+/// Serves the call of the authenticated `principal` on the calling thread.
+void ServeExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
+                      ExecuteStream& stream);
+
+}  // namespace splitplan

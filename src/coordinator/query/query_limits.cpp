@@ -1,0 +1,22 @@
+#include "coordinator/query/query_limits.hpp"
+
+namespace splitplan {
+
+QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
+    const auto override_limit = []<typename Value>(auto& limit, Value value) {
+        if (value != Value{}) {
+            limit = value;
+        }
+    };
+    QueryLimits limits;
+    override_limit(limits.max_download_bytes, config.max_download_bytes());
+    override_limit(limits.max_upload_bytes, config.max_upload_bytes());
+    override_limit(limits.upload_memory_bytes, config.upload_memory_bytes());
+    override_limit(limits.upload_disk_bytes, config.upload_disk_bytes());
+    override_limit(limits.upload_ttl, std::chrono::seconds(config.upload_ttl_seconds()));
+    override_limit(limits.max_running_queries, config.max_running_queries());
+    override_limit(limits.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
+    return limits;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,25 @@
+// The coordinator's configurable limits.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "bridge/upload_store.hpp"
+#include "proto/config.pb.h"
+
+namespace splitplan {
+
+struct QueryLimits {
+    uint64_t max_download_bytes = 1ULL << 30U;
+    uint64_t max_upload_bytes = 4ULL << 30U;
+    uint64_t upload_memory_bytes = 1ULL << 30U;
+    uint64_t upload_disk_bytes = 32ULL << 30U;
+    std::chrono::seconds upload_ttl = kDefaultUploadTtl;
+    uint32_t max_running_queries = 512;
+    std::chrono::milliseconds queue_timeout = std::chrono::seconds(30);
+};
+
+/// Returns the defaults, overridden by the nonzero fields of `config`.
+QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config);
+
+}  // namespace splitplan

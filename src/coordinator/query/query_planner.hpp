@@ -1,0 +1,34 @@
+// Turns a client's serialized plan into stages.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include <duckdb/main/database.hpp>
+
+#include "coordinator/query/scan_resolver.hpp"
+
+namespace splitplan {
+
+struct PlannedQuery {
+    proto::StagePlan plan;
+    duckdb::vector<duckdb::LogicalType> result_types;
+};
+
+/// Plans every query on one shared DuckDB instance, which it replaces if a plan invalidates it. Thread-safe.
+class QueryPlanner {
+public:
+    QueryPlanner();
+
+    /// Throws INVALID_PLAN, or the errors of `scans`.
+    PlannedQuery PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count);
+
+private:
+    std::shared_ptr<duckdb::DuckDB> GetValidInstance();
+
+    std::mutex mutex_;
+    std::shared_ptr<duckdb::DuckDB> instance_;
+};
+
+}  // namespace splitplan

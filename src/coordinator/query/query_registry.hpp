@@ -1,0 +1,71 @@
+// Admission, listing and cancellation of the queries on one coordinator.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "coordinator/query/query_limits.hpp"
+#include "proto/query.pb.h"
+#include "rpc/authentication.hpp"
+
+namespace splitplan {
+
+/// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
+/// the fewest running queries. Thread-safe.
+class QueryRegistry {
+    struct Entry {
+        proto::QueryDescription description;
+        std::function<void()> interrupt_query;
+        std::condition_variable state_changed;
+        bool is_admitted = false;
+        bool is_cancelled = false;
+    };
+
+public:
+    /// Keeps a query listed, and its slot occupied, for this object's lifetime.
+    class Registration {
+    public:
+        /// CancelQuery calls `interrupt_query` from another thread; it must not block.
+        Registration(QueryRegistry& registry, proto::QueryDescription description,
+                     std::function<void()> interrupt_query);
+        Registration(const Registration&) = delete;
+        Registration& operator=(const Registration&) = delete;
+        ~Registration();
+
+        /// Throws OVERLOADED or CANCELLED.
+        void WaitForAdmission();
+        /// Throws CANCELLED once the query has been cancelled.
+        void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
+
+    private:
+        void ThrowIfCancelled() const;
+
+        QueryRegistry& registry_;
+        std::list<Entry>::iterator entry_;
+    };
+
+    explicit QueryRegistry(const QueryLimits& limits) : limits_(limits) {}
+
+    /// Both apply to the queries of `principal`, or to all if it is an admin.
+    std::vector<proto::QueryDescription> ListQueries(const Principal& principal);
+    /// Returns false if there is no such query.
+    bool CancelQuery(const Principal& principal, const std::string& query_id);
+
+private:
+    void AdmitWaitingQueries();
+
+    QueryLimits limits_;
+    std::mutex mutex_;
+    std::list<Entry> entries_;
+    std::list<Entry*> waiting_entries_;  ///< Oldest first.
+    std::map<std::string, uint32_t> running_counts_by_user_;
+    uint32_t running_count_ = 0;
+    /// Recent (user, query_id) pairs. A client repeats a call whose stream was reset, and the repeat must fail too.
+    std::deque<std::pair<std::string, std::string>> cancelled_queries_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,82 @@
+#include "coordinator/query/query_service.hpp"
+
+#include "base/error.hpp"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+
+grpc::Status QueryService::DescribeDatabase(grpc::ServerContext* context, const proto::DescribeDatabaseRequest* request,
+                                            proto::DescribeDatabaseResponse* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        CheckClientVersions(request->session());
+        Database& database = environment_.database;
+        const SelectedSnapshot selected =
+            SelectSnapshot(database, request->snapshot(), request->session(), principal.user);
+        *response->mutable_pin() = selected.pin;
+        const auto snapshot =
+            request->has_at_snapshot_id() ? database.PinSnapshot(request->at_snapshot_id()) : selected.snapshot;
+        for (const proto::TableDescription& table : snapshot->ListTables()) {
+            if (principal.HasTableGrant(table.schema().name())) {
+                *response->add_tables() = table;
+            }
+        }
+    });
+}
+
+grpc::Status QueryService::UpdatePins(grpc::ServerContext* context, const proto::UpdatePinsRequest* request,
+                                      proto::UpdatePinsResponse* /*response*/) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        for (const proto::Pin& pin : request->released_pins()) {
+            environment_.database.ReleaseClientPin(pin, principal.user);
+        }
+        std::exception_ptr failure;  // One expired pin must not prevent the renewal of the others.
+        for (const proto::Pin& pin : request->renewed_pins()) {
+            try {
+                environment_.database.RenewClientPin(pin, principal.user);
+            } catch (const Error&) {
+                failure = std::current_exception();
+            }
+        }
+        if (failure) {
+            std::rethrow_exception(failure);
+        }
+    });
+}
+
+grpc::Status QueryService::ListSnapshots(grpc::ServerContext* context, const proto::ListSnapshotsRequest* /*request*/,
+                                         proto::ListSnapshotsResponse* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        for (proto::SnapshotDescription& snapshot : environment_.database.ListSnapshots()) {
+            if (snapshot.table_name().empty() || principal.HasTableGrant(snapshot.table_name())) {
+                *response->add_snapshots() = std::move(snapshot);
+            }
+        }
+    });
+}
+
+grpc::Status QueryService::Execute(grpc::ServerContext* context, ExecuteStream* stream) {
+    return HandleUserCall(
+        *context, [&](const Principal& principal) { ServeExecuteCall(environment_, principal, *context, *stream); });
+}
+
+grpc::Status QueryService::ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* /*request*/,
+                                       proto::ListQueriesResponse* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        const auto queries = environment_.registry.ListQueries(principal);
+        response->mutable_queries()->Assign(queries.begin(), queries.end());
+    });
+}
+
+grpc::Status QueryService::CancelQuery(grpc::ServerContext* context, const proto::CancelQueryRequest* request,
+                                       proto::CancelQueryResponse* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        response->set_was_running(environment_.registry.CancelQuery(principal, request->query_id()));
+    });
+}
+
+grpc::Status QueryService::HandleUserCall(const grpc::ServerContext& context,
+                                          const std::function<void(const Principal&)>& handler) const {
+    return HandleCall([&] { handler(AuthenticateUser(context, environment_.config.security())); });
+}
+
+}  // namespace splitplan

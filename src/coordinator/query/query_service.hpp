@@ -1,0 +1,32 @@
+// The gRPC service that the extension calls.
+#pragma once
+
+#include "coordinator/query/execute_call.hpp"
+
+namespace splitplan {
+
+/// Authenticates every call and shows a user only the tables that are granted to it. Thread-safe.
+class QueryService final : public proto::QueryService::Service {
+public:
+    explicit QueryService(QueryEnvironment& environment) : environment_(environment) {}
+
+    grpc::Status DescribeDatabase(grpc::ServerContext* context, const proto::DescribeDatabaseRequest* request,
+                                  proto::DescribeDatabaseResponse* response) override;
+    grpc::Status UpdatePins(grpc::ServerContext* context, const proto::UpdatePinsRequest* request,
+                            proto::UpdatePinsResponse* response) override;
+    grpc::Status ListSnapshots(grpc::ServerContext* context, const proto::ListSnapshotsRequest* request,
+                               proto::ListSnapshotsResponse* response) override;
+    grpc::Status Execute(grpc::ServerContext* context, ExecuteStream* stream) override;
+    grpc::Status ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* request,
+                             proto::ListQueriesResponse* response) override;
+    grpc::Status CancelQuery(grpc::ServerContext* context, const proto::CancelQueryRequest* request,
+                             proto::CancelQueryResponse* response) override;
+
+private:
+    grpc::Status HandleUserCall(const grpc::ServerContext& context,
+                                const std::function<void(const Principal&)>& handler) const;
+
+    QueryEnvironment& environment_;
+};
+
+}  // namespace splitplan

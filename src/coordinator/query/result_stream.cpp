@@ -1,0 +1,141 @@
+#include "coordinator/query/result_stream.hpp"
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+// A batch has a fixed overhead of a few bytes per column, which is negligible above this size.
+constexpr uint64_t kSmallBatchBytes = 4 << 10;
+constexpr uint64_t kMaxMergedBytes = 64 << 10;
+
+std::vector<std::string> ReencodeBatches(const duckdb::vector<duckdb::LogicalType>& types,
+                                         const std::vector<std::string>& batches) {
+    std::vector<std::string> merged_batches;
+    BatchEncoder encoder(types, BatchCompression::kCompact);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
+    for (const std::string& batch : batches) {
+        BatchDecoder decoder(types, batch);
+        while (decoder.ReadChunk(chunk)) {
+            encoder.AppendChunk(chunk);
+            if (encoder.IsFull()) {
+                merged_batches.push_back(encoder.FinishBatch());
+            }
+        }
+    }
+    if (encoder.GetRowCount() > 0) {
+        merged_batches.push_back(encoder.FinishBatch());
+    }
+    return merged_batches;
+}
+
+}  // namespace
+
+ResultStream::ResultStream(ResultStreamOptions options, BatchStorage& storage,
+                           std::function<void(proto::ResultChunk)> send_chunk)
+    : options_(std::move(options)),
+      storage_(storage),
+      send_chunk_(std::move(send_chunk)),
+      withheld_batches_(std::make_unique<BatchBuffer>(storage)) {}
+
+void ResultStream::CheckResultSize(uint64_t byte_count) const {
+    if (appended_bytes_ + byte_count <= options_.max_download_bytes) {
+        return;
+    }
+    const std::string subject = options_.local_consumer.empty()
+                                    ? "the result"
+                                    : std::format("the input of {:.200}, which runs locally,", options_.local_consumer);
+    throw Error(ErrorCode::kDownloadLimitExceeded,
+                "{} takes at least {} bytes, above max_download_bytes={}; filter or aggregate it, or raise the limit",
+                subject, appended_bytes_ + byte_count, options_.max_download_bytes);
+}
+
+void ResultStream::AppendResult(const BatchBuffer& batches) {
+    appended_bytes_ += batches.GetByteCount();
+    for (uint64_t index = 0; index < batches.GetBatchCount(); ++index) {
+        if (options_.is_restartable) {
+            withheld_batches_->AppendBatch(batches.ReadBatch(index));
+        } else {
+            AddBatch(batches.ReadBatch(index));
+        }
+    }
+}
+
+void ResultStream::RestartResult() {
+    if (appended_bytes_ != withheld_batches_->GetByteCount()) {
+        throw Error(ErrorCode::kUnitLost,
+                    "a nondeterministic stage restarted after rows were sent; run the query again");
+    }
+    withheld_batches_ = std::make_unique<BatchBuffer>(storage_);
+    appended_bytes_ = 0;
+}
+
+std::optional<proto::ResultChunk> ResultStream::FinishResult() {
+    for (uint64_t index = 0; index < withheld_batches_->GetBatchCount(); ++index) {
+        AddBatch(withheld_batches_->ReadBatch(index));
+    }
+    auto last_chunk = MergePendingBatches();
+    if (position_.chunk_count() < options_.resume_position.chunk_count()) {
+        ThrowResumeError();
+    }
+    return last_chunk;
+}
+
+void ResultStream::AddBatch(std::string batch) {
+    const bool is_small = batch.size() < kSmallBatchBytes;
+    if (!is_small || pending_bytes_ >= kMaxMergedBytes) {
+        SendChunk(MergePendingBatches());
+    }
+    pending_bytes_ += batch.size();
+    pending_batches_.push_back(std::move(batch));
+    if (!is_small) {
+        SendChunk(MergePendingBatches());
+    }
+}
+
+std::optional<proto::ResultChunk> ResultStream::MergePendingBatches() {
+    if (pending_batches_.empty()) {
+        return std::nullopt;
+    }
+    pending_bytes_ = 0;
+    std::vector<std::string> batches = std::exchange(pending_batches_, {});
+    return CreateChunk(batches.size() == 1 ? std::move(batches) : ReencodeBatches(options_.types, batches));
+}
+
+std::optional<proto::ResultChunk> ResultStream::CreateChunk(std::vector<std::string> batches) {
+    proto::ResultChunk chunk;
+    chunk.set_chunk_index(position_.chunk_count());
+    for (std::string& batch : batches) {
+        position_.set_checksum(ComputeChecksum(batch, position_.checksum()));
+        chunk.add_batches(std::move(batch));
+    }
+    chunk.set_checksum(position_.checksum());
+    position_.set_chunk_count(position_.chunk_count() + 1);
+
+    const proto::ResultPosition& resume_position = options_.resume_position;
+    if (position_.chunk_count() > resume_position.chunk_count()) {
+        return chunk;
+    }
+    if (position_.chunk_count() == resume_position.chunk_count() &&
+        position_.checksum() != resume_position.checksum()) {
+        ThrowResumeError();
+    }
+    return std::nullopt;
+}
+
+void ResultStream::SendChunk(std::optional<proto::ResultChunk> chunk) {
+    if (chunk) {
+        send_chunk_(std::move(*chunk));
+    }
+}
+
+void ResultStream::ThrowResumeError() const {
+    throw Error(ErrorCode::kUnitLost,
+                "the result was interrupted after chunk_count={}, and a second execution did not reproduce those "
+                "chunks; run the query again",
+                options_.resume_position.chunk_count());
+}
+
+}  // namespace splitplan

@@ -1,0 +1,55 @@
+// Turns the output of a query's result tasks into the chunks that the client receives.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "bridge/batch_buffer.hpp"
+#include "bridge/batch_codec.hpp"
+#include "proto/query.pb.h"
+
+namespace splitplan {
+
+struct ResultStreamOptions {
+    duckdb::vector<duckdb::LogicalType> types;
+    uint64_t max_download_bytes = 0;
+    std::string local_consumer;
+    proto::ResultPosition resume_position;
+    /// Sends nothing before FinishResult, so that RestartResult can withdraw any output.
+    bool is_restartable = false;
+};
+
+/// Merges small batches, so that the download does not grow with the task count; enforces the download limit; and
+/// omits the chunks before `resume_position` after verifying that they are the ones the client holds. Not thread-safe.
+class ResultStream {
+public:
+    ResultStream(ResultStreamOptions options, BatchStorage& storage,
+                 std::function<void(proto::ResultChunk)> send_chunk);
+
+    /// Throws DOWNLOAD_LIMIT_EXCEEDED if `byte_count` further bytes would exceed the limit.
+    void CheckResultSize(uint64_t byte_count) const;
+    /// Throws UNIT_LOST if the result does not begin with the chunks that the client holds.
+    void AppendResult(const BatchBuffer& batches);
+    void RestartResult();
+    /// Returns the last chunk if it is still unsent, so that it can share a message with the summary.
+    std::optional<proto::ResultChunk> FinishResult();
+
+private:
+    void AddBatch(std::string batch);
+    std::optional<proto::ResultChunk> MergePendingBatches();
+    /// Returns nullopt for a chunk that the client already holds.
+    std::optional<proto::ResultChunk> CreateChunk(std::vector<std::string> batches);
+    void SendChunk(std::optional<proto::ResultChunk> chunk);
+    [[noreturn]] void ThrowResumeError() const;
+
+    ResultStreamOptions options_;
+    BatchStorage& storage_;
+    std::function<void(proto::ResultChunk)> send_chunk_;
+    std::unique_ptr<BatchBuffer> withheld_batches_;
+    uint64_t appended_bytes_ = 0;
+    std::vector<std::string> pending_batches_;
+    uint64_t pending_bytes_ = 0;
+    proto::ResultPosition position_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,66 @@
+#include "coordinator/query/scan_resolver.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+bool IsSameColumn(const proto::ColumnSchema& left, const proto::ColumnSchema& right) {
+    return left.column_id() == right.column_id() && left.type() == right.type();
+}
+
+// The plan's schema is untrusted: the grant depends on its name, and the workers' shared caches on its column types.
+void CheckSchema(const Snapshot& snapshot, const proto::TableSchema& bound) {
+    const auto is_bound_table = [&](const proto::TableSchema& table) {
+        return table.table_id() == bound.table_id() && table.name() == bound.name() &&
+               table.schema_version() == bound.schema_version() &&
+               std::ranges::equal(table.columns(), bound.columns(), IsSameColumn) &&
+               std::ranges::equal(table.cluster_column_ids(), bound.cluster_column_ids());
+    };
+    if (std::ranges::none_of(snapshot.ListTables(), is_bound_table, &proto::TableDescription::schema)) {
+        throw Error(ErrorCode::kSchemaChanged,
+                    "table '{}' was bound with table_id={} and schema_version={}, which snapshot_id={} does not have; "
+                    "run the query again",
+                    bound.name(), bound.table_id(), bound.schema_version(), snapshot.GetReference().snapshot_id());
+    }
+}
+
+}  // namespace
+
+const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
+    principal_.RequireTableGrant(scan.table().name());
+    const Snapshot& snapshot = GetSnapshot(scan);
+    CheckSchema(snapshot, scan.table());
+
+    const uint64_t table_id = scan.table().table_id();
+    proto::StageScan key;
+    key.mutable_table()->set_table_id(table_id);
+    key.set_at_snapshot_id(snapshot.GetReference().snapshot_id());
+    *key.mutable_ranges() = scan.ranges();
+    const std::string serialized_key = key.SerializeAsString();
+    if (!resolved_scans_.contains(serialized_key)) {
+        ResolvedScan resolved{.segments =
+                                  snapshot.FindSegments(table_id, {scan.ranges().begin(), scan.ranges().end()})};
+        resolved.pruned_segment_count = snapshot.GetSegmentCount(table_id) - resolved.segments.size();
+        for (const proto::Segment& segment : resolved.segments) {
+            resolved.row_count += segment.row_count();
+        }
+        resolved_scans_.emplace(serialized_key, std::move(resolved));
+    }
+    return resolved_scans_.at(serialized_key);
+}
+
+const Snapshot& ScanResolver::GetSnapshot(const proto::StageScan& scan) {
+    if (!scan.has_at_snapshot_id()) {
+        return *selected_.get().snapshot;
+    }
+    auto& snapshot = past_snapshots_[scan.at_snapshot_id()];
+    if (!snapshot) {
+        snapshot = database_.PinSnapshot(scan.at_snapshot_id());
+    }
+    return *snapshot;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,38 @@
+// Checks the scans of one query against its user and snapshot, and prunes their segments.
+#pragma once
+
+#include <future>
+#include <map>
+
+#include "coordinator/query/snapshot_selection.hpp"
+#include "proto/plan.pb.h"
+#include "rpc/authentication.hpp"
+
+namespace splitplan {
+
+struct ResolvedScan {
+    std::vector<proto::Segment> segments;
+    uint64_t row_count = 0;
+    uint64_t pruned_segment_count = 0;
+};
+
+/// Keeps the snapshots of time-travel scans pinned for its lifetime. Not thread-safe.
+class ScanResolver {
+public:
+    ScanResolver(Database& database, const Principal& principal, std::shared_future<SelectedSnapshot> selected)
+        : database_(database), principal_(principal), selected_(std::move(selected)) {}
+
+    /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
+    const ResolvedScan& ResolveScan(const proto::StageScan& scan);
+
+private:
+    const Snapshot& GetSnapshot(const proto::StageScan& scan);
+
+    Database& database_;
+    const Principal& principal_;
+    std::shared_future<SelectedSnapshot> selected_;
+    std::map<uint64_t, std::shared_ptr<const Snapshot>> past_snapshots_;
+    std::map<std::string, ResolvedScan> resolved_scans_;
+};
+
+}  // namespace splitplan

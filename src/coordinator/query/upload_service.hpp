@@ -1,0 +1,54 @@
+// Holds the uploads that clients sent to this coordinator and serves them to workers.
+#pragma once
+
+#include <filesystem>
+
+#include "bridge/batch_buffer.hpp"
+#include "bridge/upload_receiver.hpp"
+#include "bridge/upload_store.hpp"
+#include "coordinator/query/query_limits.hpp"
+#include "proto/task.grpc.pb.h"
+
+namespace splitplan {
+
+/// Thread-safe.
+class UploadService final : public proto::ExchangeService::Service {
+public:
+    UploadService(proto::SecurityConfig security, const std::filesystem::path& spill_directory,
+                  const QueryLimits& limits);
+
+    grpc::Status FetchBatches(grpc::ServerContext* context, const proto::FetchBatchesRequest* request,
+                              grpc::ServerWriter<proto::BatchList>* writer) override;
+
+private:
+    friend class QueryUploads;
+
+    proto::SecurityConfig security_;
+    QueryLimits limits_;
+    BatchStorage storage_;
+    UploadStore<const BatchBuffer> store_;
+};
+
+/// Receives the uploads of one query and protects them from eviction for this object's lifetime. Not thread-safe.
+class QueryUploads {
+public:
+    /// Throws LIMIT_EXCEEDED if the declared sizes exceed `max_upload_bytes`.
+    QueryUploads(UploadService& service, std::string user, const proto::StartQuery& start);
+
+    /// Returns the digests that are neither stored nor included in the call.
+    [[nodiscard]] const proto::MissingUploads& GetMissingUploads() const { return missing_uploads_; }
+    [[nodiscard]] bool IsComplete() const { return receivers_.empty(); }
+    /// Throws INVALID_BATCH, or OVERLOADED if the uploads of running queries fill the store.
+    void AppendChunk(proto::UploadChunk chunk);
+
+private:
+    void StoreCompleteUploads();
+
+    UploadService& service_;
+    std::string user_;
+    proto::MissingUploads missing_uploads_;
+    std::map<std::string, UploadReceiver> receivers_;  ///< By digest.
+    std::vector<std::shared_ptr<const BatchBuffer>> held_uploads_;
+};
+
+}  // namespace splitplan

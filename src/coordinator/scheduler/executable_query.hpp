@@ -1,0 +1,23 @@
+// The input of the stage scheduler.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "proto/task.pb.h"
+
+namespace splitplan {
+
+struct ExecutableQuery {
+    /// The fields that every RunTasks call shares: query_id, user, snapshot and settings.
+    proto::RunTasksRequest request_prototype;
+    proto::StagePlan plan;
+    /// The segments that remain after pruning, by stage_id. Empty for a stage without a scan.
+    std::vector<std::vector<proto::Segment>> stage_segments;
+    std::map<std::string, proto::Upload> uploads_by_digest;
+    /// The ExchangeService that serves the uploads.
+    std::string upload_address;
+};
+
+}  // namespace splitplan

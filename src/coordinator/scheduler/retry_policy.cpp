@@ -1,0 +1,82 @@
+#include "coordinator/scheduler/retry_policy.hpp"
+
+#include <algorithm>
+
+namespace splitplan {
+namespace {
+
+// The backoff before the last attempt is 6.3 s and the total is 12 s, which outlasts a worker's restart.
+constexpr uint32_t kMaxFailureCount = 9;
+constexpr std::chrono::milliseconds kBackoffUnit{50};
+constexpr uint32_t kMaxCrashCount = 2;
+
+constexpr size_t kMaxConcurrentAttempts = 3;
+constexpr std::chrono::seconds kStragglerDelay{1};
+constexpr int kStragglerDurationFactor = 4;
+
+// Only scans qualify: their tasks have similar sizes, whereas a slow partition is usually just large.
+bool IsStraggler(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
+    return !task.row_groups.empty() && task.running_attempts.size() == 1 &&
+           stage.CountCommittedTasks() >= stage.running_task_indexes.size() &&
+           now - task.running_attempts.front().start_time >
+               kStragglerDelay + (kStragglerDurationFactor * stage.max_task_duration);
+}
+
+bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time_point now) {
+    return std::ranges::any_of(attempt.parts, [&](const AttemptPart& part) {
+        if (part.is_finished) {
+            return false;
+        }
+        part.worker->StartProbe(now);
+        return !part.worker->IsResponsive(now);
+    });
+}
+
+}  // namespace
+
+void RecordTaskFailure(TaskState& task, const Error& error, bool is_connection_lost) {
+    // An internal error invalidates the worker's DuckDB instance, so it counts as a crash.
+    const bool is_internal = error.GetCode() == ErrorCode::kInternal;
+    if ((is_internal || is_connection_lost) && ++task.crash_count >= kMaxCrashCount) {
+        if (is_internal) {
+            throw Error(error);
+        }
+        throw Error(ErrorCode::kWorkersCrashed,
+                    "{} workers failed in turn while running task_index={}, so the query may be the cause; check the "
+                    "worker logs before running it again. The last failure: {}",
+                    kMaxCrashCount, task.task_index, error.GetMessage());
+    }
+    // A worker reports CANCELLED for the tasks that it ends when it shuts down.
+    const bool can_retry = is_internal || error.IsRetryable() || error.GetCode() == ErrorCode::kCancelled;
+    if (!can_retry || ++task.failure_count >= kMaxFailureCount) {
+        throw Error(error);
+    }
+    task.earliest_start_time = SchedulerClock::now() + (kBackoffUnit * ((1U << (task.failure_count - 1)) - 1));
+}
+
+WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers) {
+    for (const Attempt& attempt : task.running_attempts) {
+        // A divided attempt can occupy every worker. Its stalled parts are on unresponsive ones, which `workers` omits.
+        if (attempt.parts.size() == 1) {
+            std::erase(workers, attempt.parts.front().worker);
+        }
+    }
+    const auto has_failed = [&](const auto& worker) { return std::ranges::count(task.failed_workers, worker) > 0; };
+    if (!task.running_attempts.empty() || !std::ranges::all_of(workers, has_failed)) {
+        std::erase_if(workers, has_failed);
+    }
+    return workers;
+}
+
+bool ShouldHedgeTask(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
+    const auto is_stalled = [&](const Attempt& attempt) { return IsWaitingForUnresponsiveWorker(attempt, now); };
+    return task.running_attempts.size() < kMaxConcurrentAttempts &&
+           (std::ranges::all_of(task.running_attempts, is_stalled) || IsStraggler(stage, task, now));
+}
+
+bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now) {
+    part.worker->StartProbe(now);
+    return part.worker->GetUnresponsiveDuration(now) > stage.max_task_duration;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,21 @@
+// Decides when a task is retried, hedged or given up, and when retained output counts as lost.
+#pragma once
+
+#include "base/error.hpp"
+#include "coordinator/scheduler/task_graph.hpp"
+
+namespace splitplan {
+
+/// Counts a failure of `task` and sets its backoff. Throws if the query must fail instead of retrying.
+void RecordTaskFailure(TaskState& task, const Error& error, bool is_connection_lost);
+
+/// Returns the members of `workers` on which a new attempt of `task` can run. It is empty only for a running task.
+WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers);
+
+/// Returns true if every running attempt of `task` is stalled. Probes the workers of slow attempts.
+bool ShouldHedgeTask(const StageState& stage, const TaskState& task, SchedulerClock::time_point now);
+
+/// Returns true once waiting for the worker that retains `part` has cost as much as recomputing it. Probes the worker.
+bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now);
+
+}  // namespace splitplan

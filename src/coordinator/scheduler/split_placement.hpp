@@ -1,0 +1,36 @@
+// Assigns row groups to workers so that repeated scans find them in the same caches.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "proto/task.pb.h"
+
+namespace splitplan {
+
+/// The unit of placement.
+struct RowGroupReference {
+    const proto::Segment* segment = nullptr;
+    uint32_t row_group_index = 0;
+    uint32_t row_count = 0;
+    uint64_t placement_hash = 0;
+};
+
+/// `segments` must outlive the result.
+std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& segments);
+
+/// Returns the cost of scanning `row_group`, in rows: its row count plus a fixed cost for opening it.
+uint64_t GetScanWeight(const RowGroupReference& row_group);
+uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups);
+
+/// Appends `row_groups` to `task.splits`, merging adjacent ones.
+void AddSplits(std::span<const RowGroupReference> row_groups, proto::Task& task);
+
+/// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.
+///
+/// A row group goes to the worker that ranks first by rendezvous hashing, or to the second if the first is above its
+/// share of the scan. It is therefore cached on at most two workers, and the second takes over when the first is lost.
+std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
+                                                           std::span<const uint64_t> worker_hashes);
+
+}  // namespace splitplan

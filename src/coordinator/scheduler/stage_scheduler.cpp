@@ -1,0 +1,278 @@
+#include "coordinator/scheduler/stage_scheduler.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "bridge/unit_reader.hpp"
+#include "coordinator/scheduler/retry_policy.hpp"
+#include "coordinator/scheduler/task_creation.hpp"
+#include "coordinator/scheduler/task_requests.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr std::chrono::milliseconds kCheckInterval{25};
+constexpr std::chrono::seconds kWorkerRegistrationTimeout{10};
+constexpr size_t kRunningTasksPerThread = 4;
+constexpr size_t kRowLimitGrowthFactor = 3;
+
+void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum) {
+    const auto* descriptor = proto::ExecutionStatistics::GetDescriptor();
+    const auto* reflection = proto::ExecutionStatistics::GetReflection();
+    for (int index = 0; index < descriptor->field_count(); ++index) {
+        const auto* field = descriptor->field(index);
+        reflection->SetUInt64(&sum, field, reflection->GetUInt64(sum, field) + reflection->GetUInt64(addend, field));
+    }
+}
+
+}  // namespace
+
+StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_pool, BatchStorage& result_storage,
+                               QueryListener& listener)
+    : query_(query),
+      worker_pool_(worker_pool),
+      result_storage_(result_storage),
+      listener_(listener),
+      calls_(query.request_prototype.query_id()),
+      graph_(query.plan, ChoosePartitionCounts(query, CountThreads(WaitForWorkers())),
+             {.abandon_attempt = [this](uint32_t attempt_id) { calls_.AbandonAttempt(attempt_id); },
+              .restart_result =
+                  [this] {
+                      delivered_task_count_ = 0;
+                      listener_.RestartResult();
+                  }}) {}
+
+proto::QuerySummary StageScheduler::RunQuery() {
+    const StageState& result_stage = graph_.GetStages().back();
+    auto next_check_time = SchedulerClock::now() + kCheckInterval;
+    while (result_stage.tasks.empty() || delivered_task_count_ < result_stage.tasks.size()) {
+        const auto now = SchedulerClock::now();
+        const bool is_check_due = now >= next_check_time;
+        if (is_check_due) {
+            next_check_time = now + kCheckInterval;
+            graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
+                return IsOutputUnreachable(stage, part, now);
+            });
+        }
+        StartRunnableTasks(is_check_due);
+        ReportProgress();
+        for (TaskOutcome& outcome : calls_.WaitForOutcomes(kCheckInterval)) {
+            HandleOutcome(outcome);
+        }
+        DeliverResults();
+    }
+    ReportProgress();
+    summary_.set_row_count(result_stage.committed_row_count);
+    summary_.mutable_statistics()->set_task_count(progress_.completed_task_count);
+    return summary_;
+}
+
+WorkerList StageScheduler::WaitForWorkers() {
+    const auto deadline = SchedulerClock::now() + kWorkerRegistrationTimeout;
+    WorkerList workers = worker_pool_.ListUsableWorkers();
+    while (workers.empty()) {
+        if (SchedulerClock::now() >= deadline) {
+            throw Error(ErrorCode::kUnavailable, "no worker registered within timeout={}; start a worker",
+                        kWorkerRegistrationTimeout);
+        }
+        listener_.ReportProgress(progress_);
+        std::this_thread::sleep_for(kCheckInterval);
+        workers = worker_pool_.ListUsableWorkers();
+    }
+    return workers;
+}
+
+void StageScheduler::ReportProgress() {
+    progress_ = {.cpu_microseconds = summary_.statistics().cpu_microseconds()};
+    for (const StageState& stage : graph_.GetStages()) {
+        progress_.task_count += stage.tasks.size();
+        progress_.completed_task_count += stage.CountCommittedTasks();
+    }
+    listener_.ReportProgress(progress_);
+}
+
+void StageScheduler::StartRunnableTasks(bool should_hedge) {
+    for (StageState* stage : graph_.FindRunnableStages()) {
+        if (!should_hedge && !stage->tasks.empty() && stage->pending_task_indexes.empty()) {
+            continue;
+        }
+        const auto now = SchedulerClock::now();
+        const WorkerList workers = WaitForWorkers();
+        if (stage->tasks.empty()) {
+            TaskGraph::SetTasks(*stage, CreateTasks(query_, graph_, *stage->stage, workers));
+        }
+        std::vector<TaskState*> tasks = SelectPendingTasks(*stage, workers);
+        for (const uint32_t task_index : stage->running_task_indexes) {
+            if (should_hedge && ShouldHedgeTask(*stage, stage->tasks[task_index], now)) {
+                tasks.push_back(&stage->tasks[task_index]);
+            }
+        }
+        if (!tasks.empty()) {
+            StartAttempts(*stage, tasks, workers);
+        }
+    }
+}
+
+std::vector<TaskState*> StageScheduler::SelectPendingTasks(StageState& stage, const WorkerList& workers) {
+    const size_t window_size = kRunningTasksPerThread * CountThreads(workers);
+    if (2 * stage.running_task_indexes.size() > window_size) {
+        return {};  // Refilling half a window at a time puts several tasks in each call.
+    }
+    // A stage with a row limit starts with one task and widens while the limit is not reached.
+    const size_t max_running_count =
+        stage.stage->has_row_limit() ? std::min(window_size, 1 + (kRowLimitGrowthFactor * stage.CountCommittedTasks()))
+                                     : window_size;
+    // Backpressure: result tasks run at most one window ahead of the client.
+    const size_t end_index =
+        &stage == &graph_.GetStages().back() ? delivered_task_count_ + window_size : stage.tasks.size();
+    const auto now = SchedulerClock::now();
+    std::vector<TaskState*> tasks;
+    for (const uint32_t task_index : stage.pending_task_indexes) {
+        if (task_index >= end_index || stage.running_task_indexes.size() + tasks.size() >= max_running_count) {
+            break;
+        }
+        if (stage.tasks[task_index].earliest_start_time <= now) {
+            tasks.push_back(&stage.tasks[task_index]);
+        }
+    }
+    return tasks;
+}
+
+void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskState*>& tasks, const WorkerList& workers) {
+    std::map<std::shared_ptr<WorkerClient>, google::protobuf::RepeatedPtrField<proto::Task>> messages_by_worker;
+    proto::ExecutionStatistics& statistics = *summary_.mutable_statistics();
+    for (TaskState* task : tasks) {
+        const WorkerList candidates = task->has_started ? ListCandidateWorkers(*task, workers) : WorkerList();
+        if (task->has_started && candidates.empty()) {
+            continue;
+        }
+        Attempt attempt{.start_time = SchedulerClock::now()};
+        for (const auto& [worker, row_groups] : AssignAttempt(*task, task->has_started ? candidates : workers)) {
+            const uint32_t attempt_id = next_attempt_id_++;
+            attempt.parts.push_back({.attempt_id = attempt_id, .worker = worker});
+            messages_by_worker[worker].Add(BuildTask(graph_, *stage.stage, *task, attempt_id, row_groups));
+        }
+        statistics.set_retry_count(statistics.retry_count() + (task->has_started ? 1 : 0));
+        TaskGraph::AddAttempt(stage, *task, std::move(attempt));
+    }
+    if (messages_by_worker.empty()) {
+        return;
+    }
+    proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
+    for (auto& [worker, messages] : messages_by_worker) {
+        *request.mutable_tasks() = std::move(messages);
+        calls_.StartCall(worker, request);
+    }
+}
+
+void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
+    AddStatistics(outcome.result.statistics(), *summary_.mutable_statistics());
+    StageState& stage = graph_.GetStages()[outcome.stage_id];
+    TaskState& task = stage.tasks.at(outcome.result.task_index());
+    if (!TaskGraph::IsAttemptRunning(task, outcome.result.attempt_id())) {
+        return;  // An earlier outcome of the same batch abandoned the attempt.
+    }
+    if (outcome.error) {
+        HandleFailure(stage, task, outcome, *outcome.error);
+    } else {
+        graph_.FinishPart(stage, task, std::move(outcome.result));
+    }
+}
+
+void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const TaskOutcome& outcome, const Error& error) {
+    const WorkerDescription& worker = outcome.worker->GetDescription();
+    RecordTaskFailure(task, error, outcome.is_connection_lost);
+    spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
+                 query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,
+                 error.GetCodeName());
+    graph_.FailAttempt(stage, task, outcome.result.attempt_id());
+
+    // A worker that has lost one unit has almost certainly lost all; discarding them together saves repeated failures.
+    std::set<std::string> lost_addresses;
+    for (const proto::Unit& unit : outcome.result.lost_units()) {
+        lost_addresses.insert(unit.worker_address());
+    }
+    if (lost_addresses.empty()) {
+        task.failed_workers.push_back(outcome.worker);
+    }
+    if (outcome.is_connection_lost) {
+        lost_addresses.insert(worker.address);
+    }
+    DiscardOutputOfWorkers(lost_addresses);
+}
+
+void StageScheduler::DiscardOutputOfWorkers(const std::set<std::string>& addresses) {
+    graph_.DiscardLostOutput([&](const StageState& /*stage*/, const AttemptPart& part) {
+        return addresses.contains(part.worker->GetDescription().address);
+    });
+}
+
+void StageScheduler::DeliverResults() {
+    StageState& stage = graph_.GetStages().back();
+    while (delivered_task_count_ < stage.tasks.size() && !stage.tasks[delivered_task_count_].output.empty()) {
+        TaskState& task = stage.tasks[delivered_task_count_];
+        BatchBuffer batches(result_storage_);
+        if (!TryFetchOutput(stage, task, batches)) {
+            return;
+        }
+        task.output.clear();
+        ++delivered_task_count_;
+        listener_.AppendResult(batches);
+        StartRunnableTasks(/*should_hedge=*/false);
+    }
+}
+
+bool StageScheduler::TryFetchOutput(const StageState& stage, TaskState& task, BatchBuffer& batches) {
+    proto::FetchBatchesRequest request;
+    request.set_query_id(query_.request_prototype.query_id());
+    request.set_user(query_.request_prototype.user());
+    std::set<std::string> addresses;
+    uint64_t byte_count = 0;
+    for (const AttemptPart& part : task.output) {
+        request.mutable_units()->MergeFrom(part.units);
+        byte_count += part.units[0].byte_count();
+        if (part.has_retained_units) {
+            addresses.insert(part.worker->GetDescription().address);
+        }
+    }
+    listener_.CheckResultSize(byte_count);
+    const auto read_units = [&](const std::stop_token& stop_token) {
+        UnitReader reader(worker_pool_.GetChannels(), std::move(request), stop_token);
+        while (auto batch = reader.ReadBatch()) {
+            batches.AppendBatch(std::move(*batch));
+        }
+    };
+    if (addresses.empty()) {
+        read_units({});
+        return true;
+    }
+    try {
+        // A second thread reads, so that this one can observe a cancellation or a paused worker.
+        std::packaged_task<void(const std::stop_token&)> fetch(read_units);
+        std::future<void> completion = fetch.get_future();
+        const std::jthread thread(std::move(fetch));
+        while (completion.wait_for(kCheckInterval) != std::future_status::ready) {
+            listener_.ReportProgress(progress_);
+            if (std::ranges::any_of(task.output, [&](const AttemptPart& part) {
+                    return part.has_retained_units && IsOutputUnreachable(stage, part, SchedulerClock::now());
+                })) {
+                throw Error(ErrorCode::kUnitLost, "the worker that retains task_index={} of the result is unresponsive",
+                            task.task_index);
+            }
+        }
+        completion.get();
+        return true;
+    } catch (const Error& error) {
+        if (error.GetCode() != ErrorCode::kUnitLost) {
+            throw;
+        }
+        RecordTaskFailure(task, error, /*is_connection_lost=*/false);
+    }
+    DiscardOutputOfWorkers(addresses);
+    return false;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,211 @@
+#include "coordinator/scheduler/task_graph.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+// A stage with a row limit keeps whichever tasks finish first, so its output varies even if each task's does not.
+bool IsRepeatable(const proto::Stage& stage) { return stage.is_deterministic() && !stage.has_row_limit(); }
+
+auto ListProducerIds(const proto::Stage& stage) {
+    return stage.inputs() | std::views::filter(&proto::StageInput::has_producer_stage_id) |
+           std::views::transform(&proto::StageInput::producer_stage_id);
+}
+
+uint64_t CountRows(const std::vector<AttemptPart>& parts) {
+    uint64_t row_count = 0;
+    for (const AttemptPart& part : parts) {
+        for (const proto::Unit& unit : part.units) {
+            row_count += unit.row_count();
+        }
+    }
+    return row_count;
+}
+
+std::vector<Attempt>::iterator FindAttempt(TaskState& task, uint32_t attempt_id) {
+    return std::ranges::find_if(task.running_attempts, [&](const Attempt& attempt) {
+        return std::ranges::count(attempt.parts, attempt_id, &AttemptPart::attempt_id) > 0;
+    });
+}
+
+}  // namespace
+
+size_t StageState::CountCommittedTasks() const {
+    return tasks.size() - pending_task_indexes.size() - running_task_indexes.size();
+}
+
+bool StageState::IsComplete() const {
+    return !tasks.empty() && (CountCommittedTasks() == tasks.size() ||
+                              (stage->has_row_limit() && committed_row_count >= stage->row_limit()));
+}
+
+TaskGraph::TaskGraph(const proto::StagePlan& plan, const std::vector<uint32_t>& partition_counts, Callbacks callbacks)
+    : callbacks_(std::move(callbacks)) {
+    for (const proto::Stage& stage : plan.stages()) {
+        stages_.push_back({.stage = &stage, .output_partition_count = partition_counts[stage.stage_id()]});
+    }
+}
+
+const StageState& TaskGraph::GetProducer(const proto::StageInput& input) const {
+    return stages_[input.producer_stage_id()];
+}
+
+std::vector<StageState*> TaskGraph::FindRunnableStages() {
+    std::vector<bool> is_required = FindRequiredStages();
+    const auto needs_restart = [&](const StageState& stage) {
+        return stage.has_lost_output && is_required[stage.stage->stage_id()] && !IsRepeatable(*stage.stage);
+    };
+    for (auto stage = std::ranges::find_if(stages_, needs_restart); stage != stages_.end();
+         stage = std::ranges::find_if(stages_, needs_restart)) {
+        stage->has_lost_output = false;
+        RestartConsumers(*stage);
+        is_required = FindRequiredStages();
+    }
+    std::vector<StageState*> runnable_stages;
+    for (StageState& stage : stages_) {
+        if (is_required[stage.stage->stage_id()] && !stage.IsComplete() && AreInputsComplete(stage)) {
+            runnable_stages.push_back(&stage);
+        }
+    }
+    return runnable_stages;
+}
+
+void TaskGraph::SetTasks(StageState& stage, std::vector<TaskState> tasks) {
+    stage.tasks = std::move(tasks);
+    for (uint32_t index = 0; index < stage.tasks.size(); ++index) {
+        stage.tasks[index].task_index = index;
+        stage.pending_task_indexes.insert(stage.pending_task_indexes.end(), index);
+    }
+}
+
+void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) {
+    task.has_started = true;
+    task.running_attempts.push_back(std::move(attempt));
+    stage.pending_task_indexes.erase(task.task_index);
+    stage.running_task_indexes.insert(task.task_index);
+}
+
+bool TaskGraph::IsAttemptRunning(TaskState& task, uint32_t attempt_id) {
+    return FindAttempt(task, attempt_id) != task.running_attempts.end();
+}
+
+void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult result) {
+    if (!std::ranges::equal(result.units(), std::views::iota(0U, stage.output_partition_count), {},
+                            [](const proto::Unit& unit) { return unit.unit_id().partition_index(); })) {
+        throw Error(ErrorCode::kInternal, "the units of stage_id={} task_index={} do not cover partition_count={}",
+                    stage.stage->stage_id(), task.task_index, stage.output_partition_count);
+    }
+    const auto attempt = FindAttempt(task, result.attempt_id());
+    AttemptPart& part = *std::ranges::find(attempt->parts, result.attempt_id(), &AttemptPart::attempt_id);
+    part.is_finished = true;
+    part.units = std::move(*result.mutable_units());
+    part.has_retained_units =
+        std::ranges::any_of(part.units, [](const proto::Unit& unit) { return !unit.worker_address().empty(); });
+    if (!std::ranges::all_of(attempt->parts, &AttemptPart::is_finished)) {
+        return;
+    }
+    stage.max_task_duration = std::max(stage.max_task_duration, SchedulerClock::now() - attempt->start_time);
+    task.output = std::move(attempt->parts);
+    task.running_attempts.erase(attempt);
+    AbandonAttempts(task);
+    stage.running_task_indexes.erase(task.task_index);
+    stage.committed_row_count += CountRows(task.output);
+    task.crash_count = 0;  // A task that can finish is not what crashed a worker.
+    if (stage.IsComplete()) {
+        ResetRunningTasks(stage);
+    }
+}
+
+void TaskGraph::FailAttempt(StageState& stage, TaskState& task, uint32_t attempt_id) {
+    const auto attempt = FindAttempt(task, attempt_id);
+    std::ranges::for_each(attempt->parts, callbacks_.abandon_attempt, &AttemptPart::attempt_id);
+    task.running_attempts.erase(attempt);
+    if (task.running_attempts.empty()) {
+        ResetTask(stage, task);
+    }
+}
+
+void TaskGraph::DiscardLostOutput(
+    const std::function<bool(const StageState& stage, const AttemptPart& part)>& is_lost) {
+    std::vector<bool> has_changed(stages_.size());
+    for (StageState& stage : stages_) {
+        if (std::ranges::any_of(ListProducerIds(*stage.stage), [&](uint32_t id) -> bool { return has_changed[id]; })) {
+            ResetRunningTasks(stage);
+        }
+        const auto is_part_lost = [&](const AttemptPart& part) {
+            return part.has_retained_units && is_lost(stage, part);
+        };
+        for (TaskState& task : stage.tasks) {
+            if (std::ranges::any_of(task.output, is_part_lost)) {
+                ResetTask(stage, task);
+                stage.has_lost_output = true;
+                has_changed[stage.stage->stage_id()] = true;
+            }
+        }
+    }
+}
+
+std::vector<bool> TaskGraph::FindRequiredStages() const {
+    std::vector<bool> is_required(stages_.size());
+    is_required.back() = true;
+    for (const StageState& stage : std::views::reverse(stages_)) {
+        if (is_required[stage.stage->stage_id()] && !stage.IsComplete()) {
+            for (const uint32_t producer_id : ListProducerIds(*stage.stage)) {
+                is_required[producer_id] = true;
+            }
+        }
+    }
+    return is_required;
+}
+
+bool TaskGraph::AreInputsComplete(const StageState& stage) const {
+    return std::ranges::all_of(ListProducerIds(*stage.stage), [&](uint32_t id) { return stages_[id].IsComplete(); });
+}
+
+void TaskGraph::AbandonAttempts(TaskState& task) const {
+    for (const Attempt& attempt : std::exchange(task.running_attempts, {})) {
+        std::ranges::for_each(attempt.parts, callbacks_.abandon_attempt, &AttemptPart::attempt_id);
+    }
+}
+
+void TaskGraph::ResetTask(StageState& stage, TaskState& task) {
+    AbandonAttempts(task);
+    stage.committed_row_count -= CountRows(std::exchange(task.output, {}));
+    stage.running_task_indexes.erase(task.task_index);
+    stage.pending_task_indexes.insert(task.task_index);
+}
+
+void TaskGraph::ResetRunningTasks(StageState& stage) {
+    while (!stage.running_task_indexes.empty()) {
+        ResetTask(stage, stage.tasks[*stage.running_task_indexes.begin()]);
+    }
+}
+
+void TaskGraph::RestartConsumers(const StageState& producer) {
+    std::set<uint32_t> changed_ids{producer.stage->stage_id()};
+    for (StageState& stage : stages_) {
+        if (std::ranges::any_of(ListProducerIds(*stage.stage), [&](uint32_t id) { return changed_ids.contains(id); })) {
+            changed_ids.insert(stage.stage->stage_id());
+            for (TaskState& task : stage.tasks) {
+                ResetTask(stage, task);
+            }
+            stage.committed_row_count = 0;
+            stage.has_lost_output = false;
+        }
+    }
+    if (&producer != &stages_.back()) {
+        callbacks_.restart_result();
+    }
+}
+
+bool IsResultRestartable(const proto::StagePlan& plan) {
+    const auto last_stage = std::prev(plan.stages().end());
+    return last_stage->parallelism() != proto::Stage::SINGLE &&
+           !std::all_of(plan.stages().begin(), last_stage, IsRepeatable);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,107 @@
+// The state of a query's stages and tasks: which output is committed, and what must run again when output is lost.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "coordinator/scheduler/task_sizing.hpp"
+#include "coordinator/scheduler/worker_client.hpp"
+
+namespace splitplan {
+
+/// The share of an attempt that runs on one worker.
+struct AttemptPart {
+    uint32_t attempt_id = 0;
+    std::shared_ptr<WorkerClient> worker;
+    bool is_finished = false;
+    google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< By partition_index.
+    bool has_retained_units = false;
+};
+
+/// One execution of a task. A repeated scan has one part on the next choice of each of its row groups; any other
+/// attempt has a single part. The parts are committed together or not at all.
+struct Attempt {
+    SchedulerClock::time_point start_time;
+    std::vector<AttemptPart> parts;
+};
+
+struct TaskState {
+    uint32_t task_index = 0;
+    std::vector<RowGroupReference> row_groups;
+    PartitionRange partitions;
+    std::shared_ptr<WorkerClient> preferred_worker;
+
+    std::vector<Attempt> running_attempts;
+    /// The parts of the committed attempt. Empty before the commit, and after delivery to the client.
+    std::vector<AttemptPart> output;
+
+    bool has_started = false;
+    WorkerList failed_workers;
+    uint32_t failure_count = 0;
+    uint32_t crash_count = 0;
+    SchedulerClock::time_point earliest_start_time;
+};
+
+struct StageState {
+    const proto::Stage* stage = nullptr;
+    uint32_t output_partition_count = 1;
+    /// Empty until the stage's inputs are first complete, and fixed afterwards, so unit ids are stable.
+    std::vector<TaskState> tasks;
+    /// A task that is in neither set is committed.
+    std::set<uint32_t> pending_task_indexes;
+    std::set<uint32_t> running_task_indexes;
+    uint64_t committed_row_count = 0;
+    SchedulerClock::duration max_task_duration{};
+    bool has_lost_output = false;
+
+    [[nodiscard]] size_t CountCommittedTasks() const;
+    [[nodiscard]] bool IsComplete() const;
+};
+
+/// Accepts the output of each task from exactly one attempt. Performs no I/O. Not thread-safe.
+class TaskGraph {
+public:
+    struct Callbacks {
+        /// The part's outcome is no longer needed.
+        std::function<void(uint32_t attempt_id)> abandon_attempt;
+        /// The last stage starts over. If IsResultRestartable is false, none of its output has been taken.
+        std::function<void()> restart_result;
+    };
+
+    TaskGraph(const proto::StagePlan& plan, const std::vector<uint32_t>& partition_counts, Callbacks callbacks);
+
+    [[nodiscard]] std::vector<StageState>& GetStages() { return stages_; }
+    [[nodiscard]] const StageState& GetProducer(const proto::StageInput& input) const;
+
+    /// Returns the incomplete stages that the result depends on and whose inputs are complete. First restarts the
+    /// consumers of any nondeterministic stage that must replace lost output.
+    std::vector<StageState*> FindRunnableStages();
+
+    static void SetTasks(StageState& stage, std::vector<TaskState> tasks);
+    static void AddAttempt(StageState& stage, TaskState& task, Attempt attempt);
+    [[nodiscard]] static bool IsAttemptRunning(TaskState& task, uint32_t attempt_id);
+    /// Records the output of a running part. The last part of an attempt commits it and abandons the task's others.
+    void FinishPart(StageState& stage, TaskState& task, proto::TaskResult result);
+    /// Abandons the running attempt that contains `attempt_id`.
+    void FailAttempt(StageState& stage, TaskState& task, uint32_t attempt_id);
+
+    /// Withdraws each committed output that has a retained part for which `is_lost` returns true, and abandons the
+    /// running attempts that read it.
+    void DiscardLostOutput(const std::function<bool(const StageState& stage, const AttemptPart& part)>& is_lost);
+
+private:
+    [[nodiscard]] std::vector<bool> FindRequiredStages() const;
+    [[nodiscard]] bool AreInputsComplete(const StageState& stage) const;
+    void AbandonAttempts(TaskState& task) const;
+    void ResetTask(StageState& stage, TaskState& task);
+    void ResetRunningTasks(StageState& stage);
+    void RestartConsumers(const StageState& producer);
+
+    std::vector<StageState> stages_;
+    Callbacks callbacks_;
+};
+
+/// Returns true if the loss of a worker can invalidate result tasks that were already delivered.
+bool IsResultRestartable(const proto::StagePlan& plan);
+
+}  // namespace splitplan

@@ -1,0 +1,127 @@
+#include "coordinator/scheduler/task_sizing.hpp"
+
+#include <algorithm>
+
+namespace splitplan {
+namespace {
+
+// The cost model; see journal/task-sizing.md.
+constexpr uint64_t kKeyFilteredRowsPerMillisecond = 2'000'000;
+constexpr uint64_t kUnfilteredRowsPerMillisecond = 200'000;
+constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
+constexpr uint64_t kTaskStartMilliseconds = 1;
+constexpr uint64_t kMinWorkPerFixedCost = 4;
+constexpr uint64_t kMaxTaskMilliseconds = 25;
+constexpr uint64_t kMaxTasksPerThread = 64;
+
+constexpr uint64_t kSourceRowsPerPartition = 500'000;
+constexpr uint64_t kMaxEstimatedRowsPerPartition = 4'000'000;
+constexpr uint64_t kMaxPartitionCount = 512;
+constexpr uint64_t kMinRowsPerPartitionTask = 50'000;
+
+uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
+    return (dividend / divisor) + (dividend % divisor == 0 ? 0 : 1);
+}
+
+/// Returns, for each stage, the row count of the largest scan or upload in its lineage.
+std::vector<uint64_t> CountSourceRows(const ExecutableQuery& query) {
+    std::vector<uint64_t> source_row_counts;
+    for (const proto::Stage& stage : query.plan.stages()) {
+        uint64_t row_count = 0;
+        for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
+            row_count += segment.row_count();
+        }
+        for (const proto::StageInput& input : stage.inputs()) {
+            row_count = std::max(row_count, input.has_upload_digest()
+                                                ? query.uploads_by_digest.at(input.upload_digest()).row_count()
+                                                : source_row_counts.at(input.producer_stage_id()));
+        }
+        source_row_counts.push_back(row_count);
+    }
+    return source_row_counts;
+}
+
+/// Raises the counts of the partitioned inputs of `consumer` to their maximum. Returns true if any count changed.
+bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>& partition_counts) {
+    uint32_t max_count = 0;
+    for (const proto::StageInput& input : consumer.inputs()) {
+        if (input.is_partitioned()) {
+            max_count = std::max(max_count, partition_counts[input.producer_stage_id()]);
+        }
+    }
+    bool has_changed = false;
+    for (const proto::StageInput& input : consumer.inputs()) {
+        if (input.is_partitioned()) {
+            has_changed |= std::exchange(partition_counts[input.producer_stage_id()], max_count) != max_count;
+        }
+    }
+    return has_changed;
+}
+
+}  // namespace
+
+ScanTaskLimits ChooseScanTaskLimits(const proto::StageScan& scan, uint64_t broadcast_row_count, bool is_incremental) {
+    const uint64_t rows_per_millisecond =
+        scan.key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond;
+    const uint64_t min_milliseconds =
+        kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond));
+    const uint64_t max_milliseconds = std::max(2 * min_milliseconds, kMaxTaskMilliseconds);
+    return {.min_weight = min_milliseconds * rows_per_millisecond,
+            .max_weight = max_milliseconds * rows_per_millisecond,
+            .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread};
+}
+
+std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
+                                                            uint32_t thread_count, const ScanTaskLimits& limits) {
+    const uint64_t total_weight = SumScanWeights(row_groups);
+    uint64_t task_count = std::clamp<uint64_t>(total_weight / limits.min_weight, 1, thread_count);
+    // A multiple of the thread count keeps every thread busy until the end.
+    task_count *= std::clamp<uint64_t>(DivideRoundingUp(total_weight, task_count * limits.max_weight), 1,
+                                       limits.max_tasks_per_thread);
+    const uint64_t task_weight = std::max<uint64_t>(1, DivideRoundingUp(total_weight, task_count));
+
+    std::vector<std::vector<RowGroupReference>> tasks(task_count);
+    uint64_t preceding_weight = 0;
+    for (const RowGroupReference& row_group : row_groups) {
+        const uint64_t weight = GetScanWeight(row_group);
+        tasks[(preceding_weight + (weight / 2)) / task_weight].push_back(row_group);
+        preceding_weight += weight;
+    }
+    std::erase_if(tasks, [](const auto& task) { return task.empty(); });
+    return tasks;
+}
+
+std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32_t cluster_thread_count) {
+    const std::vector<uint64_t> source_row_counts = CountSourceRows(query);
+    std::vector<uint32_t> partition_counts;
+    for (const proto::Stage& stage : query.plan.stages()) {
+        // Parallelism follows the sources, not the estimate: CoalescePartitions corrects a count that is too high.
+        const uint64_t source_count = source_row_counts[stage.stage_id()] / kSourceRowsPerPartition;
+        const uint64_t memory_count = DivideRoundingUp(stage.estimated_row_count(), kMaxEstimatedRowsPerPartition);
+        const uint64_t count = std::min(source_count, std::max<uint64_t>(cluster_thread_count, memory_count));
+        partition_counts.push_back(
+            stage.partition_column_indexes().empty() ? 1 : std::clamp<uint64_t>(count, 1, kMaxPartitionCount));
+    }
+    while (std::ranges::any_of(query.plan.stages(), [&](const proto::Stage& stage) {
+        return EqualizePartitionCounts(stage, partition_counts);
+    })) {
+    }
+    return partition_counts;
+}
+
+std::vector<PartitionRange> CoalescePartitions(std::span<const uint64_t> partition_row_counts,
+                                               uint64_t broadcast_row_count) {
+    std::vector<PartitionRange> ranges(1);
+    uint64_t task_row_count = 0;
+    for (const uint64_t row_count : partition_row_counts) {
+        if (row_count > 0 && task_row_count >= kMinRowsPerPartitionTask + broadcast_row_count) {
+            ranges.push_back({.begin = ranges.back().end, .end = ranges.back().end});
+            task_row_count = 0;
+        }
+        ++ranges.back().end;
+        task_row_count += row_count;
+    }
+    return ranges;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,40 @@
+// Decides how many tasks and partitions a stage has, from the amount of work in it.
+#pragma once
+
+#include "coordinator/scheduler/executable_query.hpp"
+#include "coordinator/scheduler/split_placement.hpp"
+
+namespace splitplan {
+
+/// Bounds on the scan weight (see GetScanWeight) of one task.
+struct ScanTaskLimits {
+    uint64_t min_weight = 1;  ///< Amortizes a task's fixed cost.
+    uint64_t max_weight = 1;  ///< Bounds the work that a retry repeats and the output that a task buffers.
+    /// Overrides `max_weight`, to bound the number of units that the coordinator tracks.
+    uint64_t max_tasks_per_thread = 1;
+};
+
+/// `broadcast_row_count` counts the input rows that each task builds hash tables from. `is_incremental` is true if the
+/// stage's output streams to the client or a LIMIT can end it early.
+ScanTaskLimits ChooseScanTaskLimits(const proto::StageScan& scan, uint64_t broadcast_row_count, bool is_incremental);
+
+/// Divides one worker's `row_groups` into consecutive, non-empty tasks of similar weight.
+std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
+                                                            uint32_t thread_count, const ScanTaskLimits& limits);
+
+/// Returns the output partition count of each stage. Producers that share a consumer have equal counts.
+std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32_t cluster_thread_count);
+
+/// The partitions from `begin` up to, but excluding, `end`.
+struct PartitionRange {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+
+    bool operator==(const PartitionRange&) const = default;
+};
+
+/// Groups adjacent partitions into tasks, so that a shuffle that turns out to be small has few of them.
+std::vector<PartitionRange> CoalescePartitions(std::span<const uint64_t> partition_row_counts,
+                                               uint64_t broadcast_row_count);
+
+}  // namespace splitplan

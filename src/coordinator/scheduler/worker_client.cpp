@@ -1,0 +1,126 @@
+#include "coordinator/scheduler/worker_client.hpp"
+
+#include <unordered_map>
+
+#include "base/digest.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr std::chrono::milliseconds kProbeInterval{50};
+constexpr std::chrono::milliseconds kProbeOverdueDelay{150};
+// Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
+constexpr std::chrono::seconds kReleaseTimeout{60};
+
+bool IsSameWorker(const WorkerDescription& left, const WorkerDescription& right) {
+    return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
+}
+
+}  // namespace
+
+WorkerClient::WorkerClient(WorkerDescription description, ChannelPool& channels)
+    : description_(std::move(description)),
+      name_hash_(ComputeChecksum(description_.name)),
+      channel_(channels.GetChannel(description_.address)),
+      stub_(proto::WorkerService::NewStub(channel_)) {
+    description_.thread_count = std::max(description_.thread_count, 1U);
+}
+
+bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
+
+SchedulerClock::duration WorkerClient::GetUnresponsiveDuration(SchedulerClock::time_point now) const {
+    return now - std::min(now, unresponsive_since_.load());
+}
+
+void WorkerClient::MarkUnresponsive() { SetUnresponsiveNoLaterThan(SchedulerClock::now()); }
+
+void WorkerClient::StartProbe(SchedulerClock::time_point now) {
+    auto probe_time = next_probe_time_.load();
+    if (now < probe_time || !next_probe_time_.compare_exchange_strong(probe_time, SchedulerClock::time_point::max())) {
+        return;
+    }
+    SetUnresponsiveNoLaterThan(now + kProbeOverdueDelay);
+    // A release of no queries needs no CPU slot, so a busy worker answers it at once.
+    StartReleaseCall({}, [this](bool is_ok) {
+        if (is_ok) {
+            unresponsive_since_ = SchedulerClock::time_point::max();
+        } else {
+            MarkUnresponsive();
+        }
+        next_probe_time_ = SchedulerClock::now() + kProbeInterval;
+    });
+}
+
+void WorkerClient::ReleaseQuery(const std::string& query_id) {
+    proto::ReleaseQueriesRequest request;
+    request.add_query_ids(query_id);
+    StartReleaseCall(std::move(request), [](bool /*is_ok*/) {});  // After a failure, the units expire on the worker.
+}
+
+void WorkerClient::SetUnresponsiveNoLaterThan(SchedulerClock::time_point time) {
+    auto current = unresponsive_since_.load();
+    while (time < current && !unresponsive_since_.compare_exchange_weak(current, time)) {
+    }
+}
+
+void WorkerClient::StartReleaseCall(proto::ReleaseQueriesRequest request, std::function<void(bool is_ok)> on_done) {
+    struct Call {
+        grpc::ClientContext context;
+        proto::ReleaseQueriesRequest request;
+        proto::ReleaseQueriesResponse response;
+    };
+    const auto call = std::make_shared<Call>();
+    call->request = std::move(request);
+    call->context.set_deadline(std::chrono::system_clock::now() + kReleaseTimeout);
+    stub_->async()->ReleaseQueries(&call->context, &call->request, &call->response,
+                                   [call, self = shared_from_this(), on_done = std::move(on_done)](
+                                       const grpc::Status& status) { on_done(status.ok()); });
+}
+
+uint32_t CountThreads(const WorkerList& workers) {
+    uint32_t thread_count = 0;
+    for (const auto& worker : workers) {
+        thread_count += worker->GetDescription().thread_count;
+    }
+    return thread_count;
+}
+
+WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels)
+    : get_membership_(std::move(get_membership)), channels_(channels) {}
+
+WorkerList WorkerPool::ListUsableWorkers() {
+    const auto registered_workers = ListRegisteredWorkers();
+    const auto now = SchedulerClock::now();
+    WorkerList responsive_workers;
+    for (const auto& worker : *registered_workers) {
+        if (worker->IsResponsive(now)) {
+            responsive_workers.push_back(worker);
+        } else {
+            worker->StartProbe(now);
+        }
+    }
+    return responsive_workers.empty() ? *registered_workers : responsive_workers;
+}
+
+std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
+    const std::scoped_lock lock(mutex_);
+    Membership membership = get_membership_();
+    if (membership == membership_) {
+        return workers_;
+    }
+    std::unordered_map<std::string, std::shared_ptr<WorkerClient>> known_workers;
+    for (const auto& worker : *workers_) {
+        known_workers[worker->GetDescription().name] = worker;
+    }
+    WorkerList workers;
+    for (const WorkerDescription& description : *membership) {
+        const auto& known_worker = known_workers[description.name];
+        const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
+        workers.push_back(is_unchanged ? known_worker : std::make_shared<WorkerClient>(description, channels_));
+    }
+    membership_ = std::move(membership);
+    workers_ = std::make_shared<WorkerList>(std::move(workers));
+    return workers_;
+}
+
+}  // namespace splitplan
