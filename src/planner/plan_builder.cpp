@@ -177,6 +177,18 @@ std::optional<size_t> FindChildWithBinding(duckdb::LogicalOperator& node, duckdb
     return std::nullopt;
 }
 
+void ReplaceBindings(duckdb::LogicalOperator& node, const BindingList& bindings, const BindingList& replacements) {
+    if (bindings == replacements) {
+        return;
+    }
+    VisitExpressions(node, [&](duckdb::Expression& expression) {
+        const auto binding = GetReferencedBinding(expression);
+        if (const auto index = binding ? FindBinding(bindings, *binding) : std::nullopt) {
+            expression.Cast<duckdb::BoundColumnRefExpression>().binding = replacements[*index];
+        }
+    });
+}
+
 void VisitOperators(duckdb::LogicalOperator& plan, const std::function<void(duckdb::LogicalOperator&)>& visit) {
     visit(plan);
     for (auto& child : plan.children) {

@@ -62,6 +62,9 @@ std::optional<size_t> FindBinding(const BindingList& bindings, duckdb::ColumnBin
 /// Returns the index of the child of `node` that outputs `binding`.
 std::optional<size_t> FindChildWithBinding(duckdb::LogicalOperator& node, duckdb::ColumnBinding binding);
 
+/// Makes the expressions of `node` refer to `replacements[i]` instead of `bindings[i]`.
+void ReplaceBindings(duckdb::LogicalOperator& node, const BindingList& bindings, const BindingList& replacements);
+
 /// Visits parents before their children.
 void VisitOperators(duckdb::LogicalOperator& plan, const std::function<void(duckdb::LogicalOperator&)>& visit);
 bool ContainsOperator(duckdb::LogicalOperator& plan, const std::function<bool(duckdb::LogicalOperator&)>& matches);

@@ -1,0 +1,127 @@
+#include "planner/determinism.hpp"
+
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_join.hpp>
+#include <duckdb/planner/operator/logical_top_n.hpp>
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ExpressionType;
+
+bool IsOrderIndependent(const std::string& function_name, const ExpressionList& arguments) {
+    static const std::set<std::string_view> kExactFunctions = {
+        "count",   "count_star", "count_if", "countif", "min",      "max",           "bool_and",     "bool_or",
+        "bit_and", "bit_or",     "bit_xor",  "median",  "quantile", "quantile_cont", "quantile_disc"};
+    static const std::set<std::string_view> kSummingFunctions = {"sum", "sum_no_overflow", "avg", "mean"};
+    if (arguments.size() > 1) {
+        return false;  // A collated min or max has a second argument, and ties between different strings.
+    }
+    return kExactFunctions.contains(function_name) ||
+           (kSummingFunctions.contains(function_name) && !arguments[0]->return_type.IsFloating());
+}
+
+bool DependsOnPeerOrder(duckdb::WindowBoundary boundary) {
+    return boundary == duckdb::WindowBoundary::CURRENT_ROW_ROWS ||
+           boundary == duckdb::WindowBoundary::EXPR_PRECEDING_ROWS ||
+           boundary == duckdb::WindowBoundary::EXPR_FOLLOWING_ROWS;
+}
+
+bool IsDeterministicWindow(const duckdb::BoundWindowExpression& window) {
+    switch (window.GetExpressionType()) {
+        case ExpressionType::WINDOW_RANK:
+        case ExpressionType::WINDOW_RANK_DENSE:
+        case ExpressionType::WINDOW_PERCENT_RANK:
+        case ExpressionType::WINDOW_CUME_DIST:
+            return window.arg_orders.empty();
+        case ExpressionType::WINDOW_AGGREGATE:
+            return IsOrderIndependent(window.aggregate->name, window.children) && !DependsOnPeerOrder(window.start) &&
+                   !DependsOnPeerOrder(window.end);
+        default:
+            return false;
+    }
+}
+
+bool IsDeterministicExpression(const duckdb::Expression& expression) {
+    if (expression.IsVolatile() || !expression.IsConsistent()) {
+        return false;
+    }
+    if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
+        const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
+        return IsOrderIndependent(aggregate.function.name, aggregate.children);
+    }
+    return expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_WINDOW ||
+           IsDeterministicWindow(expression.Cast<duckdb::BoundWindowExpression>());
+}
+
+/// Returns true if every output column of `node` is one of its keys, so that rows with equal keys are identical.
+template <typename Keys, typename GetExpression>
+bool AreAllColumnsKeys(duckdb::LogicalOperator& node, const Keys& keys, GetExpression get_expression) {
+    return std::ranges::all_of(node.GetColumnBindings(), [&](const auto& binding) {
+        return std::ranges::any_of(
+            keys, [&](const auto& key) { return GetReferencedBinding(*key) == binding; }, get_expression);
+    });
+}
+
+bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
+    using enum duckdb::LogicalOperatorType;
+    static const std::set<duckdb::LogicalOperatorType> kOrderIndependentTypes = {LOGICAL_PROJECTION,
+                                                                                 LOGICAL_FILTER,
+                                                                                 LOGICAL_AGGREGATE_AND_GROUP_BY,
+                                                                                 LOGICAL_WINDOW,
+                                                                                 LOGICAL_UNNEST,
+                                                                                 LOGICAL_ORDER_BY,
+                                                                                 LOGICAL_COMPARISON_JOIN,
+                                                                                 LOGICAL_DELIM_JOIN,
+                                                                                 LOGICAL_ANY_JOIN,
+                                                                                 LOGICAL_CROSS_PRODUCT,
+                                                                                 LOGICAL_UNION,
+                                                                                 LOGICAL_EXCEPT,
+                                                                                 LOGICAL_INTERSECT,
+                                                                                 LOGICAL_MATERIALIZED_CTE,
+                                                                                 LOGICAL_CTE_REF,
+                                                                                 LOGICAL_DELIM_GET,
+                                                                                 LOGICAL_CHUNK_GET,
+                                                                                 LOGICAL_EXPRESSION_GET,
+                                                                                 LOGICAL_DUMMY_SCAN,
+                                                                                 LOGICAL_EMPTY_RESULT,
+                                                                                 LOGICAL_EXTENSION_OPERATOR};
+    if (node.type == LOGICAL_DISTINCT) {
+        return AreAllColumnsKeys(node, node.Cast<duckdb::LogicalDistinct>().distinct_targets, std::identity());
+    }
+    if (node.type == LOGICAL_TOP_N) {
+        return AreAllColumnsKeys(node, node.Cast<duckdb::LogicalTopN>().orders, &duckdb::BoundOrderByNode::expression);
+    }
+    // A single join returns an arbitrary match if scalar_subquery_error_on_multiple_rows is off.
+    const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node);
+    return kOrderIndependentTypes.contains(node.type) &&
+           (join == nullptr || join->join_type != duckdb::JoinType::SINGLE);
+}
+
+}  // namespace
+
+bool IsDeterministic(duckdb::LogicalOperator& plan) {
+    return !ContainsOperator(plan, [](duckdb::LogicalOperator& node) {
+        bool is_deterministic = IsDeterministicOperator(node);
+        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
+            is_deterministic = is_deterministic && IsDeterministicExpression(**expression);
+        });
+        return !is_deterministic;
+    });
+}
+
+bool HasVolatileExpression(duckdb::LogicalOperator& node) {
+    bool is_volatile = false;
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        node, [&](ExpressionPointer* expression) { is_volatile = is_volatile || (*expression)->IsVolatile(); });
+    return is_volatile;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,14 @@
+// The allow-list of plans whose result does not depend on row order, timing or random numbers.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+namespace splitplan {
+
+/// Returns true only if `plan` yields the same multiset of rows whenever its leaves yield the same multisets.
+bool IsDeterministic(duckdb::LogicalOperator& plan);
+
+/// Returns true if an expression of `node` itself, such as random(), can differ between two evaluations on one row.
+bool HasVolatileExpression(duckdb::LogicalOperator& node);
+
+}  // namespace splitplan

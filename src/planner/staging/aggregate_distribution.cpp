@@ -1,0 +1,164 @@
+#include "planner/staging/aggregate_distribution.hpp"
+
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+
+#include <algorithm>
+
+#include "planner/aggregate_decomposition.hpp"
+#include "planner/staging/cardinality.hpp"
+#include "planner/staging/operator_distribution.hpp"
+#include "planner/staging/weighted_median.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::BoundAggregateExpression;
+using duckdb::LogicalAggregate;
+using AggregatePointer = duckdb::unique_ptr<LogicalAggregate>;
+using AggregatePredicate = bool (*)(const duckdb::Expression&);
+
+/// The operators that replace one aggregate, from bottom to top. An exchange follows `partial`.
+struct AggregateSteps {
+    AggregatePointer partial;
+    duckdb::unique_ptr<duckdb::LogicalWindow> window;  ///< Has expressions only for medians.
+    AggregatePointer merge;
+    ExpressionList results;      ///< Over the output of `merge`.
+    BindingList result_columns;  ///< The output of the original aggregate.
+};
+
+AggregatePointer MakeEmptyAggregate(StageBuilder& builder) {
+    const auto group_index = builder.AllocateTableIndex();
+    return duckdb::make_uniq<LogicalAggregate>(group_index, builder.AllocateTableIndex(), ExpressionList());
+}
+
+ExpressionPointer AddGroup(LogicalAggregate& aggregate, ExpressionPointer key) {
+    return AddOutputColumn(aggregate.groups, aggregate.group_index, std::move(key));
+}
+
+/// Makes the partial step group by the arguments of a DISTINCT aggregate or median, which the merge step evaluates.
+ExpressionPointer DeferAggregate(duckdb::ClientContext& context, ExpressionPointer expression,
+                                 AggregateDecomposer& decomposer, AggregateSteps& steps) {
+    auto& aggregate = expression->Cast<BoundAggregateExpression>();
+    auto arguments = CopyExpressions(aggregate.children);
+    for (auto& argument : aggregate.children) {
+        argument = AddGroup(*steps.partial, std::move(argument));
+    }
+    if (IsMedian(aggregate)) {
+        const auto count = AddOutputColumn(decomposer.partial_aggregates, steps.partial->aggregate_index,
+                                           BindAggregateCall(context, "count", std::move(arguments)));
+        aggregate.filter =
+            MakeMiddleRowPredicate(context, *steps.window, steps.merge->groups, *aggregate.children[0], *count);
+    } else if (aggregate.filter) {
+        aggregate.filter = AddGroup(*steps.partial, std::move(aggregate.filter));
+    }
+    return AddOutputColumn(decomposer.merge_aggregates, steps.merge->aggregate_index, std::move(expression));
+}
+
+AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate, AggregatePredicate is_decomposable) {
+    AggregateSteps steps{.partial = MakeEmptyAggregate(builder),
+                         .window = duckdb::make_uniq<duckdb::LogicalWindow>(builder.AllocateTableIndex()),
+                         .merge = MakeEmptyAggregate(builder),
+                         .result_columns = aggregate.GetColumnBindings()};
+    auto& merge = *steps.merge;
+    for (auto& group : aggregate.groups) {
+        steps.results.push_back(MakeColumnReference(group->return_type, {merge.group_index, merge.groups.size()}));
+        merge.groups.push_back(AddGroup(*steps.partial, std::move(group)));
+    }
+    AggregateDecomposer decomposer(builder.GetContext(), steps.partial->aggregate_index, merge.aggregate_index);
+    for (auto& expression : aggregate.expressions) {
+        steps.results.push_back(is_decomposable(*expression)
+                                    ? decomposer.DecomposeAggregate(*expression)
+                                    : DeferAggregate(builder.GetContext(), std::move(expression), decomposer, steps));
+    }
+    steps.partial->expressions = std::move(decomposer.partial_aggregates);
+    merge.expressions = std::move(decomposer.merge_aggregates);
+    merge.grouping_sets = std::move(aggregate.grouping_sets);
+    merge.grouping_functions = std::move(aggregate.grouping_functions);
+    merge.groupings_index = aggregate.groupings_index;
+    for (size_t index = 0; index < merge.grouping_functions.size(); ++index) {
+        steps.results.push_back(MakeColumnReference(duckdb::LogicalTypeId::BIGINT, {merge.groupings_index, index}));
+    }
+    return steps;
+}
+
+/// Returns true if every aggregate is decomposable or can be deferred, and deferring is expected to pay.
+bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& aggregate, double input_row_count) {
+    const bool defers_medians = aggregate.grouping_sets.size() <= 1 &&
+                                input_row_count > static_cast<double>(builder.GetOptions().max_in_memory_median_rows);
+    return std::ranges::all_of(aggregate.expressions, [&](const ExpressionPointer& expression) {
+        const auto& function = expression->Cast<BoundAggregateExpression>();
+        const bool is_deferrable = function.IsDistinct() || (defers_medians && IsMedian(function));
+        return IsDecomposable(function) || (is_deferrable && !function.order_bys && !function.IsVolatile());
+    });
+}
+
+/// Returns the argument that all DISTINCT aggregates share, if partitioning by it makes every aggregate decomposable.
+ExpressionPointer FindCommonDistinctArgument(const LogicalAggregate& aggregate) {
+    ExpressionPointer argument;
+    for (const auto& expression : aggregate.expressions) {
+        if (IsDecomposable(*expression)) {
+            continue;
+        }
+        const auto& arguments = expression->Cast<BoundAggregateExpression>().children;
+        if (!IsDecomposableOverDisjointValues(*expression) || (argument && !argument->Equals(*arguments[0]))) {
+            return nullptr;
+        }
+        argument = arguments[0]->Copy();
+    }
+    return argument;
+}
+
+Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragment input) {
+    const auto columns = aggregate->GetColumnBindings();
+    return ApplyOperator(builder.GetContext(), std::move(aggregate), std::move(input), columns);
+}
+
+Fragment ApplyWindow(StageBuilder& builder, duckdb::unique_ptr<duckdb::LogicalWindow> window, Fragment input) {
+    auto columns = input.columns;
+    for (size_t index = 0; index < window->expressions.size(); ++index) {
+        columns.emplace_back(window->window_index, index);
+    }
+    return ApplyOperator(builder.GetContext(), std::move(window), std::move(input), columns);
+}
+
+Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count) {
+    const bool groups_by_arguments = steps.partial->groups.size() > steps.merge->groups.size();
+    rows = ApplyAggregate(builder, std::move(steps.partial), std::move(rows));
+    if (!groups_by_arguments) {
+        rows.row_count = group_count;
+    }
+    auto distinct_argument = FindCommonDistinctArgument(*steps.merge);
+    if (distinct_argument && rows.row_count > static_cast<double>(builder.GetOptions().max_gather_rows)) {
+        // Partitioning by the argument as well balances the tasks even if there is only one group.
+        auto keys = GetPartitionKeys(*steps.merge);
+        keys.push_back(&distinct_argument);
+        rows = builder.ShuffleRows(std::move(rows), keys);
+        rows = ApplySteps(builder, SplitAggregate(builder, *steps.merge, IsDecomposableOverDisjointValues),
+                          std::move(rows), group_count);
+    } else {
+        rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge));
+        if (!steps.window->expressions.empty()) {
+            rows = ApplyWindow(builder, std::move(steps.window), std::move(rows));
+        }
+        rows = ApplyAggregate(builder, std::move(steps.merge), std::move(rows));
+    }
+    return ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows),
+                           std::move(steps.results), steps.result_columns);
+}
+
+}  // namespace
+
+Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    const double group_count = EstimateRowCount(builder, *node);
+    auto input = DistributeChild(builder, *node, 0, required);
+    auto& aggregate = node->Cast<LogicalAggregate>();
+    const auto keys = GetPartitionKeys(aggregate);
+    if (IsColocated(input, keys) || !ShouldPreaggregate(builder, aggregate, input.row_count)) {
+        input = builder.ColocateRows(std::move(input), keys);
+        return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
+    }
+    auto steps = SplitAggregate(builder, aggregate, IsDecomposable);
+    return SelectColumns(ApplySteps(builder, std::move(steps), std::move(input), group_count), required);
+}
+
+}  // namespace splitplan::staging

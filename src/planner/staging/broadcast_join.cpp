@@ -1,0 +1,256 @@
+#include "planner/staging/broadcast_join.hpp"
+
+#include <duckdb/planner/expression/bound_case_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
+
+#include <algorithm>
+#include <utility>
+
+#include "planner/determinism.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalComparisonJoin;
+using enum duckdb::LogicalOperatorType;
+
+void MoveBroadcastToSide(BroadcastJoin& join, size_t side) {
+    if (std::exchange(join.broadcast_side, side) != side) {
+        MirrorJoin(*join.node);
+    }
+}
+
+Fragment JoinInEveryTask(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    std::vector<Fragment> inputs(2);
+    inputs[join.broadcast_side] = std::move(join.broadcast_rows);
+    inputs[1 - join.broadcast_side] = std::move(join.distributed_rows);
+    return ApplyOperator(builder.GetContext(), std::move(join.node), std::move(inputs), required);
+}
+
+Fragment JoinInOneTask(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    join.distributed_rows = builder.GatherRows(std::move(join.distributed_rows));
+    return JoinInEveryTask(builder, std::move(join), required);
+}
+
+/// Returns a join of `type` with the conditions of `join`, `rows` on the left and the broadcast rows on the right.
+BroadcastJoin DeriveJoin(StageBuilder& builder, const BroadcastJoin& join, JoinType type, Fragment rows) {
+    auto node = CopyPlan(builder.GetContext(), *join.node);
+    auto& join_type = node->Cast<duckdb::LogicalJoin>().join_type;
+    if (join.broadcast_side == kLeftSide) {
+        join_type = JoinType::INNER;
+        MirrorJoin(*node);
+    }
+    join_type = type;
+    return {.node = std::move(node),
+            .broadcast_side = kRightSide,
+            .broadcast_rows = CopyFragment(builder.GetContext(), join.broadcast_rows),
+            .distributed_rows = std::move(rows)};
+}
+
+/// Returns true if every condition is a key condition.
+bool IsEquiJoin(duckdb::LogicalOperator& node) {
+    return node.type == LOGICAL_COMPARISON_JOIN &&
+           GetKeyConditions(node).size() == node.Cast<LogicalComparisonJoin>().conditions.size();
+}
+
+/// Drops the distributed rows whose keys match no broadcast row.
+void DropUnmatchedKeys(StageBuilder& builder, BroadcastJoin& join) {
+    auto semi_join = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::SEMI);
+    for (auto* key : GetKeyConditions(*join.node)) {
+        auto& condition = semi_join->conditions.emplace_back();
+        condition.left = GetOperand(*key, 1 - join.broadcast_side)->Copy();
+        condition.right = GetOperand(*key, join.broadcast_side)->Copy();
+        condition.comparison = key->comparison;
+    }
+    if (!semi_join->conditions.empty()) {
+        const auto columns = join.distributed_rows.columns;
+        join.distributed_rows =
+            ApplyOperator(builder.GetContext(), std::move(semi_join), std::move(join.distributed_rows),
+                          CopyFragment(builder.GetContext(), join.broadcast_rows), columns);
+    }
+}
+
+/// Reduces the distributed rows of a comparison join to each task's distinct operands.
+void DeduplicateOperands(StageBuilder& builder, BroadcastJoin& join) {
+    const auto group_index = builder.AllocateTableIndex();
+    ExpressionList keys;
+    for (auto& condition : join.node->Cast<LogicalComparisonJoin>().conditions) {
+        auto& operand = GetOperand(condition, 1 - join.broadcast_side);
+        operand = AddOutputColumn(keys, group_index, std::move(operand));
+    }
+    auto grouping = MakeGrouping(group_index, builder.AllocateTableIndex(), std::move(keys));
+    const auto columns = grouping->GetColumnBindings();
+    join.distributed_rows =
+        ApplyOperator(builder.GetContext(), std::move(grouping), std::move(join.distributed_rows), columns);
+    join.distributed_rows.row_count = join.broadcast_rows.row_count;
+}
+
+/// Appends a unique BIGINT column to complete `rows` and broadcasts them.
+Fragment AppendRowNumbers(StageBuilder& builder, Fragment rows) {
+    auto row_number = duckdb::make_uniq<duckdb::BoundWindowExpression>(duckdb::ExpressionType::WINDOW_ROW_NUMBER,
+                                                                       duckdb::LogicalTypeId::BIGINT, nullptr, nullptr);
+    row_number->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+    row_number->end = duckdb::WindowBoundary::CURRENT_ROW_ROWS;
+    auto window = duckdb::make_uniq<duckdb::LogicalWindow>(builder.AllocateTableIndex());
+    window->expressions.push_back(std::move(row_number));
+    auto columns = rows.columns;
+    columns.emplace_back(window->window_index, 0);
+    return builder.BroadcastRows(ApplyOperator(builder.GetContext(), std::move(window), std::move(rows), columns));
+}
+
+/// Returns an equi-join of the numbered broadcast rows to the numbers of those that have a match in `join`.
+BroadcastJoin JoinByRowNumber(StageBuilder& builder, BroadcastJoin join) {
+    join.broadcast_rows = AppendRowNumbers(builder, std::move(join.broadcast_rows));
+    const auto row_number = join.broadcast_rows.columns.back();
+    auto rows = std::move(join.distributed_rows);
+    auto matches = JoinInEveryTask(builder, DeriveJoin(builder, join, JoinType::INNER, std::move(rows)), {row_number});
+    matches.columns = {{builder.AllocateTableIndex(), 0}};
+    auto node = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::INNER);
+    auto& condition = node->conditions.emplace_back();
+    condition.left = MakeColumnReference(duckdb::LogicalTypeId::BIGINT, matches.columns[0]);
+    condition.right = MakeColumnReference(duckdb::LogicalTypeId::BIGINT, row_number);
+    condition.comparison = duckdb::ExpressionType::COMPARE_EQUAL;
+    return {.node = std::move(node),
+            .broadcast_side = kRightSide,
+            .broadcast_rows = std::move(join.broadcast_rows),
+            .distributed_rows = std::move(matches)};
+}
+
+/// Returns the broadcast rows with a match if `type` is SEMI, or without one if it is ANTI. Each task reports at most
+/// one row per broadcast row.
+Fragment FilterBroadcastRows(StageBuilder& builder, BroadcastJoin join, JoinType type, const BindingList& required) {
+    if (IsEquiJoin(*join.node)) {
+        DropUnmatchedKeys(builder, join);
+    } else {
+        join = JoinByRowNumber(builder, std::move(join));
+    }
+    DeduplicateOperands(builder, join);
+    MoveBroadcastToSide(join, kLeftSide);
+    join.node->Cast<duckdb::LogicalJoin>().join_type = type;
+    return JoinInOneTask(builder, std::move(join), required);
+}
+
+/// Computes an outer join that preserves the broadcast rows as the union of a join that does not and of the unmatched
+/// broadcast rows. It evaluates the distributed rows twice.
+Fragment SplitOuterJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    auto& rows = join.distributed_rows;
+    if (!std::ranges::all_of(rows.branches, [](const Branch& branch) { return IsDeterministic(*branch.plan); })) {
+        auto keys = rows.MakeReferences();
+        rows.partition_columns.clear();
+        rows = builder.ColocateRows(std::move(rows), MakeKeyList(keys));
+    }
+    if (rows.IsComplete()) {
+        return JoinInOneTask(builder, std::move(join), required);
+    }
+    const auto type = GetJoinType(*join.node) == JoinType::OUTER ? JoinType::LEFT : JoinType::INNER;
+    auto matched =
+        JoinInEveryTask(builder, DeriveJoin(builder, join, type, CopyFragment(builder.GetContext(), rows)), required);
+    const auto broadcast_columns = join.broadcast_rows.columns;
+    auto unmatched = FilterBroadcastRows(builder, std::move(join), JoinType::ANTI, broadcast_columns);
+    ExpressionList values;
+    for (size_t index = 0; index < required.size(); ++index) {
+        const auto& column_type = matched.types[index];
+        values.push_back(FindBinding(broadcast_columns, required[index])
+                             ? MakeColumnReference(column_type, required[index])
+                             : MakeConstant(duckdb::Value(column_type)));
+    }
+    unmatched = ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(unmatched),
+                                std::move(values), required);
+    return ConcatenateFragments(std::move(matched), std::move(unmatched), required);
+}
+
+/// For `x IN (distributed rows)`, keeps one row per task for each matching value, one NULL and one other value. The
+/// last two decide between FALSE and NULL.
+void KeepMembershipWitnesses(StageBuilder& builder, BroadcastJoin& join) {
+    const auto columns = join.distributed_rows.columns;
+    const duckdb::ColumnBinding mark(builder.AllocateTableIndex(), 0);
+    auto marked_columns = columns;
+    marked_columns.push_back(mark);
+    auto rows = std::move(join.distributed_rows);
+    auto reverse_join = DeriveJoin(builder, join, JoinType::MARK, std::move(rows));
+    reverse_join.node->Cast<duckdb::LogicalJoin>().mark_index = mark.table_index;
+    rows = JoinInEveryTask(builder, std::move(reverse_join), marked_columns);
+
+    const auto& value = *join.node->Cast<LogicalComparisonJoin>().conditions[0].right;
+    auto matching_value =
+        duckdb::make_uniq<duckdb::BoundCaseExpression>(MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, mark),
+                                                       value.Copy(), MakeConstant(duckdb::Value(value.return_type)));
+    auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(
+        MakeExpressionList(std::move(matching_value), MakeIsNotNull(value.Copy())), duckdb::DistinctType::DISTINCT_ON);
+    join.distributed_rows = ApplyOperator(builder.GetContext(), std::move(distinct), std::move(rows), columns);
+}
+
+void ReduceMarkJoinInput(StageBuilder& builder, BroadcastJoin& join) {
+    const auto& conditions = join.node->Cast<LogicalComparisonJoin>().conditions;
+    if (conditions.size() == 1 && conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
+        !conditions[0].right->return_type.IsNested()) {
+        KeepMembershipWitnesses(builder, join);
+    } else {
+        DropUnmatchedKeys(builder, join);
+        DeduplicateOperands(builder, join);
+    }
+}
+
+/// Keeps each task's nearest right row for each broadcast left row. The overall nearest row is among them.
+void KeepAsofCandidates(StageBuilder& builder, BroadcastJoin& join) {
+    auto node = CopyPlan(builder.GetContext(), *join.node);
+    node->Cast<duckdb::LogicalJoin>().join_type = JoinType::INNER;
+    const auto columns = join.distributed_rows.columns;
+    join.distributed_rows =
+        ApplyOperator(builder.GetContext(), std::move(node), CopyFragment(builder.GetContext(), join.broadcast_rows),
+                      std::move(join.distributed_rows), columns);
+}
+
+Fragment ApplyAsofJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    if (!PreservesUnmatchedRows(GetJoinType(*join.node), kRightSide)) {
+        if (join.broadcast_side == kRightSide) {
+            return JoinInEveryTask(builder, std::move(join), required);
+        }
+        if (!join.node->Cast<LogicalComparisonJoin>().predicate) {
+            KeepAsofCandidates(builder, join);
+        }
+    }
+    return JoinInOneTask(builder, std::move(join), required);
+}
+
+}  // namespace
+
+Fragment ApplyBroadcastJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    if (join.distributed_rows.IsComplete()) {
+        return JoinInOneTask(builder, std::move(join), required);
+    }
+    if (join.node->type == LOGICAL_ASOF_JOIN) {
+        return ApplyAsofJoin(builder, std::move(join), required);
+    }
+    const auto type = GetJoinType(*join.node);
+    if (type == (join.broadcast_side == kLeftSide ? JoinType::SEMI : JoinType::RIGHT_SEMI)) {
+        return FilterBroadcastRows(builder, std::move(join), JoinType::SEMI, required);
+    }
+    if (!PreservesUnmatchedRows(type, join.broadcast_side)) {
+        // DuckDB builds its hash table on the right side, and the scan fuses joins with an input on the right.
+        MoveBroadcastToSide(join, kRightSide);
+        return JoinInEveryTask(builder, std::move(join), required);
+    }
+    // The remaining rewrites evaluate the conditions twice.
+    if (HasVolatileExpression(*join.node)) {
+        return JoinInOneTask(builder, std::move(join), required);
+    }
+    if (type == JoinType::ANTI || type == JoinType::RIGHT_ANTI) {
+        return FilterBroadcastRows(builder, std::move(join), JoinType::ANTI, required);
+    }
+    if (type == JoinType::SINGLE) {
+        DropUnmatchedKeys(builder, join);
+    } else if (type != JoinType::MARK) {
+        return SplitOuterJoin(builder, std::move(join), required);
+    } else if (join.node->type == LOGICAL_COMPARISON_JOIN) {
+        ReduceMarkJoinInput(builder, join);
+    }
+    return JoinInOneTask(builder, std::move(join), required);
+}
+
+}  // namespace splitplan::staging

@@ -1,0 +1,139 @@
+#include "planner/staging/cardinality.hpp"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
+#include <duckdb/planner/operator/logical_top_n.hpp>
+
+#include <algorithm>
+#include <limits>
+
+#include "planner/staging/column_lineage.hpp"
+#include "planner/staging/join_properties.hpp"
+#include "planner/staging/scan_constraints.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+constexpr double kUnknownCount = std::numeric_limits<double>::infinity();
+constexpr double kEqualitySelectivity = 0.2;
+
+double EstimateDistinctCount(const StageBuilder& builder, const LogicalRemoteScan& scan, uint32_t column_id) {
+    const auto& estimate = builder.GetOptions().estimate_distinct_count;
+    const auto count = estimate ? estimate(DescribeScan(scan), column_id) : std::nullopt;
+    return count ? std::max(1.0, static_cast<double>(*count)) : kUnknownCount;
+}
+
+double EstimateScanRowCount(const StageBuilder& builder, const LogicalRemoteScan& scan) {
+    // A sparse key domain, such as that of timestamps or hashes, overstates the distinct count.
+    constexpr double kMinSelectivity = 0.01;
+    double selectivity = 1;
+    for (const auto& filter : scan.key_filters) {
+        const auto key_count = static_cast<double>(builder.GetInputRowCount(filter.input_id()));
+        selectivity = std::min(selectivity, key_count / EstimateDistinctCount(builder, scan, filter.column_id()));
+    }
+    return static_cast<double>(scan.estimated_cardinality) * std::max(selectivity, kMinSelectivity);
+}
+
+double EstimateJoinRowCount(LogicalOperator& join, double left_count, double right_count) {
+    switch (GetJoinType(join)) {
+        case JoinType::SEMI:
+        case JoinType::ANTI:
+        case JoinType::MARK:
+        case JoinType::SINGLE:
+            return left_count;
+        case JoinType::RIGHT_SEMI:
+        case JoinType::RIGHT_ANTI:
+            return right_count;
+        default:
+            if (join.type == LOGICAL_ASOF_JOIN) {
+                return left_count;
+            }
+            return std::max({left_count, right_count, GetKeyConditions(join).empty() ? left_count * right_count : 0});
+    }
+}
+
+double EstimateUnaryRowCount(const StageBuilder& builder, LogicalOperator& node, double input_count) {
+    auto& input = *node.children[0];
+    switch (node.type) {
+        case LOGICAL_FILTER: {
+            // Segment pruning has already accounted for range predicates.
+            const bool has_equality = std::ranges::any_of(node.expressions, [](const auto& predicate) {
+                return predicate->GetExpressionType() == duckdb::ExpressionType::COMPARE_EQUAL;
+            });
+            return has_equality ? input_count * kEqualitySelectivity : input_count;
+        }
+        case LOGICAL_AGGREGATE_AND_GROUP_BY:
+            return EstimateGroupCount(builder, input, node.Cast<duckdb::LogicalAggregate>().groups);
+        case LOGICAL_DISTINCT:
+            return EstimateGroupCount(builder, input, node.Cast<duckdb::LogicalDistinct>().distinct_targets);
+        case LOGICAL_TOP_N:
+            return static_cast<double>(node.Cast<duckdb::LogicalTopN>().limit);
+        case LOGICAL_LIMIT: {
+            const auto& limit = node.Cast<duckdb::LogicalLimit>().limit_val;
+            return limit.Type() == duckdb::LimitNodeType::CONSTANT_VALUE ? static_cast<double>(limit.GetConstantValue())
+                                                                         : input_count;
+        }
+        default:
+            return input_count;
+    }
+}
+
+}  // namespace
+
+double EstimateRowCount(const StageBuilder& builder, LogicalOperator& plan) {
+    if (plan.children.empty()) {
+        const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan);
+        return std::max(1.0, scan != nullptr ? EstimateScanRowCount(builder, *scan)
+                                             : static_cast<double>(plan.estimated_cardinality));
+    }
+    const double first_count = EstimateRowCount(builder, *plan.children[0]);
+    if (plan.children.size() == 1) {
+        return std::clamp(EstimateUnaryRowCount(builder, plan, first_count), 1.0, first_count);
+    }
+    const double second_count = EstimateRowCount(builder, *plan.children[1]);
+    return IsJoin(plan) ? EstimateJoinRowCount(plan, first_count, second_count) : first_count + second_count;
+}
+
+double EstimateGroupCount(const StageBuilder& builder, LogicalOperator& plan, const ExpressionList& keys) {
+    // The columns of one leaf have at most as many combinations as the leaf has rows.
+    std::map<const LogicalLeaf*, double> combination_counts;
+    double group_count = 1;
+    const auto add_column = [&](const duckdb::BoundColumnRefExpression& reference) {
+        const auto column = FindLeafColumn(plan, reference.binding);
+        if (!column) {
+            group_count = kUnknownCount;
+            return;
+        }
+        const auto* scan = dynamic_cast<LogicalRemoteScan*>(column->leaf);
+        combination_counts.try_emplace(column->leaf, 1).first->second *=
+            scan != nullptr ? EstimateDistinctCount(builder, *scan, scan->column_ids[column->column_index])
+                            : kUnknownCount;
+    };
+    for (const auto& key : keys) {
+        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(*key, add_column);
+    }
+    for (const auto& [leaf, combination_count] : combination_counts) {
+        group_count *= std::clamp(static_cast<double>(leaf->estimated_cardinality), 1.0, combination_count);
+    }
+    return group_count;
+}
+
+double EstimateRowBytes(const duckdb::vector<duckdb::LogicalType>& types) {
+    constexpr duckdb::idx_t kVariableWidthBytes = 32;
+    duckdb::idx_t byte_count = 0;
+    for (const auto& type : types) {
+        const auto physical_type = type.InternalType();
+        byte_count +=
+            duckdb::TypeIsConstantSize(physical_type) ? duckdb::GetTypeIdSize(physical_type) : kVariableWidthBytes;
+    }
+    return static_cast<double>(byte_count);
+}
+
+}  // namespace splitplan::staging

@@ -1,0 +1,198 @@
+#include "planner/staging/operator_distribution.hpp"
+
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
+#include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/operator/logical_sample.hpp>
+#include <duckdb/planner/operator/logical_top_n.hpp>
+
+#include "planner/determinism.hpp"
+#include "planner/staging/aggregate_distribution.hpp"
+#include "planner/staging/cardinality.hpp"
+#include "planner/staging/join_distribution.hpp"
+#include "planner/staging/join_properties.hpp"
+#include "planner/staging/plan_normalization.hpp"
+#include "planner/staging/scan_constraints.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::LimitNodeType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+/// Returns true if `node` identifies the columns of a child by index instead of by binding.
+bool ReadsColumnsByIndex(const LogicalOperator& node, size_t child_index) {
+    return node.type == LOGICAL_UNION || node.type == LOGICAL_EXCEPT || node.type == LOGICAL_INTERSECT ||
+           node.type == LOGICAL_PIVOT || node.type == LOGICAL_RECURSIVE_CTE ||
+           (node.type == LOGICAL_MATERIALIZED_CTE && child_index == 0);
+}
+
+BindingList GetRequiredChildColumns(LogicalOperator& node, size_t child_index, const BindingList& required) {
+    auto columns = node.children[child_index]->GetColumnBindings();
+    if (ReadsColumnsByIndex(node, child_index)) {
+        return columns;
+    }
+    duckdb::column_binding_set_t used_columns(required.begin(), required.end());
+    VisitExpressions(node, [&](duckdb::Expression& expression) {
+        if (const auto binding = GetReferencedBinding(expression)) {
+            used_columns.insert(*binding);
+        }
+    });
+    std::erase_if(columns, [&](const auto& column) { return used_columns.erase(column) == 0; });
+    return columns;
+}
+
+/// Runs `node` in one task, together with the operators below it that read a CTE or a delim scan. This is valid for
+/// every operator, and keeps the iteration of a recursive CTE in one stage.
+Fragment RunInOneTask(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    std::vector<Fragment> inputs;
+    for (size_t index = 0; index < node->children.size(); ++index) {
+        const auto columns = GetRequiredChildColumns(*node, index, required);
+        auto& child = node->children[index];
+        const bool is_dependent = !child->children.empty() && ContainsOperator(*child, [](LogicalOperator& descendant) {
+            return descendant.type == LOGICAL_CTE_REF || descendant.type == LOGICAL_DELIM_GET;
+        });
+        const auto distribute = is_dependent ? RunInOneTask : DistributeOperator;
+        auto input = builder.GatherRows(distribute(builder, std::move(child), columns));
+        inputs.push_back(ReadsColumnsByIndex(*node, index) ? builder.AlignColumns(std::move(input)) : std::move(input));
+    }
+    return ApplyOperator(builder.GetContext(), std::move(node), std::move(inputs), required);
+}
+
+Fragment RunInEveryTask(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    auto input = DistributeChild(builder, *node, 0, required);
+    if (ReadsColumnsByIndex(*node, 0)) {
+        input = builder.AlignColumns(std::move(input));
+    }
+    return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
+}
+
+/// Returns the number of leading input rows that determine the result of a LIMIT, if it is a constant.
+std::optional<uint64_t> GetInputRowLimit(LogicalOperator& node) {
+    const auto* limit = dynamic_cast<duckdb::LogicalLimit*>(&node);
+    if (limit == nullptr || limit->limit_val.Type() != LimitNodeType::CONSTANT_VALUE) {
+        return std::nullopt;
+    }
+    if (limit->offset_val.Type() == LimitNodeType::CONSTANT_VALUE) {
+        return limit->limit_val.GetConstantValue() + limit->offset_val.GetConstantValue();
+    }
+    return limit->offset_val.Type() == LimitNodeType::UNSET ? std::optional(limit->limit_val.GetConstantValue())
+                                                            : std::nullopt;
+}
+
+/// Returns an operator that discards those of one task's rows which cannot affect the result of `node`, or null.
+OperatorPointer MakePartialOperator(duckdb::ClientContext& context, LogicalOperator& node) {
+    if (const auto row_limit = GetInputRowLimit(node)) {
+        return duckdb::make_uniq<duckdb::LogicalLimit>(
+            duckdb::BoundLimitNode(LimitNodeType::CONSTANT_VALUE, *row_limit, -1, nullptr), duckdb::BoundLimitNode());
+    }
+    if ((node.type != LOGICAL_TOP_N && node.type != LOGICAL_DISTINCT) || HasVolatileExpression(node)) {
+        return nullptr;
+    }
+    auto partial = CopyPlan(context, node);
+    if (auto* top_n = dynamic_cast<duckdb::LogicalTopN*>(partial.get())) {
+        top_n->limit += std::exchange(top_n->offset, 0);
+    }
+    return partial;
+}
+
+/// Distributes a unary operator that needs all rows with equal partition keys, or all rows if it has no such keys.
+Fragment RunAfterExchange(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    const double row_count = EstimateRowCount(builder, *node);
+    auto input = DistributeChild(builder, *node, 0, required);
+    node->children.clear();
+    const auto keys = GetPartitionKeys(*node);
+    if (!IsColocated(input, keys)) {
+        if (auto partial = MakePartialOperator(builder.GetContext(), *node)) {
+            const auto columns = input.columns;
+            input = ApplyOperator(builder.GetContext(), std::move(partial), std::move(input), columns);
+            input.row_count = row_count;
+        }
+        input = keys.empty() ? builder.GatherRows(std::move(input), GetInputRowLimit(*node))
+                             : builder.ColocateRows(std::move(input), keys);
+    }
+    return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
+}
+
+/// Distributes UNION ALL, EXCEPT ALL or INTERSECT ALL.
+Fragment DistributeSetOperation(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    std::vector<Fragment> inputs;
+    inputs.push_back(DistributeChild(builder, *node, kLeftSide, required));
+    inputs.push_back(DistributeChild(builder, *node, kRightSide, required));
+    const bool is_complete = inputs[0].IsComplete() && inputs[1].IsComplete();
+    if (node->type == LOGICAL_UNION && !is_complete) {
+        return SelectColumns(
+            ConcatenateFragments(std::move(inputs[0]), std::move(inputs[1]), node->GetColumnBindings()), required);
+    }
+    const bool is_small =
+        inputs[0].row_count + inputs[1].row_count <= static_cast<double>(builder.GetOptions().max_gather_rows);
+    for (auto& input : inputs) {
+        auto keys = input.MakeReferences();
+        input = is_complete || is_small ? builder.GatherRows(std::move(input))
+                                        : builder.ShuffleRows(std::move(input), MakeKeyList(keys));
+        input = builder.AlignColumns(std::move(input));
+    }
+    return ApplyOperator(builder.GetContext(), std::move(node), std::move(inputs), required);
+}
+
+Fragment DistributeCte(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    const auto input = builder.ShareRows(DistributeChild(builder, *node, 0, required));
+    auto body = std::move(node->children[1]);
+    ReplaceCteReferences(builder.GetContext(), body, node->Cast<duckdb::LogicalMaterializedCTE>().table_index, *input);
+    DeriveKeyFilters(*body);
+    return DistributeOperator(builder, std::move(body), required);
+}
+
+bool SamplesRowsIndependently(const duckdb::SampleOptions& options) {
+    return options.is_percentage && options.method != duckdb::SampleMethod::RESERVOIR_SAMPLE && !options.seed.IsValid();
+}
+
+using DistributionRule = Fragment (*)(StageBuilder&, OperatorPointer, const BindingList&);
+
+DistributionRule GetDistributionRule(LogicalOperator& node) {
+    switch (node.type) {
+        case LOGICAL_PROJECTION:
+        case LOGICAL_FILTER:
+        case LOGICAL_UNNEST:
+        case LOGICAL_PIVOT:
+            return RunInEveryTask;
+        case LOGICAL_SAMPLE:
+            return SamplesRowsIndependently(*node.Cast<duckdb::LogicalSample>().sample_options) ? RunInEveryTask
+                                                                                                : RunAfterExchange;
+        case LOGICAL_AGGREGATE_AND_GROUP_BY:
+            return DistributeAggregate;
+        case LOGICAL_UNION:
+        case LOGICAL_EXCEPT:
+        case LOGICAL_INTERSECT:
+            return DistributeSetOperation;
+        case LOGICAL_MATERIALIZED_CTE:
+            return DistributeCte;
+        default:
+            if (node.children.size() == 1) {
+                return RunAfterExchange;
+            }
+            return IsJoin(node) ? DistributeJoin : RunInOneTask;
+    }
+}
+
+}  // namespace
+
+Fragment DistributeOperator(StageBuilder& builder, OperatorPointer plan, const BindingList& required) {
+    const double row_count = EstimateRowCount(builder, *plan);
+    if (plan->children.empty() || !IsDistributed(*plan)) {
+        return SelectColumns(MakeFragment(std::move(plan), row_count), required);
+    }
+    const auto distribute = GetDistributionRule(*plan);
+    auto fragment = distribute(builder, std::move(plan), required);
+    fragment.row_count = row_count;
+    return fragment;
+}
+
+Fragment DistributeChild(StageBuilder& builder, LogicalOperator& node, size_t child_index,
+                         const BindingList& required) {
+    const auto columns = GetRequiredChildColumns(node, child_index, required);
+    return DistributeOperator(builder, std::move(node.children[child_index]), columns);
+}
+
+}  // namespace splitplan::staging

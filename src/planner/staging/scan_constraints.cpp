@@ -1,0 +1,122 @@
+#include "planner/staging/scan_constraints.hpp"
+
+#include "bridge/column_bounds.hpp"
+#include "planner/staging/column_lineage.hpp"
+#include "planner/staging/constraint_pushdown.hpp"
+#include "planner/staging/join_properties.hpp"
+#include "planner/staging/predicate_ranges.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::Value;
+
+struct ScanKeyFilter {
+    LogicalRemoteScan* scan;
+    proto::KeyFilter filter;
+};
+
+/// Returns NULL, which is unbounded, if `type` cannot represent `bound`.
+Value CastBound(Value bound, const duckdb::LogicalType& type) {
+    return bound.DefaultTryCastAs(type) ? bound : Value(type);
+}
+
+void AddRange(const ConstrainedColumn& column, const OperandRange& range) {
+    const auto& type = column.scan->column_types[column.column_index];
+    auto maximum = range.maximum;
+    if (!maximum.IsNull() && maximum.type().id() == duckdb::LogicalTypeId::DATE && maximum.type() != type) {
+        // Every timestamp before the next midnight casts to the maximum date.
+        const auto date = maximum.GetValue<duckdb::date_t>();
+        maximum = Value::IsFinite(date) ? Value::DATE(date + 1) : Value();
+    }
+    auto bounds = MakeColumnRange(column.scan->column_ids[column.column_index], CastBound(range.minimum, type),
+                                  CastBound(maximum, type));
+    if (bounds.has_minimum() || bounds.has_maximum()) {
+        column.scan->ranges.push_back(std::move(bounds));
+    }
+}
+
+void AddPredicateRanges(duckdb::LogicalOperator& input, const duckdb::Expression& predicate) {
+    for (const auto& range : ExtractRanges(predicate)) {
+        for (const auto& column : FindConstrainedColumns(input, *range.operand, false)) {
+            AddRange(column, range);
+        }
+    }
+}
+
+std::vector<ScanKeyFilter> FindKeyFilters(duckdb::LogicalOperator& join, size_t target_side,
+                                          duckdb::LogicalOperator& source) {
+    std::vector<ScanKeyFilter> filters;
+    for (auto* condition : GetKeyConditions(join)) {
+        const auto source_binding = GetEqualColumn(*GetOperand(*condition, 1 - target_side));
+        const auto keys = source_binding ? FindKeySource(source, *source_binding) : std::nullopt;
+        if (!keys || PreservesUnmatchedRows(GetJoinType(join), target_side)) {
+            continue;
+        }
+        proto::KeyFilter filter;
+        filter.set_input_id(dynamic_cast<LogicalInput&>(*keys->leaf).input_id);
+        filter.set_input_column_index(keys->column_index);
+        const bool accepts_null = condition->comparison != duckdb::ExpressionType::COMPARE_EQUAL;
+        for (const auto& column :
+             FindConstrainedColumns(*join.children[target_side], *GetOperand(*condition, target_side), accepts_null)) {
+            filter.set_column_id(column.scan->column_ids[column.column_index]);
+            filters.push_back({.scan = column.scan, .filter = filter});
+        }
+    }
+    return filters;
+}
+
+void EraseKeyFilter(LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
+    std::erase_if(scan.key_filters, [&](const proto::KeyFilter& other) {
+        return other.column_id() == filter.column_id() && other.input_id() == filter.input_id() &&
+               other.input_column_index() == filter.input_column_index();
+    });
+}
+
+}  // namespace
+
+void DeriveColumnRanges(duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+        if (node.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
+            for (const auto& predicate : node.expressions) {
+                AddPredicateRanges(*node.children[0], *predicate);
+            }
+        }
+    });
+}
+
+void DeriveKeyFilters(duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+        if (IsJoin(node)) {
+            AddKeyFilters(node, kLeftSide, *node.children[kRightSide]);
+            AddKeyFilters(node, kRightSide, *node.children[kLeftSide]);
+        }
+    });
+}
+
+void AddKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source) {
+    for (const auto& [scan, filter] : FindKeyFilters(join, target_side, source)) {
+        EraseKeyFilter(*scan, filter);
+        scan->key_filters.push_back(filter);
+    }
+}
+
+void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source) {
+    for (const auto& [scan, filter] : FindKeyFilters(join, target_side, source)) {
+        EraseKeyFilter(*scan, filter);
+    }
+}
+
+proto::StageScan DescribeScan(const LogicalRemoteScan& scan) {
+    proto::StageScan description;
+    *description.mutable_table() = scan.table;
+    if (scan.at_snapshot_id) {
+        description.set_at_snapshot_id(*scan.at_snapshot_id);
+    }
+    description.mutable_column_ids()->Assign(scan.column_ids.begin(), scan.column_ids.end());
+    description.mutable_ranges()->Assign(scan.ranges.begin(), scan.ranges.end());
+    description.mutable_key_filters()->Assign(scan.key_filters.begin(), scan.key_filters.end());
+    return description;
+}
+
+}  // namespace splitplan::staging

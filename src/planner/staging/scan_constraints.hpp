@@ -1,0 +1,23 @@
+// Attaches column ranges and key filters to a plan's remote scans. The plan retains its filters and joins.
+#pragma once
+
+#include "planner/plan_builder.hpp"
+#include "planner/plan_leaves.hpp"
+
+namespace splitplan::staging {
+
+/// Adds the ranges that the filters of `plan` imply.
+void DeriveColumnRanges(duckdb::LogicalOperator& plan);
+
+/// Adds the key filters that the joins of `plan` imply, wherever a key's values come from a complete input.
+void DeriveKeyFilters(duckdb::LogicalOperator& plan);
+
+/// Adds the key filters that `join` implies for its child `target_side`, with `source` as its other child.
+void AddKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source);
+
+/// Inverts AddKeyFilters, before a more selective input replaces `source`.
+void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source);
+
+proto::StageScan DescribeScan(const LogicalRemoteScan& scan);
+
+}  // namespace splitplan::staging

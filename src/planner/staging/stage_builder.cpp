@@ -1,0 +1,249 @@
+#include "planner/staging/stage_builder.hpp"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/error.hpp"
+#include "planner/determinism.hpp"
+#include "planner/plan_codec.hpp"
+#include "planner/staging/scan_constraints.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+constexpr int kMaxStageCount = 2000;
+
+uint64_t RoundRowCount(double row_count) {
+    constexpr double kMaxRowCount = 1e18;
+    return static_cast<uint64_t>(std::ceil(std::min(kMaxRowCount, row_count)));
+}
+
+bool IsInput(const Branch& branch) { return dynamic_cast<LogicalInput*>(branch.plan.get()) != nullptr; }
+
+}  // namespace
+
+StageBuilder::StageBuilder(duckdb::ClientContext& context, const StagePlannerOptions& options,
+                           duckdb::LogicalOperator& plan)
+    : context_(context), options_(options), table_indexes_(plan) {
+    for (const auto& upload : options.uploads) {
+        auto& input = inputs_[upload.input_id()];
+        input.description.set_input_id(upload.input_id());
+        input.description.set_upload_digest(upload.digest());
+        input.row_count = upload.row_count();
+    }
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* leaf = dynamic_cast<LogicalInput*>(&node)) {
+            RegisterUpload(*leaf);
+        }
+    });
+}
+
+void StageBuilder::RegisterUpload(const LogicalInput& leaf) {
+    const auto input = inputs_.find(leaf.input_id);
+    if (input == inputs_.end()) {
+        throw Error(ErrorCode::kInvalidPlan, "the plan reads input_id={}, which is not among its uploads",
+                    leaf.input_id);
+    }
+    auto& description = input->second.description;
+    const auto types = SerializeTypes(leaf.column_types);
+    if (!description.column_types().empty() && description.column_types() != types) {
+        throw Error(ErrorCode::kInvalidPlan, "the plan reads input_id={} with two different column lists",
+                    leaf.input_id);
+    }
+    description.set_column_types(types);
+}
+
+void StageBuilder::SetLeafRowCounts(duckdb::LogicalOperator& plan) const {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            node.SetEstimatedCardinality(GetInputRowCount(input->input_id));
+        } else if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
+            node.SetEstimatedCardinality(options_.count_scan_rows(DescribeScan(*scan)));
+        }
+    });
+}
+
+Fragment StageBuilder::AlignColumns(Fragment fragment) {
+    if (std::ranges::all_of(fragment.branches,
+                            [](auto& branch) { return branch.plan->GetColumnBindings() == branch.bindings; })) {
+        return fragment;
+    }
+    auto references = fragment.MakeReferences();
+    const auto columns = fragment.columns;
+    return ProjectFragment(context_, AllocateTableIndex(), std::move(fragment), std::move(references), columns);
+}
+
+Fragment StageBuilder::MaterializeKeys(Fragment fragment, const KeyList& keys) {
+    auto expressions = fragment.MakeReferences();
+    auto columns = fragment.columns;
+    for (auto* key : keys) {
+        if (!GetReferencedBinding(**key)) {
+            columns.emplace_back(AllocateTableIndex(), 0);
+            expressions.push_back(std::move(*key));
+            *key = MakeColumnReference(expressions.back()->return_type, columns.back());
+        }
+    }
+    if (columns == fragment.columns) {
+        return fragment;
+    }
+    return ProjectFragment(context_, AllocateTableIndex(), std::move(fragment), std::move(expressions), columns);
+}
+
+proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_count) {
+    if (stage_plan_.stages_size() == kMaxStageCount) {
+        throw Error(ErrorCode::kLimitExceeded, "the query needs more than {} stages; divide it into several queries",
+                    kMaxStageCount);
+    }
+    auto& stage = *stage_plan_.add_stages();
+    stage.set_stage_id(stage_plan_.stages_size() - 1);
+    stage.set_plan(SerializePlan(plan));
+    stage.set_is_deterministic(IsDeterministic(plan));
+    stage.set_estimated_row_count(RoundRowCount(row_count));
+    std::set<uint32_t> input_ids;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            input_ids.insert(input->input_id);
+            if (input->is_partitioned) {
+                stage.set_parallelism(proto::Stage::PARTITIONS);
+            }
+        } else if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
+            stage.set_parallelism(proto::Stage::SPLITS);
+            *stage.mutable_scan() = DescribeScan(*scan);
+        }
+    });
+    for (const auto& filter : stage.scan().key_filters()) {
+        input_ids.insert(filter.input_id());
+    }
+    for (const auto input_id : input_ids) {
+        *stage.add_inputs() = inputs_.at(input_id).description;
+    }
+    return stage;
+}
+
+proto::Stage& StageBuilder::CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns) {
+    auto& stage = AddStage(*branch.plan, fragment.row_count / static_cast<double>(fragment.branches.size()));
+    for (const auto& column : partition_columns) {
+        stage.add_partition_column_indexes(std::ranges::find(fragment.columns, column) - fragment.columns.begin());
+    }
+    while (inputs_.contains(next_input_id_)) {
+        ++next_input_id_;
+    }
+    auto leaf = MakeInputForSubtree(*branch.plan, next_input_id_);
+    leaf->is_partitioned = !partition_columns.empty();
+    leaf->SetEstimatedCardinality(stage.estimated_row_count());
+    std::ranges::copy(fragment.columns, leaf->bindings.begin());
+
+    auto& input = inputs_[leaf->input_id];
+    input.description.set_input_id(leaf->input_id);
+    input.description.set_producer_stage_id(stage.stage_id());
+    input.description.set_is_partitioned(leaf->is_partitioned);
+    input.description.set_column_types(SerializeTypes(leaf->column_types));
+    input.row_count = stage.estimated_row_count();
+    branch = {.plan = std::move(leaf), .bindings = fragment.columns};
+    return stage;
+}
+
+Fragment StageBuilder::MergeBranches(Fragment fragment) {
+    auto& merged = fragment.branches[0];
+    const auto column_count = merged.plan->GetColumnBindings().size();
+    for (size_t index = 1; index < fragment.branches.size(); ++index) {
+        const auto table_index = AllocateTableIndex();
+        merged.plan = duckdb::make_uniq<duckdb::LogicalSetOperation>(table_index, column_count, std::move(merged.plan),
+                                                                     std::move(fragment.branches[index].plan),
+                                                                     duckdb::LogicalOperatorType::LOGICAL_UNION, true);
+        merged.bindings = duckdb::LogicalOperator::GenerateColumnBindings(table_index, fragment.columns.size());
+    }
+    fragment.branches.resize(1);
+    return fragment;
+}
+
+Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row_limit) {
+    if (fragment.IsComplete()) {
+        return fragment;
+    }
+    fragment = AlignColumns(std::move(fragment));
+    fragment.partition_columns.clear();
+    for (auto& branch : fragment.branches) {
+        if (IsDistributed(*branch.plan)) {
+            auto& stage = CutBranch(fragment, branch, {});
+            if (row_limit) {
+                stage.set_row_limit(*row_limit);
+            }
+        }
+    }
+    return MergeBranches(std::move(fragment));
+}
+
+Fragment StageBuilder::BroadcastRows(Fragment fragment) {
+    fragment = GatherRows(std::move(fragment));
+    if (!IsInput(fragment.branches[0]) || fragment.branches[0].bindings != fragment.columns) {
+        fragment = AlignColumns(std::move(fragment));
+        CutBranch(fragment, fragment.branches[0], {});
+    }
+    return fragment;
+}
+
+Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys) {
+    fragment = MaterializeKeys(std::move(fragment), keys);
+    BindingList partition_columns;
+    for (const auto* key : keys) {
+        partition_columns.push_back((*key)->Cast<duckdb::BoundColumnRefExpression>().binding);
+    }
+    if (fragment.partition_columns == partition_columns) {
+        return fragment;
+    }
+    fragment = AlignColumns(std::move(fragment));
+    fragment.partition_columns = partition_columns;
+    for (auto& branch : fragment.branches) {
+        CutBranch(fragment, branch, partition_columns);
+    }
+    return MergeBranches(std::move(fragment));
+}
+
+Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys) {
+    if (IsColocated(fragment, keys)) {
+        return fragment;
+    }
+    if (keys.empty() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows) {
+        return GatherRows(std::move(fragment));
+    }
+    return ShuffleRows(std::move(fragment), keys);
+}
+
+OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
+    fragment = AlignColumns(std::move(fragment));
+    if (fragment.IsComplete() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows) {
+        return std::move(BroadcastRows(std::move(fragment)).branches[0].plan);
+    }
+    // Several branches take two iterations, because an input has one producer.
+    while (fragment.branches.size() > 1 || !IsInput(fragment.branches[0])) {
+        for (auto& branch : fragment.branches) {
+            CutBranch(fragment, branch, fragment.columns);
+        }
+        fragment = MergeBranches(std::move(fragment));
+    }
+    return std::move(fragment.branches[0].plan);
+}
+
+proto::StagePlan StageBuilder::FinishPlan(Fragment result) {
+    if (result.branches.size() > 1) {
+        result = GatherRows(std::move(result));
+    }
+    result = AlignColumns(std::move(result));
+    AddStage(*result.branches[0].plan, result.row_count);
+    return std::move(stage_plan_);
+}
+
+bool IsColocated(const Fragment& fragment, const KeyList& keys) {
+    const auto is_key = [&](duckdb::ColumnBinding column) {
+        return std::ranges::any_of(keys, [&](const auto* key) { return GetReferencedBinding(**key) == column; });
+    };
+    return fragment.IsComplete() ||
+           (!fragment.partition_columns.empty() && std::ranges::all_of(fragment.partition_columns, is_key));
+}
+
+}  // namespace splitplan::staging

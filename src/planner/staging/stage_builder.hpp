@@ -1,0 +1,77 @@
+// Ends the branches of fragments as stages, and connects them to their consumers by exchanges.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "planner/plan_leaves.hpp"
+#include "planner/stage_planner.hpp"
+#include "planner/staging/fragment.hpp"
+#include "planner/staging/partition_keys.hpp"
+
+namespace splitplan::staging {
+
+/// The state of one PlanStages call. Not thread-safe.
+class StageBuilder {
+public:
+    StageBuilder(duckdb::ClientContext& context, const StagePlannerOptions& options, duckdb::LogicalOperator& plan);
+
+    [[nodiscard]] duckdb::ClientContext& GetContext() const { return context_; }
+    [[nodiscard]] const StagePlannerOptions& GetOptions() const { return options_; }
+    [[nodiscard]] uint64_t GetInputRowCount(uint32_t input_id) const { return inputs_.at(input_id).row_count; }
+    duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
+
+    /// Replaces the client's estimates by the row counts of the uploads and of the segments that each scan reads.
+    void SetLeafRowCounts(duckdb::LogicalOperator& plan) const;
+
+    /// Makes each branch output exactly the fragment's columns, in order.
+    Fragment AlignColumns(Fragment fragment);
+
+    /// Adds a column for each of `keys` that is not a column reference, and replaces the key by a reference to it.
+    Fragment MaterializeKeys(Fragment fragment, const KeyList& keys);
+
+    /// Returns a complete fragment. With `row_limit`, it can omit all but that many rows of each branch.
+    Fragment GatherRows(Fragment fragment, std::optional<uint64_t> row_limit = std::nullopt);
+
+    /// Returns a complete fragment whose plan is one LogicalInput with the fragment's own bindings. Every copy of it
+    /// yields the same rows.
+    Fragment BroadcastRows(Fragment fragment);
+
+    /// Returns a fragment that is hash-partitioned by `keys`, which are materialized first.
+    Fragment ShuffleRows(Fragment fragment, const KeyList& keys);
+
+    /// Returns a fragment in which rows with equal `keys` are in one task, by the cheapest exchange, if any.
+    Fragment ColocateRows(Fragment fragment, const KeyList& keys);
+
+    /// Returns an input with exactly the fragment's columns that several consumers can read. It is partitioned if
+    /// large.
+    OperatorPointer ShareRows(Fragment fragment);
+
+    /// Adds the stage that yields `result` and returns all stages.
+    proto::StagePlan FinishPlan(Fragment result);
+
+private:
+    struct Input {
+        proto::StageInput description;
+        uint64_t row_count = 0;
+    };
+
+    void RegisterUpload(const LogicalInput& leaf);
+    proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
+    /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.
+    proto::Stage& CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns);
+    /// Combines the aligned branches, all complete or all partitioned, with UNION ALL.
+    Fragment MergeBranches(Fragment fragment);
+
+    duckdb::ClientContext& context_;
+    const StagePlannerOptions& options_;
+    TableIndexAllocator table_indexes_;
+    std::map<uint32_t, Input> inputs_;
+    uint32_t next_input_id_ = 0;
+    proto::StagePlan stage_plan_;
+};
+
+/// Returns true if rows of `fragment` with equal `keys` are in one task.
+bool IsColocated(const Fragment& fragment, const KeyList& keys);
+
+}  // namespace splitplan::staging
