@@ -1,17 +1,13 @@
 #include "bridge/batch_buffer.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <system_error>
-
+#include "base/digest.hpp"
 #include "base/error.hpp"
 
 namespace splitplan {
 
 BatchStorage::BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes)
     : spill_directory_(std::move(spill_directory)), memory_capacity_bytes_(memory_capacity_bytes) {
-    std::filesystem::create_directories(spill_directory_);
+    CreatePrivateDirectory(spill_directory_);
 }
 
 bool BatchStorage::TryReserveMemory(uint64_t byte_count) {
@@ -25,9 +21,6 @@ bool BatchStorage::TryReserveMemory(uint64_t byte_count) {
 BatchBuffer::~BatchBuffer() {
     storage_.memory_bytes_ -= memory_bytes_;
     storage_.spilled_bytes_ -= spilled_bytes_;
-    if (file_descriptor_ >= 0) {
-        close(file_descriptor_);
-    }
 }
 
 void BatchBuffer::AppendBatch(std::string batch) {
@@ -46,42 +39,23 @@ std::string BatchBuffer::ReadBatch(uint64_t batch_index) const {
         return stored.content;
     }
     std::string batch(stored.file_byte_count, '\0');
-    for (size_t position = 0; position < batch.size();) {
-        const ssize_t read_bytes = pread(file_descriptor_, batch.data() + position, batch.size() - position,
-                                         static_cast<off_t>(stored.file_offset + position));
-        if (read_bytes <= 0) {
-            ThrowSpillError("read");
-        }
-        position += read_bytes;
+    if (!spill_file_ || spill_file_->ReadAt(stored.file_offset, batch) != batch.size()) {
+        throw Error(ErrorCode::kUnavailable, "a file in spill_directory={} was truncated",
+                    storage_.spill_directory_.string());
     }
     return batch;
 }
 
 void BatchBuffer::SpillBatch(std::string_view batch) {
-    if (file_descriptor_ < 0) {
-        std::string path = storage_.spill_directory_ / "batches-XXXXXX";
-        file_descriptor_ = mkostemp(path.data(), O_CLOEXEC);
-        if (file_descriptor_ < 0 || unlink(path.c_str()) != 0) {
-            ThrowSpillError("create");
-        }
+    if (!spill_file_) {
+        const auto path = storage_.spill_directory_ / GenerateRandomId();
+        spill_file_.emplace(path, O_RDWR | O_CREAT | O_EXCL);
+        std::filesystem::remove(path);
     }
-    for (size_t position = 0; position < batch.size();) {
-        const ssize_t written_bytes = pwrite(file_descriptor_, batch.data() + position, batch.size() - position,
-                                             static_cast<off_t>(spilled_bytes_ + position));
-        if (written_bytes < 0) {
-            ThrowSpillError("write");
-        }
-        position += written_bytes;
-    }
+    spill_file_->WriteAt(spilled_bytes_, batch);
     batches_.push_back({.file_offset = spilled_bytes_, .file_byte_count = batch.size()});
     spilled_bytes_ += batch.size();
     storage_.spilled_bytes_ += batch.size();
-}
-
-void BatchBuffer::ThrowSpillError(std::string_view operation) const {
-    const std::string cause = std::system_category().message(errno);
-    throw Error(ErrorCode::kOverloaded, "cannot {} a file in spill_directory={}: {}; check that node's disk", operation,
-                storage_.spill_directory_.string(), cause);
 }
 
 }  // namespace splitplan

@@ -4,8 +4,11 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "base/file.hpp"
 
 namespace splitplan {
 
@@ -38,7 +41,7 @@ public:
     BatchBuffer& operator=(const BatchBuffer&) = delete;
     ~BatchBuffer();
 
-    /// Throws OVERLOADED if the batch must spill and cannot be written.
+    /// Throws UNAVAILABLE if the batch must spill and cannot be written.
     void AppendBatch(std::string batch);
     [[nodiscard]] std::string ReadBatch(uint64_t batch_index) const;
     [[nodiscard]] uint64_t GetBatchCount() const { return batches_.size(); }
@@ -52,11 +55,10 @@ private:
     };
 
     void SpillBatch(std::string_view batch);
-    [[noreturn]] void ThrowSpillError(std::string_view operation) const;
 
     BatchStorage& storage_;
     std::vector<StoredBatch> batches_;
-    int file_descriptor_ = -1;
+    std::optional<File> spill_file_;
     uint64_t memory_bytes_ = 0;
     uint64_t spilled_bytes_ = 0;
 };

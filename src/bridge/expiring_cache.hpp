@@ -2,12 +2,12 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <list>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <thread>
+
+#include "base/periodic_task.hpp"
 
 namespace splitplan {
 
@@ -21,7 +21,7 @@ public:
     ExpiringCache(uint64_t capacity_bytes, std::chrono::milliseconds ttl)
         : capacity_bytes_(capacity_bytes),
           ttl_(ttl),
-          eviction_thread_([this](const std::stop_token& stop_token) { EvictPeriodically(stop_token); }) {}
+          eviction_task_("cache eviction", std::min(ttl, std::chrono::milliseconds(1000)), [this] { EvictValues(); }) {}
 
     /// Returns nullptr if `key` has no entry.
     std::shared_ptr<Value> FindValue(const Key& key) {
@@ -90,23 +90,12 @@ private:
         return entry->value;
     }
 
-    void EvictPeriodically(const std::stop_token& stop_token) {
-        const auto interval = std::min<std::chrono::milliseconds>(ttl_, std::chrono::seconds(1));
-        std::mutex sleep_mutex;
-        std::unique_lock sleep_lock(sleep_mutex);
-        std::condition_variable_any stop_requested;
-        while (
-            !stop_requested.wait_for(sleep_lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
-            EvictValues();
-        }
-    }
-
     uint64_t capacity_bytes_;
     std::chrono::milliseconds ttl_;
     std::mutex mutex_;
     std::list<Entry> entries_;  ///< Least recently used first.
     std::map<Key, EntryIterator> index_;
-    std::jthread eviction_thread_;
+    PeriodicTask eviction_task_;
 };
 
 }  // namespace splitplan

@@ -120,7 +120,7 @@ Error ConvertExecutionError(const std::exception& exception) {
         case duckdb::ExceptionType::FATAL:
             return {ErrorCode::kInternal, "{}", data.RawMessage()};
         case duckdb::ExceptionType::IO:
-            return {ErrorCode::kOverloaded, "a task cannot spill: {}; check the worker's disk", data.RawMessage()};
+            return {ErrorCode::kUnavailable, "a task cannot spill: {}; check the worker's disk", data.RawMessage()};
         case duckdb::ExceptionType::OUT_OF_MEMORY:
             return {ErrorCode::kLimitExceeded,
                     "an operator cannot spill enough to stay within a task's memory limit: {}; select fewer rows or "

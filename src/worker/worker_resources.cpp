@@ -48,8 +48,7 @@ uint64_t GetMemoryShare(const proto::NodeConfig& config, uint64_t percent) {
 std::filesystem::path ResetSpillDirectory(const proto::NodeConfig& config, std::string_view name) {
     auto directory = std::filesystem::path(config.data_directory()) / "spill" / name;
     std::filesystem::remove_all(directory);
-    std::filesystem::create_directories(directory);
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+    CreatePrivateDirectory(directory);
     return directory;
 }
 
