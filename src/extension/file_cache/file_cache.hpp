@@ -1,0 +1,15 @@
+// A client-side cache of parsed CSV files, so that repeated queries neither sniff nor parse an unchanged file.
+#pragma once
+
+#include <duckdb/main/database.hpp>
+#include <duckdb/planner/logical_operator.hpp>
+
+namespace splitplan {
+
+/// Makes read_csv and read_csv_auto consult the cache when they are bound, and adds the cache's settings.
+void RegisterFileCache(duckdb::DatabaseInstance& database);
+
+/// Lets the CSV scans in `plan` add to the cache. Other scans only read it, so local-only queries never pay for it.
+void EnableFileCacheRecording(duckdb::LogicalOperator& plan);
+
+}  // namespace splitplan
