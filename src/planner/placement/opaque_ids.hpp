@@ -1,0 +1,15 @@
+// Keeps the values of local columns on the client unless a remote operator computes on them.
+#pragma once
+
+#include "planner/placement/remote_fragment.hpp"
+
+namespace splitplan {
+
+/// Sets the exposure of every uploaded column and the opaque source of every downloaded one, and rewrites
+/// `fragment.plan` to read ids instead of the opaque columns.
+void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment);
+
+/// Returns true if two values of `type` compare equal only when their bytes are equal.
+bool HasBinaryEquality(const duckdb::LogicalType& type);
+
+}  // namespace splitplan

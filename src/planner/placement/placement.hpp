@@ -1,0 +1,25 @@
+// Divides a client's plan between the client and the cluster.
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+
+#include <functional>
+
+#include "planner/placement/remote_fragment.hpp"
+
+namespace splitplan {
+
+/// Returns the operator that runs `fragment` on the outputs of `local_inputs`, which are ordered by input_id. It must
+/// have the column bindings of `fragment.plan` and the types of `fragment.downloads`.
+using BridgeFactory = std::function<duckdb::unique_ptr<duckdb::LogicalOperator>(
+    RemoteFragment fragment, duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs)>;
+
+/// Must run before DuckDB's optimizer, which would otherwise copy the minima and maxima of local columns into remote
+/// operators, and split local scans in two for late materialization.
+void HideLocalStatistics(duckdb::LogicalOperator& plan);
+
+/// Replaces every remote fragment of the optimized `plan` with a bridge.
+void PlaceOperators(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan,
+                    const BridgeFactory& make_bridge);
+
+}  // namespace splitplan

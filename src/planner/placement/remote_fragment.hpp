@@ -1,0 +1,57 @@
+// The output of placement: a connected set of remote operators, and what crosses its bridges.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace splitplan {
+
+/// What the cluster learns about a local column. Each level reveals at least as much as the preceding one.
+enum class ColumnExposure : uint8_t {
+    kNone,      ///< No remote operator reads it. NULL is sent instead.
+    kCarried,   ///< It is only carried to the output. An opaque id is sent.
+    kGrouped,   ///< Operators test its values for equality. An opaque id is sent.
+    kRanked,    ///< Operators sort by it. Each value's rank is sent.
+    kJoinKey,   ///< An equality condition of a join reads it. Its values are sent.
+    kComputed,  ///< Operators compute on it. Its values are sent.
+};
+
+/// The type of opaque ids and ranks, which are dense from 0. The id of NULL is NULL.
+inline constexpr duckdb::LogicalTypeId kOpaqueIdType = duckdb::LogicalTypeId::INTEGER;
+
+struct UploadColumn {
+    std::string name;
+    duckdb::LogicalType type;  ///< On the client.
+    ColumnExposure exposure = ColumnExposure::kNone;
+
+    [[nodiscard]] bool IsOpaque() const { return exposure < ColumnExposure::kJoinKey; }
+    [[nodiscard]] duckdb::LogicalType GetRemoteType() const { return IsOpaque() ? kOpaqueIdType : type; }
+};
+
+struct UploadColumnIndex {
+    uint32_t input_id = 0;
+    size_t column_index = 0;
+};
+
+struct DownloadColumn {
+    std::string name;
+    duckdb::LogicalType type;  ///< On the client.
+    /// Set if the remote plan yields the opaque ids of this uploaded column.
+    std::optional<UploadColumnIndex> opaque_source;
+};
+
+struct RemoteFragment {
+    std::string catalog_name;
+    /// Its leaves are LogicalRemoteScan, LogicalInput and readers of its own delim joins and CTEs.
+    duckdb::unique_ptr<duckdb::LogicalOperator> plan;
+    std::vector<std::vector<UploadColumn>> uploads;  ///< By input_id.
+    std::vector<DownloadColumn> downloads;
+    /// Why the operator that consumes the download runs on the client. Empty if it is the query's result.
+    std::string local_reason;
+};
+
+}  // namespace splitplan
