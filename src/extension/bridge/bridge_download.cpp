@@ -1,0 +1,120 @@
+#include "extension/bridge/bridge_download.hpp"
+
+#include <duckdb/parallel/meta_pipeline.hpp>
+#include <duckdb/parallel/pipeline.hpp>
+
+#include "extension/bridge/bridge_upload.hpp"
+#include "extension/bridge/explain.hpp"
+#include "extension/bridge/fragment_reader.hpp"
+#include "extension/bridge/upload_policy.hpp"
+#include "extension/catalog/remote_transaction.hpp"
+
+namespace splitplan {
+namespace {
+
+struct DownloadState final : duckdb::GlobalSourceState {
+    std::unique_ptr<FragmentReader> reader;
+};
+
+/// A single-threaded source, so that the order of a sorted result is kept. It reads only as fast as its consumer.
+class PhysicalBridgeDownload final : public duckdb::PhysicalOperator {
+public:
+    PhysicalBridgeDownload(duckdb::PhysicalPlan& plan, const LogicalBridge& bridge,
+                           std::shared_ptr<RemoteFragment> fragment, const duckdb::PhysicalOperator& remote_description)
+        : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, bridge.types, bridge.estimated_cardinality),
+          fragment_(std::move(fragment)),
+          remote_description_(remote_description),
+          shares_pin_(bridge.shares_pin) {}
+
+    [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
+
+    [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
+        return DescribeDownload(*fragment_);
+    }
+
+    /// EXPLAIN and the profiler see the remote operators between this operator and the uploads.
+    [[nodiscard]] duckdb::vector<duckdb::const_reference<PhysicalOperator>> GetChildren() const override {
+        return {remote_description_};
+    }
+
+    [[nodiscard]] duckdb::vector<duckdb::const_reference<PhysicalOperator>> GetSources() const override {
+        return {*this};
+    }
+    [[nodiscard]] bool IsSource() const override { return true; }
+    [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override {
+        return duckdb::OrderPreservationType::FIXED_ORDER;
+    }
+
+    void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
+        // This runs for every execution, and for every bridge before any of them sends data.
+        CheckUploadPolicy(current.GetClientContext(), *fragment_);
+        meta_pipeline.GetState().SetPipelineSource(current, *this);
+        for (PhysicalOperator& upload : children) {
+            upload.sink_state.reset();
+            meta_pipeline.CreateChildMetaPipeline(current, upload).Build(upload.children[0]);
+        }
+    }
+
+    duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext& context) const override {
+        return duckdb::make_uniq<DownloadState>();
+    }
+
+    duckdb::SourceResultType GetData(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
+                                     duckdb::OperatorSourceInput& input) const override {
+        auto& state = input.global_state.Cast<DownloadState>();
+        if (!state.reader) {
+            state.reader = OpenReader(context.client);
+        }
+        return state.reader->ReadChunk(chunk) ? duckdb::SourceResultType::HAVE_MORE_OUTPUT
+                                              : duckdb::SourceResultType::FINISHED;
+    }
+
+private:
+    std::unique_ptr<FragmentReader> OpenReader(duckdb::ClientContext& context) const {
+        if (shares_pin_) {
+            RemoteTransaction::Get(context, fragment_->catalog_name).RetainPin(context);
+        }
+        std::vector<SharedRows> inputs;
+        for (const PhysicalOperator& upload : children) {
+            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetRows());
+        }
+        return std::make_unique<FragmentReader>(context, *fragment_, EncodeInputs(context, *fragment_, inputs));
+    }
+
+    std::shared_ptr<RemoteFragment> fragment_;
+    const duckdb::PhysicalOperator& remote_description_;
+    bool shares_pin_;
+};
+
+}  // namespace
+
+LogicalBridge::LogicalBridge(RemoteFragment fragment,
+                             duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs)
+    : fragment_(std::make_shared<RemoteFragment>(std::move(fragment))) {
+    children = std::move(local_inputs);
+    SetEstimatedCardinality(fragment_->plan->estimated_cardinality);
+}
+
+void LogicalBridge::ResolveTypes() {
+    for (const auto& column : fragment_->downloads) {
+        types.push_back(column.type);
+    }
+}
+
+duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& context,
+                                                    duckdb::PhysicalPlanGenerator& planner) {
+    std::vector<duckdb::PhysicalOperator*> uploads;
+    uploads.reserve(children.size());
+    for (size_t input_id = 0; input_id < children.size(); ++input_id) {
+        uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]),
+                                                              fragment_->uploads[input_id]));
+    }
+    auto& download =
+        planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));
+    for (auto* upload : uploads) {
+        download.children.push_back(*upload);
+    }
+    return download;
+}
+
+}  // namespace splitplan

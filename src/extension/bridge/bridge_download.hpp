@@ -1,0 +1,31 @@
+// The operator that stands for a remote fragment in the client's plan.
+#pragma once
+
+#include <duckdb/planner/operator/logical_extension_operator.hpp>
+
+#include "planner/placement/remote_fragment.hpp"
+
+namespace splitplan {
+
+/// Its children are the fragment's local inputs. It becomes a BRIDGE_DOWNLOAD above one BRIDGE_UPLOAD per child.
+class LogicalBridge final : public duckdb::LogicalExtensionOperator {
+public:
+    LogicalBridge(RemoteFragment fragment, duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs);
+
+    /// True if the statement can make other remote calls, which must read the same snapshot.
+    bool shares_pin = false;
+
+    duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return fragment_->plan->GetColumnBindings(); }
+    [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
+    [[nodiscard]] bool SupportSerialization() const override { return false; }
+    duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& context,
+                                         duckdb::PhysicalPlanGenerator& planner) override;
+
+protected:
+    void ResolveTypes() override;
+
+private:
+    std::shared_ptr<RemoteFragment> fragment_;
+};
+
+}  // namespace splitplan

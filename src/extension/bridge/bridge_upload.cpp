@@ -1,0 +1,87 @@
+#include "extension/bridge/bridge_upload.hpp"
+
+#include <duckdb/common/types/batched_data_collection.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+
+#include "extension/bridge/explain.hpp"
+
+namespace splitplan {
+namespace {
+
+struct UploadState final : duckdb::GlobalSinkState {
+    UploadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
+        : batches(context, types, true) {}
+
+    std::mutex mutex;
+    duckdb::BatchedDataCollection batches;
+    std::atomic<uint64_t> next_thread_index = 0;
+    SharedRows rows;
+};
+
+struct UploadThreadState final : duckdb::LocalSinkState {
+    UploadThreadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types,
+                      uint64_t thread_index)
+        : batches(context, types, true), thread_index(thread_index) {}
+
+    duckdb::BatchedDataCollection batches;
+    uint64_t thread_index;
+};
+
+}  // namespace
+
+PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context,
+                                           duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns)
+    : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
+      columns_(std::move(columns)),
+      preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
+      uses_batch_index_(preserves_order_ && duckdb::PhysicalPlanGenerator::UseBatchIndex(context, child)) {
+    children.push_back(child);
+}
+
+SharedRows PhysicalBridgeUpload::GetRows() const { return sink_state->Cast<UploadState>().rows; }
+
+duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
+    auto parameters = DescribeUpload(columns_);
+    SetEstimatedCardinality(parameters, estimated_cardinality);
+    return parameters;
+}
+
+duckdb::OperatorPartitionInfo PhysicalBridgeUpload::RequiredPartitionInfo() const {
+    return duckdb::OperatorPartitionInfo(uses_batch_index_);
+}
+
+duckdb::unique_ptr<duckdb::GlobalSinkState> PhysicalBridgeUpload::GetGlobalSinkState(
+    duckdb::ClientContext& context) const {
+    return duckdb::make_uniq<UploadState>(context, types);
+}
+
+duckdb::unique_ptr<duckdb::LocalSinkState> PhysicalBridgeUpload::GetLocalSinkState(
+    duckdb::ExecutionContext& context) const {
+    return duckdb::make_uniq<UploadThreadState>(context.client, types,
+                                                sink_state->Cast<UploadState>().next_thread_index++);
+}
+
+duckdb::SinkResultType PhysicalBridgeUpload::Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
+                                                  duckdb::OperatorSinkInput& input) const {
+    auto& state = input.local_state.Cast<UploadThreadState>();
+    state.batches.Append(chunk, uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
+    return duckdb::SinkResultType::NEED_MORE_INPUT;
+}
+
+duckdb::SinkCombineResultType PhysicalBridgeUpload::Combine(duckdb::ExecutionContext& context,
+                                                            duckdb::OperatorSinkCombineInput& input) const {
+    auto& state = input.global_state.Cast<UploadState>();
+    const std::scoped_lock guard(state.mutex);
+    state.batches.Merge(input.local_state.Cast<UploadThreadState>().batches);
+    return duckdb::SinkCombineResultType::FINISHED;
+}
+
+duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event,
+                                                        duckdb::ClientContext& context,
+                                                        duckdb::OperatorSinkFinalizeInput& input) const {
+    auto& state = input.global_state.Cast<UploadState>();
+    state.rows = state.batches.FetchCollection();
+    return duckdb::SinkFinalizeType::READY;
+}
+
+}  // namespace splitplan

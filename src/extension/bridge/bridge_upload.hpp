@@ -1,0 +1,42 @@
+// The physical operator at the top of each local input of a remote fragment.
+#pragma once
+
+#include <duckdb/execution/physical_operator.hpp>
+
+#include "extension/bridge/local_input.hpp"
+
+namespace splitplan {
+
+/// Materializes its child in DuckDB's buffer pool, in order if DuckDB would preserve the order. The
+/// PhysicalBridgeDownload above it sends the rows.
+class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
+public:
+    PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context, duckdb::PhysicalOperator& child,
+                         std::vector<UploadColumn> columns);
+
+    /// Requires that the sink has been finalized.
+    [[nodiscard]] SharedRows GetRows() const;
+
+    [[nodiscard]] std::string GetName() const override { return "BRIDGE_UPLOAD"; }
+    [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;
+
+    [[nodiscard]] bool IsSink() const override { return true; }
+    [[nodiscard]] bool ParallelSink() const override { return uses_batch_index_ || !preserves_order_; }
+    [[nodiscard]] bool SinkOrderDependent() const override { return preserves_order_; }
+    [[nodiscard]] duckdb::OperatorPartitionInfo RequiredPartitionInfo() const override;
+    duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(duckdb::ClientContext& context) const override;
+    duckdb::unique_ptr<duckdb::LocalSinkState> GetLocalSinkState(duckdb::ExecutionContext& context) const override;
+    duckdb::SinkResultType Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
+                                duckdb::OperatorSinkInput& input) const override;
+    duckdb::SinkCombineResultType Combine(duckdb::ExecutionContext& context,
+                                          duckdb::OperatorSinkCombineInput& input) const override;
+    duckdb::SinkFinalizeType Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event, duckdb::ClientContext& context,
+                                      duckdb::OperatorSinkFinalizeInput& input) const override;
+
+private:
+    std::vector<UploadColumn> columns_;
+    bool preserves_order_;
+    bool uses_batch_index_;
+};
+
+}  // namespace splitplan

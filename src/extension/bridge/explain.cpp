@@ -1,0 +1,149 @@
+#include "extension/bridge/explain.hpp"
+
+#include <absl/strings/str_join.h>
+#include <duckdb/planner/operator/logical_explain.hpp>
+
+#include <format>
+
+#include "planner/plan_leaves.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::PhysicalOperator;
+
+constexpr const char* kSiteKey = "Site";
+
+std::string_view DescribeExposure(ColumnExposure exposure) {
+    switch (exposure) {
+        case ColumnExposure::kRanked:
+            return "rank";
+        case ColumnExposure::kJoinKey:
+            return "join key";
+        case ColumnExposure::kComputed:
+            return "value";
+        default:
+            return "opaque id";
+    }
+}
+
+/// Returns `parameters` preceded by `site`, unless they name a site.
+ExplainParameters AddSite(const std::string& site, const ExplainParameters& parameters) {
+    ExplainParameters result;
+    result[kSiteKey] = site;
+    for (const auto& [key, value] : parameters) {
+        result[key] = value;
+    }
+    return result;
+}
+
+ExplainParameters DescribeRemoteScan(const LogicalRemoteScan& scan) {
+    ExplainParameters parameters;
+    parameters["Table"] = scan.table.name();
+    if (scan.at_snapshot_id) {
+        parameters["Version"] = std::to_string(*scan.at_snapshot_id);
+    }
+    std::vector<std::string> names;
+    for (const auto& column : scan.table.columns()) {
+        if (std::ranges::count(scan.column_ids, column.column_id()) > 0) {
+            names.push_back(column.name());
+        }
+    }
+    parameters["Projections"] = absl::StrJoin(names, "\n");
+    scan.SetParamsEstimatedCardinality(parameters);
+    return parameters;
+}
+
+/// An operator that is only rendered.
+class PhysicalDescription final : public PhysicalOperator {
+public:
+    PhysicalDescription(duckdb::PhysicalPlan& plan, std::string name, std::function<ExplainParameters()> describe)
+        : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, {}, 0),
+          name_(std::move(name)),
+          describe_(std::move(describe)) {}
+
+    [[nodiscard]] std::string GetName() const override { return name_; }
+    [[nodiscard]] ExplainParameters ParamsToString() const override { return describe_(); }
+
+private:
+    std::string name_;
+    std::function<ExplainParameters()> describe_;
+};
+
+PhysicalOperator& DescribeLocalPlan(duckdb::PhysicalPlanGenerator& planner, const PhysicalOperator& plan) {
+    auto& description =
+        planner.Make<PhysicalDescription>(plan.GetName(), [&plan] { return AddSite("LOCAL", plan.ParamsToString()); });
+    for (const PhysicalOperator& child : plan.GetChildren()) {
+        description.children.push_back(DescribeLocalPlan(planner, child));
+    }
+    return description;
+}
+
+/// Plans its child and yields a description of the physical plan.
+class LogicalSiteAnnotation final : public duckdb::LogicalExtensionOperator {
+public:
+    [[nodiscard]] std::string GetName() const override { return "HYBRID_PLAN"; }
+    [[nodiscard]] bool SupportSerialization() const override { return false; }
+    duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return children[0]->GetColumnBindings(); }
+
+    PhysicalOperator& CreatePlan(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner) override {
+        return DescribeLocalPlan(planner, planner.CreatePlan(*children[0]));
+    }
+
+protected:
+    void ResolveTypes() override { types = children[0]->types; }
+};
+
+}  // namespace
+
+ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
+    std::vector<std::string> lines;
+    for (const auto& column : columns) {
+        if (column.exposure != ColumnExposure::kNone) {
+            lines.push_back(std::format("{} ({})", column.name, DescribeExposure(column.exposure)));
+        }
+    }
+    ExplainParameters parameters;
+    parameters[kSiteKey] = "LOCAL to REMOTE";
+    parameters["Columns"] = absl::StrJoin(lines, "\n");
+    return parameters;
+}
+
+ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
+    ExplainParameters parameters;
+    parameters[kSiteKey] = "REMOTE to LOCAL";
+    parameters["Columns"] =
+        absl::StrJoin(fragment.downloads, "\n", [](std::string* text, const DownloadColumn& column) {
+            text->append(column.name).append(column.opaque_source ? " (opaque id)" : "");
+        });
+    if (!fragment.local_reason.empty()) {
+        parameters["Reason"] = fragment.local_reason;
+    }
+    return parameters;
+}
+
+PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& planner, const duckdb::LogicalOperator& remote_plan,
+                                     const std::vector<PhysicalOperator*>& uploads) {
+    if (const auto* input = dynamic_cast<const LogicalInput*>(&remote_plan)) {
+        return *uploads[input->input_id];
+    }
+    auto& description = planner.Make<PhysicalDescription>(remote_plan.GetName(), [&remote_plan] {
+        const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&remote_plan);
+        return AddSite("REMOTE", scan != nullptr ? DescribeRemoteScan(*scan) : remote_plan.ParamsToString());
+    });
+    for (const auto& child : remote_plan.children) {
+        description.children.push_back(DescribeRemotePlan(planner, *child, uploads));
+    }
+    return description;
+}
+
+void AnnotateExplain(duckdb::LogicalOperator& plan) {
+    if (plan.type == duckdb::LogicalOperatorType::LOGICAL_EXPLAIN &&
+        plan.Cast<duckdb::LogicalExplain>().explain_type == duckdb::ExplainType::EXPLAIN_STANDARD) {
+        auto annotation = duckdb::make_uniq<LogicalSiteAnnotation>();
+        annotation->AddChild(std::move(plan.children[0]));
+        plan.children[0] = std::move(annotation);
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,26 @@
+// How EXPLAIN and EXPLAIN ANALYZE show sites, bridges and remote operators.
+#pragma once
+
+#include <duckdb/execution/physical_plan_generator.hpp>
+
+#include "planner/placement/remote_fragment.hpp"
+
+namespace splitplan {
+
+using ExplainParameters = duckdb::InsertionOrderPreservingMap<std::string>;
+
+/// Lists the columns that leave the client, and in which form.
+ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns);
+
+ExplainParameters DescribeDownload(const RemoteFragment& fragment);
+
+/// Returns operators that show `remote_plan`, which must outlive their use, and that never run. The elements of
+/// `uploads` stand for its inputs.
+duckdb::PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& planner,
+                                             const duckdb::LogicalOperator& remote_plan,
+                                             const std::vector<duckdb::PhysicalOperator*>& uploads);
+
+/// If `plan` is an EXPLAIN statement, makes it show the site of its local operators too.
+void AnnotateExplain(duckdb::LogicalOperator& plan);
+
+}  // namespace splitplan

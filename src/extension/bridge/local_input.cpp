@@ -1,0 +1,122 @@
+#include "extension/bridge/local_input.hpp"
+
+#include <duckdb/common/types/column/column_data_collection_segment.hpp>
+#include <duckdb/parallel/task_executor.hpp>
+
+#include "base/digest.hpp"
+#include "bridge/batch_codec.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Consecutive chunks of a collection that one task encodes.
+struct ChunkRange {
+    uint64_t first_chunk = 0;
+    uint64_t chunk_count = 0;
+    uint64_t first_row = 0;
+    std::vector<std::string> batches;
+};
+
+class FunctionTask final : public duckdb::BaseExecutorTask {
+public:
+    FunctionTask(duckdb::TaskExecutor& executor, std::function<void()> function)
+        : BaseExecutorTask(executor), function_(std::move(function)) {}
+
+    void ExecuteTask() override { function_(); }
+
+private:
+    std::function<void()> function_;
+};
+
+std::vector<ChunkRange> DivideIntoRanges(const duckdb::ColumnDataCollection& rows) {
+    constexpr uint64_t kRangeRowCount = 1 << 18;
+    std::vector<ChunkRange> ranges;
+    uint64_t chunk_index = 0;
+    uint64_t row_index = 0;
+    for (const auto& segment : rows.GetSegments()) {
+        for (const auto& chunk : segment->chunk_data) {
+            if (ranges.empty() || row_index - ranges.back().first_row >= kRangeRowCount) {
+                ranges.push_back({.first_chunk = chunk_index, .first_row = row_index});
+            }
+            ++ranges.back().chunk_count;
+            ++chunk_index;
+            row_index += chunk.count;
+        }
+    }
+    return ranges;
+}
+
+void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<UploadColumn>& columns,
+                 const std::map<size_t, IdDictionary>& dictionaries, ChunkRange& range) {
+    duckdb::vector<duckdb::LogicalType> remote_types;
+    for (const auto& column : columns) {
+        remote_types.push_back(column.GetRemoteType());
+    }
+    BatchEncoder encoder(remote_types, BatchCompression::kCompact);
+    duckdb::DataChunk local_chunk;
+    rows.InitializeScanChunk(local_chunk);
+    duckdb::DataChunk remote_chunk;
+    remote_chunk.Initialize(duckdb::Allocator::DefaultAllocator(), remote_types);
+
+    uint64_t first_row = range.first_row;
+    for (uint64_t chunk_offset = 0; chunk_offset < range.chunk_count; ++chunk_offset) {
+        local_chunk.Reset();
+        rows.FetchChunk(range.first_chunk + chunk_offset, local_chunk);
+        remote_chunk.Reset();
+        remote_chunk.SetCardinality(local_chunk);
+        for (size_t index = 0; index < columns.size(); ++index) {
+            if (columns[index].exposure == ColumnExposure::kNone) {
+                remote_chunk.data[index].Reference(duckdb::Value(remote_types[index]));
+            } else if (columns[index].IsOpaque()) {
+                dictionaries.at(index).ReadIds(first_row, local_chunk.size(), remote_chunk.data[index]);
+            } else {
+                remote_chunk.data[index].Reference(local_chunk.data[index]);
+            }
+        }
+        first_row += local_chunk.size();
+        encoder.AppendChunk(remote_chunk);
+        if (encoder.IsFull() || chunk_offset + 1 == range.chunk_count) {
+            range.batches.push_back(encoder.FinishBatch());
+        }
+    }
+}
+
+}  // namespace
+
+EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
+                         const std::vector<UploadColumn>& columns) {
+    EncodedInput input;
+    for (size_t index = 0; index < columns.size(); ++index) {
+        if (columns[index].IsOpaque() && columns[index].exposure != ColumnExposure::kNone) {
+            CheckInterrupt(context.interrupted);
+            input.dictionaries.try_emplace(index, rows, index, columns[index].exposure == ColumnExposure::kRanked);
+        }
+    }
+
+    auto ranges = DivideIntoRanges(rows);
+    duckdb::TaskExecutor executor(context);
+    for (auto& range : ranges) {
+        executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
+            CheckInterrupt(context.interrupted);
+            EncodeRange(rows, columns, input.dictionaries, range);
+        }));
+    }
+    executor.WorkOnTasks();
+
+    DigestBuilder digest;
+    auto& description = input.upload.description;
+    for (auto& range : ranges) {
+        for (auto& batch : range.batches) {
+            digest.AddBytes(batch);
+            description.set_byte_count(description.byte_count() + batch.size());
+            input.upload.batches.push_back(std::move(batch));
+        }
+    }
+    description.set_input_id(input_id);
+    description.set_digest(digest.FinishDigest());
+    description.set_row_count(rows.Count());
+    description.set_batch_count(input.upload.batches.size());
+    return input;
+}
+
+}  // namespace splitplan

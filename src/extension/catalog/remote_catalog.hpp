@@ -1,0 +1,81 @@
+// The DuckDB catalog that ATTACH 'splitplan:...' creates.
+#pragma once
+
+#include <duckdb/catalog/catalog.hpp>
+
+#include <atomic>
+#include <memory>
+
+#include "extension/catalog/database_schema.hpp"
+#include "extension/client/remote_session.hpp"
+
+namespace splitplan {
+
+/// Holds the session and the table schemas that were read last. Thread-safe.
+class RemoteCatalog final : public duckdb::Catalog {
+public:
+    RemoteCatalog(duckdb::AttachedDatabase& database, const ClientOptions& options);
+
+    /// Throws INVALID_ARGUMENT if the database `name` is not a warehouse.
+    static RemoteCatalog& Get(duckdb::ClientContext& context, const std::string& name);
+
+    [[nodiscard]] const std::shared_ptr<RemoteSession>& GetSession() const { return session_; }
+    [[nodiscard]] std::shared_ptr<const DatabaseSchema> GetCachedSchema() const { return cached_schema_; }
+    /// Reads the schemas from the cluster, and caches them unless `request` has an at_snapshot_id.
+    std::pair<std::shared_ptr<const DatabaseSchema>, proto::Pin> DescribeDatabase(
+        duckdb::ClientContext& context, proto::DescribeDatabaseRequest request);
+
+    using Catalog::Initialize;
+    void Initialize(bool load_builtin) override {}
+    std::string GetCatalogType() override { return "splitplan"; }
+    duckdb::optional_idx GetCatalogVersion(duckdb::ClientContext& context) override;
+    duckdb::optional_ptr<duckdb::SchemaCatalogEntry> LookupSchema(duckdb::CatalogTransaction transaction,
+                                                                  const duckdb::EntryLookupInfo& lookup,
+                                                                  duckdb::OnEntryNotFound if_not_found) override;
+    void ScanSchemas(duckdb::ClientContext& context,
+                     std::function<void(duckdb::SchemaCatalogEntry&)> callback) override;
+    duckdb::DatabaseSize GetDatabaseSize(duckdb::ClientContext& context) override;
+    bool InMemory() override { return false; }
+    std::string GetDBPath() override { return endpoints_; }
+    [[nodiscard]] bool SupportsTimeTravel() const override { return true; }
+
+    duckdb::optional_ptr<duckdb::CatalogEntry> CreateSchema(duckdb::CatalogTransaction transaction,
+                                                            duckdb::CreateSchemaInfo& info) override {
+        RefuseWrite(*this, "CREATE SCHEMA");
+    }
+    duckdb::PhysicalOperator& PlanCreateTableAs(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
+                                                duckdb::LogicalCreateTable& node,
+                                                duckdb::PhysicalOperator& plan) override {
+        RefuseWrite(*this, "CREATE TABLE");
+    }
+    duckdb::PhysicalOperator& PlanInsert(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
+                                         duckdb::LogicalInsert& node,
+                                         duckdb::optional_ptr<duckdb::PhysicalOperator> plan) override {
+        RefuseWrite(*this, "INSERT");
+    }
+    using Catalog::PlanDelete;
+    duckdb::PhysicalOperator& PlanDelete(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
+                                         duckdb::LogicalDelete& node, duckdb::PhysicalOperator& plan) override {
+        RefuseWrite(*this, "DELETE");
+    }
+    using Catalog::PlanUpdate;
+    duckdb::PhysicalOperator& PlanUpdate(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,
+                                         duckdb::LogicalUpdate& node, duckdb::PhysicalOperator& plan) override {
+        RefuseWrite(*this, "UPDATE");
+    }
+
+private:
+    void DropSchema(duckdb::ClientContext& context, duckdb::DropInfo& info) override {
+        RefuseWrite(*this, "DROP SCHEMA");
+    }
+
+    std::string endpoints_;
+    std::shared_ptr<RemoteSession> session_;
+    std::unique_ptr<duckdb::SchemaCatalogEntry> schema_entry_;
+    std::atomic<std::shared_ptr<const DatabaseSchema>> cached_schema_;
+};
+
+/// Enables ATTACH 'splitplan:host:port' in `database`.
+void RegisterRemoteCatalog(duckdb::DatabaseInstance& database);
+
+}  // namespace splitplan

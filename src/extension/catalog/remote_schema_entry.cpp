@@ -1,0 +1,114 @@
+#include "extension/catalog/remote_schema_entry.hpp"
+
+#include <duckdb/parser/parsed_data/create_schema_info.hpp>
+#include <duckdb/planner/tableref/bound_at_clause.hpp>
+
+#include "base/error.hpp"
+#include "extension/catalog/remote_transaction.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::CatalogTransaction;
+using OptionalEntry = duckdb::optional_ptr<duckdb::CatalogEntry>;
+
+std::optional<uint64_t> ParseAtClause(const duckdb::BoundAtClause* clause) {
+    if (clause == nullptr) {
+        return std::nullopt;
+    }
+    duckdb::Value value = clause->GetValue();
+    if (!duckdb::StringUtil::CIEquals(clause->Unit(), "VERSION") || value.IsNull() || !value.type().IsIntegral() ||
+        !value.DefaultTryCastAs(duckdb::LogicalType::BIGINT) || value.GetValue<int64_t>() < 0) {
+        throw Error(
+            ErrorCode::kInvalidArgument,
+            "AT ({} => {}) does not name a snapshot; use AT (VERSION => n) with a snapshot_id from splitplan_snapshots",
+            clause->Unit(), clause->GetValue().ToString());
+    }
+    return value.GetValue<uint64_t>();
+}
+
+class RemoteSchemaEntry final : public duckdb::SchemaCatalogEntry {
+public:
+    using SchemaCatalogEntry::SchemaCatalogEntry;
+
+    OptionalEntry LookupEntry(CatalogTransaction transaction, const duckdb::EntryLookupInfo& lookup) override {
+        if (lookup.GetCatalogType() != duckdb::CatalogType::TABLE_ENTRY) {
+            return nullptr;
+        }
+        auto& context = transaction.GetContext();
+        return RemoteTransaction::Get(context, catalog)
+            .FindTable(context, lookup.GetEntryName(), ParseAtClause(lookup.GetAtClause().get()));
+    }
+
+    void Scan(duckdb::ClientContext& context, duckdb::CatalogType type,
+              const std::function<void(CatalogEntry&)>& callback) override {
+        if (type == duckdb::CatalogType::TABLE_ENTRY) {
+            RemoteTransaction::Get(context, catalog).GetCurrentSchema(context).ScanTables(callback);
+        }
+    }
+
+    void Scan(duckdb::CatalogType type, const std::function<void(CatalogEntry&)>& callback) override {
+        if (type == duckdb::CatalogType::TABLE_ENTRY) {
+            catalog.Cast<RemoteCatalog>().GetCachedSchema()->ScanTables(callback);
+        }
+    }
+
+    /// Suggests cached names only, so that a misspelled local table is reported even if the cluster is unreachable.
+    duckdb::SimilarCatalogEntry GetSimilarEntry(CatalogTransaction transaction,
+                                                const duckdb::EntryLookupInfo& lookup) override {
+        duckdb::SimilarCatalogEntry best_match;
+        Scan(lookup.GetCatalogType(), [&](CatalogEntry& entry) {
+            const double score = duckdb::StringUtil::SimilarityRating(entry.name, lookup.GetEntryName());
+            if (score > best_match.score) {
+                best_match.score = score;
+                best_match.name = entry.name;
+            }
+        });
+        return best_match;
+    }
+
+    OptionalEntry CreateFunction(CatalogTransaction transaction, duckdb::CreateFunctionInfo& info) override {
+        RefuseWrite(catalog, "CREATE MACRO");
+    }
+    OptionalEntry CreateTable(CatalogTransaction transaction, duckdb::BoundCreateTableInfo& info) override {
+        RefuseWrite(catalog, "CREATE TABLE");
+    }
+    OptionalEntry CreateView(CatalogTransaction transaction, duckdb::CreateViewInfo& info) override {
+        RefuseWrite(catalog, "CREATE VIEW");
+    }
+    OptionalEntry CreateSequence(CatalogTransaction transaction, duckdb::CreateSequenceInfo& info) override {
+        RefuseWrite(catalog, "CREATE SEQUENCE");
+    }
+    OptionalEntry CreateTableFunction(CatalogTransaction transaction, duckdb::CreateTableFunctionInfo& info) override {
+        RefuseWrite(catalog, "CREATE FUNCTION");
+    }
+    OptionalEntry CreateCopyFunction(CatalogTransaction transaction, duckdb::CreateCopyFunctionInfo& info) override {
+        RefuseWrite(catalog, "CREATE FUNCTION");
+    }
+    OptionalEntry CreatePragmaFunction(CatalogTransaction transaction,
+                                       duckdb::CreatePragmaFunctionInfo& info) override {
+        RefuseWrite(catalog, "CREATE FUNCTION");
+    }
+    OptionalEntry CreateCollation(CatalogTransaction transaction, duckdb::CreateCollationInfo& info) override {
+        RefuseWrite(catalog, "CREATE COLLATION");
+    }
+    OptionalEntry CreateType(CatalogTransaction transaction, duckdb::CreateTypeInfo& info) override {
+        RefuseWrite(catalog, "CREATE TYPE");
+    }
+    OptionalEntry CreateIndex(CatalogTransaction transaction, duckdb::CreateIndexInfo& info,
+                              duckdb::TableCatalogEntry& table) override {
+        RefuseWrite(catalog, "CREATE INDEX");
+    }
+    void DropEntry(duckdb::ClientContext& context, duckdb::DropInfo& info) override { RefuseWrite(catalog, "DROP"); }
+    void Alter(CatalogTransaction transaction, duckdb::AlterInfo& info) override { RefuseWrite(catalog, "ALTER"); }
+};
+
+}  // namespace
+
+std::unique_ptr<duckdb::SchemaCatalogEntry> MakeRemoteSchemaEntry(duckdb::Catalog& catalog) {
+    duckdb::CreateSchemaInfo info;
+    info.schema = DEFAULT_SCHEMA;
+    return std::make_unique<RemoteSchemaEntry>(catalog, info);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,168 @@
+#include "extension/catalog/remote_transaction.hpp"
+
+#include <duckdb/main/attached_database.hpp>
+
+#include "extension/connection_state.hpp"
+
+namespace splitplan {
+namespace {
+
+class RemoteTransactionManager final : public duckdb::TransactionManager {
+public:
+    using TransactionManager::TransactionManager;
+
+    duckdb::Transaction& StartTransaction(duckdb::ClientContext& context) override {
+        auto transaction = std::make_unique<RemoteTransaction>(*this, context);
+        auto& result = *transaction;
+        const std::scoped_lock lock(mutex_);
+        transactions_.emplace(&result, std::move(transaction));
+        return result;
+    }
+
+    duckdb::ErrorData CommitTransaction(duckdb::ClientContext& context, duckdb::Transaction& transaction) override {
+        ExtractTransaction(transaction).reset();
+        return {};
+    }
+
+    void RollbackTransaction(duckdb::Transaction& transaction) override { ExtractTransaction(transaction).reset(); }
+
+    void Checkpoint(duckdb::ClientContext& context, bool force) override {}
+
+private:
+    /// Destroying the result releases its pin, which must happen without the lock.
+    std::unique_ptr<RemoteTransaction> ExtractTransaction(duckdb::Transaction& transaction) {
+        const std::scoped_lock lock(mutex_);
+        return std::move(transactions_.extract(&transaction).mapped());
+    }
+
+    std::mutex mutex_;
+    std::map<duckdb::Transaction*, std::unique_ptr<RemoteTransaction>> transactions_;
+};
+
+}  // namespace
+
+RemoteTransaction::RemoteTransaction(duckdb::TransactionManager& manager, duckdb::ClientContext& context)
+    : Transaction(manager, context),
+      catalog_(manager.GetDB().GetCatalog().Cast<RemoteCatalog>()),
+      cached_schema_(catalog_.GetCachedSchema()) {}
+
+RemoteTransaction& RemoteTransaction::Get(duckdb::ClientContext& context, duckdb::Catalog& catalog) {
+    return Transaction::Get(context, catalog).Cast<RemoteTransaction>();
+}
+
+RemoteTransaction& RemoteTransaction::Get(duckdb::ClientContext& context, const std::string& catalog_name) {
+    return Get(context, RemoteCatalog::Get(context, catalog_name));
+}
+
+duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& context, const std::string& name,
+                                                        std::optional<uint64_t> at_snapshot_id) {
+    const std::scoped_lock lock(mutex_);
+    if (at_snapshot_id) {
+        auto& schema = schemas_by_snapshot_id_[*at_snapshot_id];
+        if (!schema) {
+            proto::DescribeDatabaseRequest request;
+            *request.mutable_snapshot() = GetSnapshotSelector(context);
+            request.set_at_snapshot_id(*at_snapshot_id);
+            schema = FetchSchema(context, request);
+        }
+        return schema->FindTable(name);
+    }
+    PinExplicitTransaction(context);
+    if (!current_schema_ && ConnectionState::Get(context)->CanRebind()) {
+        auto* table = cached_schema_->FindTable(name);
+        is_cached_schema_used_ = is_cached_schema_used_ || table != nullptr;
+        // After USE, DuckDB looks every file name up as a table first.
+        if (table != nullptr || name.find('.') != std::string::npos) {
+            return table;
+        }
+    }
+    return GetCurrentSchema(context).FindTable(name);
+}
+
+const DatabaseSchema& RemoteTransaction::GetCurrentSchema(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    PinExplicitTransaction(context);
+    if (!current_schema_) {
+        current_schema_ = FetchSchema(context, {});
+    }
+    return *current_schema_;
+}
+
+uint64_t RemoteTransaction::GetSchemaVersion(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    PinExplicitTransaction(context);
+    return (current_schema_ && !is_cached_schema_used_ ? current_schema_ : cached_schema_)->GetVersion();
+}
+
+bool RemoteTransaction::VerifyCachedSchema(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    return !std::exchange(is_cached_schema_used_, false) ||
+           GetCurrentSchema(context).GetVersion() == cached_schema_->GetVersion();
+}
+
+void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    if (pin_lease_) {
+        return;
+    }
+    proto::DescribeDatabaseRequest request;
+    request.mutable_snapshot()->set_retain_pin(true);
+    auto schema = FetchSchema(context, request);
+    // A bound statement can still refer to the entries of an earlier schema.
+    if (!current_schema_) {
+        current_schema_ = std::move(schema);
+    }
+}
+
+proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    PinExplicitTransaction(context);
+    proto::SnapshotSelector selector;
+    if (pin_lease_) {
+        *selector.mutable_pin() = pin_lease_->GetPin();
+    }
+    return selector;
+}
+
+uint64_t RemoteTransaction::TakeRoundTripCount() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(round_trip_count_, 0);
+}
+
+void RemoteTransaction::PinExplicitTransaction(duckdb::ClientContext& context) {
+    if (!context.transaction.IsAutoCommit()) {
+        RetainPin(context);
+    }
+}
+
+std::shared_ptr<const DatabaseSchema> RemoteTransaction::FetchSchema(duckdb::ClientContext& context,
+                                                                     proto::DescribeDatabaseRequest request) {
+    const bool retains_pin = request.snapshot().retain_pin();
+    auto [schema, pin] = catalog_.DescribeDatabase(context, std::move(request));
+    ++round_trip_count_;
+    if (retains_pin) {
+        pin_lease_ = std::make_unique<PinLease>(catalog_.GetSession(), std::move(pin));
+    }
+    return schema;
+}
+
+duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database) {
+    return duckdb::make_uniq<RemoteTransactionManager>(database);
+}
+
+bool VerifyCachedSchemas(duckdb::ClientContext& context) {
+    if (!context.transaction.HasActiveTransaction()) {
+        return true;
+    }
+    bool is_current = true;
+    // Verifying can open further transactions, so the loop runs over a copy.
+    const auto databases = context.ActiveTransaction().OpenedTransactions();
+    for (duckdb::AttachedDatabase& database : databases) {
+        if (auto* catalog = dynamic_cast<RemoteCatalog*>(&database.GetCatalog())) {
+            is_current = RemoteTransaction::Get(context, *catalog).VerifyCachedSchema(context) && is_current;
+        }
+    }
+    return is_current;
+}
+
+}  // namespace splitplan

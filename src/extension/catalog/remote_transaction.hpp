@@ -1,0 +1,60 @@
+// A DuckDB transaction's view of an attached warehouse.
+#pragma once
+
+#include <duckdb/transaction/transaction.hpp>
+#include <duckdb/transaction/transaction_manager.hpp>
+
+#include <map>
+#include <mutex>
+
+#include "extension/catalog/remote_catalog.hpp"
+#include "extension/client/pin_lease.hpp"
+
+namespace splitplan {
+
+/// A BEGIN block pins the head when it first uses the warehouse, and binds to that snapshot's schemas. An autocommit
+/// statement binds to cached schemas, and its Execute call both pins the head and checks them. Thread-safe.
+class RemoteTransaction final : public duckdb::Transaction {
+public:
+    RemoteTransaction(duckdb::TransactionManager& manager, duckdb::ClientContext& context);
+
+    static RemoteTransaction& Get(duckdb::ClientContext& context, duckdb::Catalog& catalog);
+    static RemoteTransaction& Get(duckdb::ClientContext& context, const std::string& catalog_name);
+
+    /// Returns nullptr if there is no such table. The entry is valid until the transaction ends.
+    duckdb::TableCatalogEntry* FindTable(duckdb::ClientContext& context, const std::string& name,
+                                         std::optional<uint64_t> at_snapshot_id);
+    /// Returns schemas that were read from the cluster after the transaction began.
+    const DatabaseSchema& GetCurrentSchema(duckdb::ClientContext& context);
+    /// Returns the version of the schemas that a statement would be bound to.
+    uint64_t GetSchemaVersion(duckdb::ClientContext& context);
+    /// Returns false if FindTable has, since the last call, used cached schemas that differ from the current ones.
+    bool VerifyCachedSchema(duckdb::ClientContext& context);
+
+    /// Pins the head until the transaction ends, unless the transaction already has a pin.
+    void RetainPin(duckdb::ClientContext& context);
+    proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
+    /// Returns the number of DescribeDatabase calls since the last call.
+    uint64_t TakeRoundTripCount();
+
+private:
+    void PinExplicitTransaction(duckdb::ClientContext& context);
+    std::shared_ptr<const DatabaseSchema> FetchSchema(duckdb::ClientContext& context,
+                                                      proto::DescribeDatabaseRequest request);
+
+    RemoteCatalog& catalog_;
+    std::recursive_mutex mutex_;
+    std::unique_ptr<PinLease> pin_lease_;
+    std::shared_ptr<const DatabaseSchema> cached_schema_;
+    bool is_cached_schema_used_ = false;
+    std::shared_ptr<const DatabaseSchema> current_schema_;
+    std::map<uint64_t, std::shared_ptr<const DatabaseSchema>> schemas_by_snapshot_id_;
+    uint64_t round_trip_count_ = 0;
+};
+
+duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database);
+
+/// Calls VerifyCachedSchema for every warehouse that the active transaction has used. Returns false if any call does.
+bool VerifyCachedSchemas(duckdb::ClientContext& context);
+
+}  // namespace splitplan

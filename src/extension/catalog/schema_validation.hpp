@@ -1,0 +1,22 @@
+// Handles statements that were bound to cached schemas that have since changed.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <string>
+
+namespace splitplan {
+
+/// Returns true if the unoptimized `plan` refers to every column of a remote table, as SELECT * does. Such a plan
+/// cannot be carried over to a schema with more columns.
+bool BindsEveryColumn(duckdb::LogicalOperator& plan);
+
+/// Throws SCHEMA_CHANGED if the statement being planned used outdated schemas. ConnectionState then rebinds it.
+void RequireCurrentSchemas(duckdb::ClientContext& context);
+
+/// Rebinds the scans of `remote_plan` to the current schemas of the warehouse `catalog_name`, after a coordinator has
+/// refused it. Returns false, and changes nothing, unless the running statement means the same under both schemas.
+bool TryRebindScans(duckdb::ClientContext& context, const std::string& catalog_name,
+                    duckdb::LogicalOperator& remote_plan);
+
+}  // namespace splitplan

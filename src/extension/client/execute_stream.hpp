@@ -1,0 +1,37 @@
+// One Execute call to one coordinator.
+#pragma once
+
+#include <grpcpp/completion_queue.h>
+
+#include "extension/client/remote_session.hpp"
+
+namespace splitplan {
+
+/// A blocking stream whose operations throw duckdb::InterruptException soon after an interrupt. Destruction cancels an
+/// unfinished call. Not thread-safe.
+class ExecuteStream {
+public:
+    ExecuteStream(const std::shared_ptr<grpc::Channel>& channel, std::string endpoint,
+                  const InterruptFlag& interrupted);
+    ExecuteStream(const ExecuteStream&) = delete;
+    ExecuteStream& operator=(const ExecuteStream&) = delete;
+    ~ExecuteStream();
+
+    /// Returns false if the call has ended. ReadResponse then returns its remaining responses or throws its error.
+    bool WriteRequest(const proto::ExecuteRequest& request);
+    /// Throws the call's error if it has ended.
+    proto::ExecuteResponse ReadResponse();
+
+private:
+    /// Returns whether the one pending operation succeeded.
+    bool WaitForOperation();
+
+    std::string endpoint_;
+    const InterruptFlag& interrupted_;
+    grpc::CompletionQueue queue_;
+    grpc::ClientContext context_;
+    std::unique_ptr<grpc::ClientAsyncReaderWriter<proto::ExecuteRequest, proto::ExecuteResponse>> stream_;
+    bool is_writable_ = true;
+};
+
+}  // namespace splitplan

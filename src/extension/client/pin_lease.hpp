@@ -1,0 +1,29 @@
+// Keeps a retained pin alive.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "extension/client/remote_session.hpp"
+
+namespace splitplan {
+
+/// Renews a pin in the background and releases it on destruction. If the cluster is unreachable, the lease expires and
+/// the next call that carries the pin reports it.
+class PinLease {
+public:
+    PinLease(std::shared_ptr<RemoteSession> session, proto::Pin pin);
+
+    [[nodiscard]] const proto::Pin& GetPin() const { return pin_; }
+
+private:
+    void RenewUntilStopped(const std::stop_token& stop_token);
+    /// Fails over until a coordinator answers, or until an attempt fails after `stop_token` was triggered.
+    void UpdatePins(const proto::UpdatePinsRequest& request, const std::stop_token& stop_token);
+
+    std::shared_ptr<RemoteSession> session_;
+    proto::Pin pin_;
+    std::jthread thread_;
+};
+
+}  // namespace splitplan

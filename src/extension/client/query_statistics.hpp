@@ -1,0 +1,29 @@
+// What a statement's remote calls read and transferred.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "proto/query.pb.h"
+
+namespace splitplan {
+
+struct QueryStatistics {
+    std::string query_id;
+    std::optional<uint64_t> snapshot_id;  ///< Unset if the statement failed before it had a snapshot.
+    uint64_t bytes_uploaded = 0;          ///< gRPC messages, including the plan and retries.
+    uint64_t bytes_downloaded = 0;
+    uint64_t rows_uploaded = 0;  ///< Including the rows of uploads that the cluster already had.
+    uint64_t rows_downloaded = 0;
+    uint64_t round_trip_count = 0;
+    proto::ExecutionStatistics execution;  ///< Its retry_count includes the client's own retries.
+
+    /// Adds the counters of a later call of the same statement and takes its ids.
+    void AddCall(const QueryStatistics& call);
+    /// Returns each counter with its name.
+    [[nodiscard]] std::vector<std::pair<std::string, uint64_t>> ListCounters() const;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,146 @@
+#include "extension/client/remote_query.hpp"
+
+#include <algorithm>
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kMessageHeaderBytes = 5;
+/// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
+constexpr uint32_t kMaxSentPlanCount = 8;
+
+}  // namespace
+
+RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
+                         std::vector<EncodedUpload> uploads, const InterruptFlag& interrupted)
+    : session_(std::move(session)), start_(std::move(start)), uploads_(std::move(uploads)), interrupted_(interrupted) {
+    for (const auto& upload : uploads_) {
+        *start_.add_uploads() = upload.description;
+        statistics_.rows_uploaded += upload.description.row_count();
+    }
+}
+
+std::optional<std::string> RemoteQuery::ReadBatch() {
+    if (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
+        ReceiveWithFailover();
+    }
+    if (next_batch_index_ == chunk_.batches_size()) {
+        return std::nullopt;
+    }
+    return std::move(*chunk_.mutable_batches(next_batch_index_++));
+}
+
+void RemoteQuery::CheckRowCount(uint64_t row_count) const {
+    if (result_row_count_ != row_count) {
+        throw Error(ErrorCode::kInvalidBatch, "the result's batches hold {} rows, but its summary states row_count={}",
+                    row_count, result_row_count_.value_or(0));
+    }
+}
+
+void RemoteQuery::ReceiveWithFailover() {
+    std::exception_ptr final_error;
+    session_->GetConnection().CallWithFailover(
+        [&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+            CheckInterrupt(interrupted_);
+            try {
+                if (!stream_) {
+                    StartCall(channel, endpoint);
+                }
+                while (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
+                    ReceiveResponse();
+                }
+            } catch (const Error&) {
+                stream_.reset();
+                if (sent_plan_count_ < kMaxSentPlanCount) {
+                    throw;
+                }
+                final_error = std::current_exception();
+            }
+        });
+    if (final_error) {
+        std::rethrow_exception(final_error);
+    }
+}
+
+void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+    // Workers retain units by query id, so the units of different calls must not share one.
+    statistics_.query_id = GenerateRandomId();
+    proto::ExecuteRequest request;
+    auto& start = *request.mutable_start() = start_;
+    start.set_query_id(statistics_.query_id);
+    *start.mutable_session() = session_->DescribeClient();
+    if (start.has_resume_position() && !start.snapshot().has_pin()) {
+        *start.mutable_snapshot()->mutable_pin() = pin_;
+    }
+    for (const auto& upload : start.uploads()) {
+        if (session_->RecordUpload(upload.digest())) {
+            start.add_included_digests(upload.digest());
+        }
+    }
+
+    stream_ = std::make_unique<ExecuteStream>(channel, endpoint, interrupted_);
+    if (SendRequest(request)) {
+        ++statistics_.round_trip_count;
+        statistics_.execution.set_retry_count(sent_plan_count_++);
+        SendUploads(start.included_digests());
+    }
+}
+
+bool RemoteQuery::SendRequest(const proto::ExecuteRequest& request) {
+    const bool is_sent = stream_->WriteRequest(request);
+    statistics_.bytes_uploaded += is_sent ? kMessageHeaderBytes + request.ByteSizeLong() : 0;
+    return is_sent;
+}
+
+void RemoteQuery::SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests) {
+    for (const auto& digest : digests) {
+        const auto upload =
+            std::ranges::find(uploads_, digest, [](const auto& candidate) { return candidate.description.digest(); });
+        if (upload == uploads_.end()) {
+            throw Error(ErrorCode::kInternal, "the coordinator requested the unknown upload {}", EncodeHex(digest));
+        }
+        for (const auto& batch : upload->batches) {
+            proto::ExecuteRequest request;
+            request.mutable_upload()->set_digest(digest);
+            request.mutable_upload()->add_batches(batch);
+            if (!SendRequest(request)) {
+                return;
+            }
+        }
+    }
+}
+
+void RemoteQuery::ReceiveResponse() {
+    auto response = stream_->ReadResponse();
+    statistics_.bytes_downloaded += kMessageHeaderBytes + response.ByteSizeLong();
+    if (!response.missing_uploads().digests().empty()) {
+        ++statistics_.round_trip_count;
+        SendUploads(response.missing_uploads().digests());
+    }
+    if (response.has_pin()) {
+        pin_ = response.pin();
+        statistics_.snapshot_id = pin_.snapshot().snapshot_id();
+        session_->RecordSnapshot(pin_.snapshot().snapshot_id());
+    }
+    if (response.has_result()) {
+        auto& position = *start_.mutable_resume_position();
+        if (response.result().chunk_index() != position.chunk_count()) {
+            throw Error(ErrorCode::kUnitLost, "received chunk_index={} but expected {}; run the query again",
+                        response.result().chunk_index(), position.chunk_count());
+        }
+        chunk_ = std::move(*response.mutable_result());
+        next_batch_index_ = 0;
+        position.set_chunk_count(position.chunk_count() + 1);
+        position.set_checksum(chunk_.checksum());
+    }
+    if (response.has_summary()) {
+        result_row_count_ = response.summary().row_count();
+        statistics_.execution = response.summary().statistics();
+        statistics_.execution.set_retry_count(statistics_.execution.retry_count() + sent_plan_count_ - 1);
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,56 @@
+// The client side of the Execute protocol.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "extension/client/execute_stream.hpp"
+#include "extension/client/query_statistics.hpp"
+
+namespace splitplan {
+
+struct EncodedUpload {
+    proto::Upload description;
+    std::vector<std::string> batches;
+};
+
+/// Sends a plan and the uploads that the cluster lacks, and receives the result. If the coordinator fails, the query
+/// restarts on another one, or resumes on the same snapshot if chunks have already been received. Not thread-safe.
+class RemoteQuery {
+public:
+    /// Fills the session, query id and upload fields of `start`.
+    RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start, std::vector<EncodedUpload> uploads,
+                const InterruptFlag& interrupted);
+
+    /// Returns nullopt once the result is complete.
+    std::optional<std::string> ReadBatch();
+    /// Throws INVALID_BATCH unless the complete result has `row_count` rows.
+    void CheckRowCount(uint64_t row_count) const;
+    /// Replaces the plan of a query that failed before its first batch. The next ReadBatch starts it again.
+    void ReplacePlan(std::string plan) { start_.set_plan(std::move(plan)); }
+    [[nodiscard]] const QueryStatistics& GetStatistics() const { return statistics_; }
+
+private:
+    void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
+    bool SendRequest(const proto::ExecuteRequest& request);
+    void SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests);
+    void ReceiveResponse();
+    /// Receives responses until one holds batches or the summary.
+    void ReceiveWithFailover();
+
+    std::shared_ptr<RemoteSession> session_;
+    proto::StartQuery start_;
+    std::vector<EncodedUpload> uploads_;
+    const InterruptFlag& interrupted_;
+    std::unique_ptr<ExecuteStream> stream_;
+    uint32_t sent_plan_count_ = 0;
+    proto::Pin pin_;
+    proto::ResultChunk chunk_;
+    int next_batch_index_ = 0;
+    std::optional<uint64_t> result_row_count_;  ///< Set by the summary.
+    QueryStatistics statistics_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,41 @@
+#include "extension/client/remote_session.hpp"
+
+#include <duckdb/main/database.hpp>
+
+namespace splitplan {
+
+void CheckInterrupt(const InterruptFlag& interrupted) {
+    if (interrupted) {
+        throw duckdb::InterruptException();
+    }
+}
+
+proto::ClientSession RemoteSession::DescribeClient() const {
+    proto::ClientSession session;
+    session.set_protocol_version(kProtocolVersion);
+    session.set_duckdb_version(duckdb::DuckDB::LibraryVersion());
+    const std::scoped_lock lock(mutex_);
+    session.set_highest_snapshot_id(highest_snapshot_id_);
+    return session;
+}
+
+void RemoteSession::RecordSnapshot(uint64_t snapshot_id) {
+    const std::scoped_lock lock(mutex_);
+    highest_snapshot_id_ = std::max(highest_snapshot_id_, snapshot_id);
+}
+
+bool RemoteSession::RecordUpload(const std::string& digest) {
+    constexpr size_t kMaxDigestCount = 4096;
+    const std::scoped_lock lock(mutex_);
+    if (upload_digests_.size() > kMaxDigestCount) {
+        upload_digests_.clear();
+    }
+    return upload_digests_.insert(digest).second;
+}
+
+bool RemoteSession::WasUploaded(const std::string& digest) const {
+    const std::scoped_lock lock(mutex_);
+    return upload_digests_.contains(digest);
+}
+
+}  // namespace splitplan

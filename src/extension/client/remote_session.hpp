@@ -1,0 +1,63 @@
+// A client's session with one cluster.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <mutex>
+#include <string>
+#include <unordered_set>
+
+#include "proto/query.grpc.pb.h"
+#include "rpc/channel.hpp"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+
+/// True once the user has cancelled the statement, as with Ctrl-C.
+using InterruptFlag = std::atomic<bool>;
+
+/// Throws duckdb::InterruptException if `interrupted` is set.
+void CheckInterrupt(const InterruptFlag& interrupted);
+
+/// Shared by every connection of the DuckDB instance that attached the cluster. Thread-safe.
+class RemoteSession {
+public:
+    template <typename Request, typename Response>
+    using UnaryMethod = grpc::Status (proto::QueryService::Stub::*)(grpc::ClientContext*, const Request&, Response*);
+
+    explicit RemoteSession(const ClientOptions& options) : connection_(options) {}
+
+    ClusterConnection& GetConnection() { return connection_; }
+
+    /// Calls the idempotent `method`, with failover.
+    template <typename Request, typename Response>
+    Response Call(UnaryMethod<Request, Response> method, const Request& request, const InterruptFlag& interrupted) {
+        Response response;
+        connection_.CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+            CheckInterrupt(interrupted);
+            grpc::ClientContext context;
+            context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+            proto::QueryService::Stub stub(channel);
+            CheckStatus((stub.*method)(&context, request, &response), endpoint);
+        });
+        return response;
+    }
+
+    /// Returns the versions and the highest snapshot that requests carry.
+    [[nodiscard]] proto::ClientSession DescribeClient() const;
+    void RecordSnapshot(uint64_t snapshot_id);
+
+    /// Returns false if the upload with `digest` was recorded before, so that the cluster probably has it.
+    bool RecordUpload(const std::string& digest);
+    [[nodiscard]] bool WasUploaded(const std::string& digest) const;
+
+private:
+    static constexpr std::chrono::seconds kCallTimeout{15};
+
+    ClusterConnection connection_;
+    mutable std::mutex mutex_;
+    uint64_t highest_snapshot_id_ = 0;
+    std::unordered_set<std::string> upload_digests_;
+};
+
+}  // namespace splitplan

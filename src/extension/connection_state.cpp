@@ -1,0 +1,68 @@
+#include "extension/connection_state.hpp"
+
+#include <duckdb/main/connection_manager.hpp>
+#include <duckdb/parser/sql_statement.hpp>
+#include <duckdb/planner/extension_callback.hpp>
+
+#include "base/error.hpp"
+#include "extension/catalog/remote_transaction.hpp"
+
+namespace splitplan {
+namespace {
+
+class ConnectionListener final : public duckdb::ExtensionCallback {
+public:
+    void OnConnectionOpened(duckdb::ClientContext& context) override { ConnectionState::Get(context); }
+};
+
+}  // namespace
+
+duckdb::shared_ptr<ConnectionState> ConnectionState::Get(duckdb::ClientContext& context) {
+    return context.registered_state->GetOrCreate<ConnectionState>("splitplan");
+}
+
+void ConnectionState::AddStatistics(uint64_t query_number, const QueryStatistics& statistics) {
+    const std::scoped_lock lock(mutex_);
+    if (!last_statistics_ || last_query_number_ != query_number) {
+        last_query_number_ = query_number;
+        last_statistics_.emplace();
+    }
+    last_statistics_->AddCall(statistics);
+}
+
+std::optional<QueryStatistics> ConnectionState::GetLastStatistics() const {
+    const std::scoped_lock lock(mutex_);
+    return last_statistics_;
+}
+
+bool ConnectionState::CanRequestRebind() {
+    can_rebind_ = true;
+    return true;
+}
+
+duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& context,
+                                                         duckdb::SQLStatement& statement, duckdb::ErrorData& error) {
+    can_rebind_ = false;
+    // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
+    const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
+    const auto cause = Error::Parse(error.RawMessage());
+    return is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) || !VerifyCachedSchemas(context)
+               ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
+               : duckdb::RebindQueryInfo::DO_NOT_REBIND;
+}
+
+duckdb::RebindQueryInfo ConnectionState::OnFinalizePrepare(duckdb::ClientContext& context,
+                                                           duckdb::PreparedStatementData& statement,
+                                                           duckdb::PreparedStatementMode mode) {
+    can_rebind_ = false;
+    return duckdb::RebindQueryInfo::DO_NOT_REBIND;
+}
+
+void RegisterConnectionState(duckdb::DatabaseInstance& database) {
+    duckdb::DBConfig::GetConfig(database).extension_callbacks.push_back(duckdb::make_uniq<ConnectionListener>());
+    for (const auto& context : duckdb::ConnectionManager::Get(database).GetConnectionList()) {
+        ConnectionState::Get(*context);
+    }
+}
+
+}  // namespace splitplan

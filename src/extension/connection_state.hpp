@@ -1,0 +1,42 @@
+// What the extension keeps for each DuckDB connection.
+#pragma once
+
+#include <duckdb/main/client_context_state.hpp>
+
+#include <mutex>
+#include <optional>
+
+#include "extension/client/query_statistics.hpp"
+
+namespace splitplan {
+
+/// Rebinds statements that were bound to outdated schemas, and holds the statistics of the last remote statement.
+/// The statistics methods are thread-safe.
+class ConnectionState final : public duckdb::ClientContextState {
+public:
+    static duckdb::shared_ptr<ConnectionState> Get(duckdb::ClientContext& context);
+
+    /// Returns true during the first of the two attempts that DuckDB makes to plan a statement.
+    [[nodiscard]] bool CanRebind() const { return can_rebind_; }
+
+    /// Adds one remote call of the statement that DuckDB numbers `query_number`.
+    void AddStatistics(uint64_t query_number, const QueryStatistics& statistics);
+    [[nodiscard]] std::optional<QueryStatistics> GetLastStatistics() const;
+
+    bool CanRequestRebind() override;
+    duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
+                                            duckdb::ErrorData& error) override;
+    duckdb::RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
+                                              duckdb::PreparedStatementMode mode) override;
+
+private:
+    bool can_rebind_ = false;
+    mutable std::mutex mutex_;
+    uint64_t last_query_number_ = 0;
+    std::optional<QueryStatistics> last_statistics_;
+};
+
+/// Gives every present and future connection of `database` a ConnectionState.
+void RegisterConnectionState(duckdb::DatabaseInstance& database);
+
+}  // namespace splitplan

@@ -1,0 +1,83 @@
+#include "extension/hybrid_optimizer.hpp"
+
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/expression/bound_parameter_expression.hpp>
+
+#include "extension/bridge/bridge_download.hpp"
+#include "extension/bridge/explain.hpp"
+#include "extension/catalog/schema_validation.hpp"
+#include "planner/placement/placement.hpp"
+#include "planner/placement/plan_traversal.hpp"
+#include "planner/placement/remote_table.hpp"
+
+namespace splitplan {
+namespace {
+
+using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
+
+/// Makes DuckDB bind `plan` again for each execution, with constants for its parameters. Returns false if it has none.
+bool InvalidateParameters(duckdb::LogicalOperator& plan) {
+    bool has_parameters = false;
+    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+        ForEachSubexpression(node, [&](duckdb::Expression& expression) {
+            if (expression.type == duckdb::ExpressionType::VALUE_PARAMETER) {
+                expression.Cast<duckdb::BoundParameterExpression>().parameter_data->return_type =
+                    duckdb::LogicalType::INVALID;
+                has_parameters = true;
+            }
+        });
+    });
+    return has_parameters;
+}
+
+/// Marks the bridges of `plan` if it can make several remote calls, which must then share one pin.
+void MarkSharedPins(duckdb::LogicalOperator& plan) {
+    std::vector<LogicalBridge*> bridges;
+    bool has_recursion = false;
+    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+        has_recursion = has_recursion || node.type == duckdb::LogicalOperatorType::LOGICAL_RECURSIVE_CTE;
+        if (auto* bridge = dynamic_cast<LogicalBridge*>(&node)) {
+            bridges.push_back(bridge);
+        }
+    });
+    for (auto* bridge : bridges) {
+        bridge->shares_pin = has_recursion || bridges.size() > 1;
+    }
+}
+
+void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
+    if (ContainsRemoteTable(*plan)) {
+        HideLocalStatistics(*plan);
+        if (BindsEveryColumn(*plan)) {
+            RequireCurrentSchemas(input.context);
+        }
+    }
+}
+
+void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
+    if (!ContainsRemoteTable(*plan)) {
+        // No coordinator will check the schemas that a statement such as DESCRIBE was bound to.
+        RequireCurrentSchemas(input.context);
+        return;
+    }
+    if (InvalidateParameters(*plan)) {
+        return;
+    }
+    PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
+        return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
+    });
+    MarkSharedPins(*plan);
+    AnnotateExplain(*plan);
+}
+
+}  // namespace
+
+void RegisterHybridOptimizer(duckdb::DatabaseInstance& database) {
+    duckdb::OptimizerExtension extension;
+    extension.pre_optimize_function = PrepareBoundPlan;
+    extension.optimize_function = SplitOptimizedPlan;
+    duckdb::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
+}
+
+}  // namespace splitplan

@@ -1,0 +1,25 @@
+// The entry point that DuckDB calls on LOAD.
+#include <duckdb/main/extension/extension_loader.hpp>
+
+#include "extension/catalog/remote_catalog.hpp"
+#include "extension/catalog/scan_function.hpp"
+#include "extension/connection_state.hpp"
+#include "extension/hybrid_optimizer.hpp"
+#include "extension/settings.hpp"
+#include "extension/status_functions.hpp"
+#include "planner/plan_leaves.hpp"
+
+extern "C" {
+
+DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
+    auto& database = loader.GetDatabaseInstance();
+    loader.SetDescription("Joins local data to the tables of a splitplan cluster");
+    splitplan::RegisterSettings(database);
+    splitplan::RegisterConnectionState(database);
+    splitplan::RegisterPlanLeaves(database);
+    splitplan::RegisterHybridOptimizer(database);
+    splitplan::RegisterRemoteCatalog(database);
+    splitplan::RegisterStatusFunctions(loader);
+    loader.RegisterFunction(splitplan::MakeRemoteScanFunction());
+}
+}

@@ -1,0 +1,54 @@
+#include "extension/settings.hpp"
+
+#include <duckdb/main/config.hpp>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr const char* kUploadPolicyName = "splitplan_upload_policy";
+constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
+
+UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
+    const std::string text = duckdb::StringUtil::Lower(value.ToString());
+    if (text != "as_needed" && text != "keys_only") {
+        throw Error(ErrorCode::kInvalidArgument, "{}='{}' is not a policy; use 'as_needed' or 'keys_only'",
+                    kUploadPolicyName, value.ToString());
+    }
+    return text == "keys_only" ? UploadPolicy::kKeysOnly : UploadPolicy::kAsNeeded;
+}
+
+void CheckByteCount(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
+    if (value.IsNull()) {
+        throw Error(ErrorCode::kInvalidArgument, "NULL is not a byte count; use RESET to restore the default");
+    }
+}
+
+duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name) {
+    duckdb::Value value;
+    context.TryGetCurrentSetting(name, value);
+    return value;
+}
+
+}  // namespace
+
+void RegisterSettings(duckdb::DatabaseInstance& database) {
+    auto& config = duckdb::DBConfig::GetConfig(database);
+    config.AddExtensionOption(
+        kUploadPolicyName, "Which local values a query can upload: 'as_needed' or 'keys_only'",
+        duckdb::LogicalType::VARCHAR, duckdb::Value("as_needed"),
+        [](duckdb::ClientContext&, duckdb::SetScope, duckdb::Value& value) { ParseUploadPolicy(value); });
+    config.AddExtensionOption(kMaxDownloadBytesName, "The most bytes that a query can download; 0: the cluster's limit",
+                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(0), CheckByteCount);
+}
+
+UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
+    return ParseUploadPolicy(GetSetting(context, kUploadPolicyName));
+}
+
+uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context) {
+    return GetSetting(context, kMaxDownloadBytesName).GetValue<uint64_t>();
+}
+
+}  // namespace splitplan

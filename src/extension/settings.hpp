@@ -1,0 +1,20 @@
+// The extension's DuckDB settings.
+#pragma once
+
+#include <duckdb/main/client_context.hpp>
+
+namespace splitplan {
+
+enum class UploadPolicy : uint8_t {
+    kAsNeeded,  ///< Any local value that a remote operator computes on can be uploaded.
+    kKeysOnly,  ///< Only join keys and opaque ids can be uploaded.
+};
+
+void RegisterSettings(duckdb::DatabaseInstance& database);
+
+UploadPolicy GetUploadPolicy(duckdb::ClientContext& context);
+
+/// Returns 0 if only the coordinator's limit applies.
+uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context);
+
+}  // namespace splitplan

@@ -1,0 +1,67 @@
+#include "extension/status_functions.hpp"
+
+#include "extension/catalog/remote_catalog.hpp"
+#include "extension/connection_state.hpp"
+#include "extension/row_function.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::Value;
+
+Value MakeOptionalText(const std::string& text) { return text.empty() ? Value() : Value(text); }
+
+duckdb::TableFunction MakeLastQueryFunction() {
+    duckdb::child_list_t<LogicalType> columns = {{"snapshot_id", LogicalType::BIGINT}};
+    for (const auto& [name, count] : QueryStatistics().ListCounters()) {
+        columns.emplace_back(name, LogicalType::BIGINT);
+    }
+    columns.emplace_back("query_id", LogicalType::VARCHAR);
+
+    const auto produce_rows = [](duckdb::ClientContext& context, const ValueRow&) -> std::vector<ValueRow> {
+        const auto statistics = ConnectionState::Get(context)->GetLastStatistics();
+        if (!statistics) {
+            return {};
+        }
+        ValueRow row = {statistics->snapshot_id ? Value::UBIGINT(*statistics->snapshot_id) : Value()};
+        for (const auto& [name, count] : statistics->ListCounters()) {
+            row.push_back(Value::UBIGINT(count));
+        }
+        row.emplace_back(statistics->query_id);
+        return {row};
+    };
+    return MakeRowFunction("splitplan_last_query", {}, std::move(columns), produce_rows);
+}
+
+std::vector<ValueRow> ListSnapshots(duckdb::ClientContext& context, const ValueRow& arguments) {
+    const auto response = RemoteCatalog::Get(context, arguments[0].ToString())
+                              .GetSession()
+                              ->Call(&proto::QueryService::Stub::ListSnapshots, {}, context.interrupted);
+    std::vector<ValueRow> rows;
+    for (const auto& snapshot : response.snapshots()) {
+        rows.push_back({Value::UBIGINT(snapshot.snapshot_id()),
+                        Value::TIMESTAMPTZ(duckdb::timestamp_tz_t(snapshot.commit_time_microseconds())),
+                        Value(snapshot.operation()), MakeOptionalText(snapshot.table_name()),
+                        MakeOptionalText(snapshot.batch_id()), Value::UBIGINT(snapshot.added_row_count()),
+                        Value::UBIGINT(snapshot.removed_row_count())});
+    }
+    return rows;
+}
+
+}  // namespace
+
+void RegisterStatusFunctions(duckdb::ExtensionLoader& loader) {
+    loader.RegisterFunction(MakeLastQueryFunction());
+    loader.RegisterFunction(MakeRowFunction("splitplan_snapshots", {LogicalType::VARCHAR},
+                                            {{"snapshot_id", LogicalType::BIGINT},
+                                             {"committed_at", LogicalType::TIMESTAMP_TZ},
+                                             {"operation", LogicalType::VARCHAR},
+                                             {"table_name", LogicalType::VARCHAR},
+                                             {"batch_id", LogicalType::VARCHAR},
+                                             {"added_row_count", LogicalType::BIGINT},
+                                             {"removed_row_count", LogicalType::BIGINT}},
+                                            ListSnapshots));
+}
+
+}  // namespace splitplan

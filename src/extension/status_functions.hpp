@@ -1,0 +1,10 @@
+// splitplan_last_query() and splitplan_snapshots().
+#pragma once
+
+#include <duckdb/main/extension/extension_loader.hpp>
+
+namespace splitplan {
+
+void RegisterStatusFunctions(duckdb::ExtensionLoader& loader);
+
+}  // namespace splitplan
