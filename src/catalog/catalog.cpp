@@ -108,12 +108,6 @@ void Catalog::RegisterWriter(LeaseId lease_id, const std::string& holder) {
     client_.PutValue(MakeWriterKey(lease_id), holder, lease_id);
 }
 
-std::unique_ptr<RenewedLease> Catalog::CreateWriter(const std::string& holder) {
-    auto lease = std::make_unique<RenewedLease>(client_, lease_ttl_);
-    RegisterWriter(lease->GetId(), holder);
-    return lease;
-}
-
 void Catalog::DeregisterWriter(LeaseId lease_id) {
     client_.RunTransaction(EtcdTransaction().DeleteRange({.begin = MakeWriterKey(lease_id)}));
 }

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "catalog/etcd_client.hpp"
-#include "catalog/renewed_lease.hpp"
 #include "proto/manifest.pb.h"
 
 namespace splitplan {
@@ -64,8 +63,6 @@ public:
     void DeleteRecords(std::span<const proto::CommitRecord> records);
 
     void RegisterWriter(LeaseId lease_id, const std::string& holder);
-    /// Registers a writer for the lifetime of the result.
-    std::unique_ptr<RenewedLease> CreateWriter(const std::string& holder);
     void DeregisterWriter(LeaseId lease_id);
     std::optional<std::string> FindWriterHolder(LeaseId lease_id);
     std::set<LeaseId> ListWriters();

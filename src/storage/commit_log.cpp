@@ -48,6 +48,8 @@ proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_vi
     return record;
 }
 
+proto::CommitRecord MakeInitialRecord() { return MakeCommitRecord({.catalog_epoch = 1}, "initialize"); }
+
 void CommitLog::WriteRecord(const proto::CommitRecord& record) {
     const std::string content = record.SerializeAsString();
     object_store_.PutObject(MakeRecordKey(GetLogPosition(record)), ComputeDigest(content) + content);

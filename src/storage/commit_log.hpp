@@ -22,6 +22,9 @@ LogPosition GetLogPosition(const proto::CommitRecord& record);
 /// Returns a record with the current time and no manifest.
 proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation);
 
+/// Returns the record of snapshot_id=0, the empty database, which only the catalog stores.
+proto::CommitRecord MakeInitialRecord();
+
 /// Invariant: a commit that was acknowledged, or that any query has read, has a record. Thread-safe.
 class CommitLog {
 public:

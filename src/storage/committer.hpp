@@ -21,6 +21,8 @@ class Committer {
 public:
     explicit Committer(Database& database) : database_(database) {}
 
+    Database& GetDatabase() { return database_; }
+
     /// Returns the record of the batch's commit, which can be an earlier one, once it is durable. Deregisters the
     /// writer. After COMMIT_RESULT_UNKNOWN, a call with the same batch id determines the outcome.
     proto::CommitRecord CommitChange(const WriteIdentity& write, const TableChange& change);

@@ -39,7 +39,7 @@ size_t FindMergeLength(std::span<const proto::Segment> segments, const Compactio
 
 /// Merges only neighbors in commit order, which keeps the ranges of time-correlated columns narrow.
 void PlanPartition(std::span<const proto::Segment> segments, const CompactionPolicy& policy,
-                   std::vector<MergeGroup>& groups) {
+                   std::vector<SegmentGroup>& groups) {
     while (!segments.empty()) {
         const auto inputs = segments.first(FindMergeLength(segments, policy));
         if (!inputs.empty()) {
@@ -51,8 +51,8 @@ void PlanPartition(std::span<const proto::Segment> segments, const CompactionPol
 
 }  // namespace
 
-std::vector<MergeGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
-                                       const CompactionPolicy& policy) {
+std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
+                                         const CompactionPolicy& policy) {
     std::map<std::string, std::vector<proto::Segment>> partitions;
     const auto enter_node = [&](const proto::NodeReference& node) {
         return !IsFinalSize(node.min_segment_row_count(), node.min_segment_byte_count(), policy);
@@ -63,7 +63,7 @@ std::vector<MergeGroup> PlanCompaction(ManifestStore& manifests, const proto::No
         }
     };
     VisitTree(manifests, root, {.enter_node = enter_node, .visit_segment = visit_segment});
-    std::vector<MergeGroup> groups;
+    std::vector<SegmentGroup> groups;
     for (auto& [partition_value, segments] : partitions) {
         PlanPartition(segments, policy, groups);
     }

@@ -18,11 +18,11 @@ struct CompactionPolicy {
     bool is_full = false;
 };
 
-/// Two or more segments of one partition, in commit order.
-using MergeGroup = std::vector<proto::Segment>;
+using SegmentGroup = std::vector<proto::Segment>;
 
-/// Returns disjoint groups. Reads only the subtrees that hold a segment that is not final.
-std::vector<MergeGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
-                                       const CompactionPolicy& policy);
+/// Returns disjoint groups, each of two or more segments of one partition in commit order. Reads only the subtrees that
+/// hold a segment that is not final.
+std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
+                                         const CompactionPolicy& policy);
 
 }  // namespace splitplan

@@ -135,12 +135,18 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
     }
 }
 
+std::unique_ptr<RenewedLease> Database::CreateWriter() {
+    auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), catalog_.GetLeaseTtl());
+    catalog_.RegisterWriter(lease->GetId(), holder_);
+    return lease;
+}
+
 SnapshotPointer Database::ReadHead() {
     while (true) {
         const PinKey pin_key = node_pin_.GetKey();
         const HeadState state = catalog_.ReadHead(pin_key);
         if (!state.head) {
-            const proto::CommitRecord empty_database = MakeCommitRecord({.catalog_epoch = 1}, "initialize");
+            const proto::CommitRecord empty_database = MakeInitialRecord();
             VerifyHead(empty_database);
             catalog_.InitializeHead(empty_database, 0);
         } else if (!state.has_pin) {

@@ -52,8 +52,8 @@ public:
     ObjectStore& GetObjectStore() { return object_store_; }
     ManifestStore& GetManifests() { return manifests_; }
     CommitLog& GetCommitLog() { return commit_log_; }
-    /// Returns the name under which this process holds pins and writer leases.
-    [[nodiscard]] const std::string& GetHolder() const { return holder_; }
+    /// Registers this process as a writer for the lifetime of the result.
+    std::unique_ptr<RenewedLease> CreateWriter();
 
 private:
     SnapshotPointer ReadHead();

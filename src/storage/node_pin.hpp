@@ -7,6 +7,7 @@
 #include <string>
 
 #include "catalog/catalog.hpp"
+#include "catalog/renewed_lease.hpp"
 
 namespace splitplan {
 

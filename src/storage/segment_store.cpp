@@ -1,6 +1,10 @@
 #include "storage/segment_store.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
+
 #include "base/digest.hpp"
+#include "base/error.hpp"
 #include "storage/object_keys.hpp"
 
 namespace splitplan {
@@ -14,6 +18,19 @@ proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, 
     }
     object_store.PutObject(segment.object_key(), content);
     return segment;
+}
+
+proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, const File& file) {
+    const uint64_t byte_count = file.GetSize();
+    if (byte_count == 0) {
+        throw Error(ErrorCode::kInvalidArgument, "a segment has byte_count=0; it must be a Parquet file");
+    }
+    void* mapping = mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, file.GetDescriptor(), 0);
+    if (mapping == MAP_FAILED) {
+        ThrowSystemError("mmap", "a segment file");
+    }
+    const absl::Cleanup unmap_file = [&] { munmap(mapping, byte_count); };
+    return StoreSegment(object_store, writer_lease_id, std::string_view(static_cast<const char*>(mapping), byte_count));
 }
 
 }  // namespace splitplan

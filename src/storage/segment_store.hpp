@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/file.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/table.pb.h"
 
@@ -12,5 +13,8 @@ namespace splitplan {
 /// Stores `content` under a new key of the writer, and returns a segment with object_key, byte_count and
 /// block_checksums.
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content);
+
+/// Stores the content of `file`, which must be readable, without copying it into memory.
+proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, const File& file);
 
 }  // namespace splitplan

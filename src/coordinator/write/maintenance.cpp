@@ -1,0 +1,96 @@
+#include "coordinator/write/maintenance.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "coordinator/write/table_compaction.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kDefaultCompactionInterval = 10s;
+constexpr auto kDefaultCollectionInterval = 60s;
+constexpr auto kFailedCompactionDelay = 10min;
+/// A collection lists the whole bucket, so by default the next one waits for at least this multiple of its duration.
+constexpr int kCollectionIdleFactor = 50;
+
+std::chrono::seconds GetInterval(uint32_t configured_seconds, std::chrono::seconds default_interval) {
+    return configured_seconds == 0 ? default_interval : std::chrono::seconds(configured_seconds);
+}
+
+}  // namespace
+
+CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config) {
+    CollectionOptions options;
+    if (config.has_retention_seconds()) {
+        options.retention = std::chrono::seconds(std::min<uint64_t>(config.retention_seconds(), INT64_MAX));
+    }
+    return options;
+}
+
+Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const WorkerDirectory& workers,
+                         ChannelPool& channels)
+    : committer_(committer),
+      collection_options_(GetCollectionOptions(config)),
+      collection_idle_factor_(config.collection_interval_seconds() == 0 ? kCollectionIdleFactor : 0),
+      rewrites_(workers, channels, nullptr, stop_source_.get_token()),
+      election_(committer.GetDatabase().GetCatalog().GetClient(), "maintenance"),
+      compaction_task_("compaction", GetInterval(config.compaction_interval_seconds(), kDefaultCompactionInterval),
+                       [this] { RunCompaction(); }),
+      collection_task_("garbage collection",
+                       GetInterval(config.collection_interval_seconds(), kDefaultCollectionInterval),
+                       [this] { RunCollection(); }) {}
+
+Maintenance::~Maintenance() { stop_source_.request_stop(); }
+
+void Maintenance::RunCompaction() {
+    if (!election_.TryAcquireLeadership()) {
+        return;
+    }
+    const auto tables = committer_.GetDatabase().PinHead()->GetManifest().tables();
+    auto previous_progress = std::exchange(progress_by_table_id_, {});
+    for (const auto& table : tables) {
+        const uint64_t table_id = table.schema().table_id();
+        CompactChangedTable(table, progress_by_table_id_[table_id] = previous_progress[table_id]);
+    }
+}
+
+void Maintenance::CompactChangedTable(const proto::TableState& table, TableProgress& progress) {
+    if (table.root().digest() == progress.compacted_root_digest || Clock::now() < progress.retry_time ||
+        stop_source_.stop_requested()) {
+        return;
+    }
+    const uint64_t table_id = table.schema().table_id();
+    try {
+        const auto result = CompactTable(committer_, rewrites_, table.schema().name(), {});
+        progress.compacted_root_digest = table.root().digest();
+        if (result.removed_segment_count() > 0) {
+            spdlog::info("compacted table_id={} removed_segment_count={} added_segment_count={} snapshot_id={}",
+                         table_id, result.removed_segment_count(), result.added_segment_count(), result.snapshot_id());
+        }
+    } catch (const Error& error) {
+        if (!error.IsRetryable()) {
+            progress.retry_time = Clock::now() + kFailedCompactionDelay;
+        }
+        // The message can quote the table's values.
+        spdlog::warn("compaction of table_id={} failed with {}; `splitplan compact` prints the cause", table_id,
+                     error.GetCodeName());
+    }
+}
+
+void Maintenance::RunCollection() {
+    if (Clock::now() < next_collection_time_ || !election_.TryAcquireLeadership()) {
+        return;
+    }
+    const auto start_time = Clock::now();
+    const CollectionResult result = CollectGarbage(committer_.GetDatabase(), collection_options_);
+    next_collection_time_ = start_time + collection_idle_factor_ * (Clock::now() - start_time);
+    if (result.deleted_object_count > 0) {
+        spdlog::info("collected garbage: horizon_snapshot_id={} deleted_object_count={}", result.horizon_snapshot_id,
+                     result.deleted_object_count);
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,102 @@
+#include "coordinator/write/rewrite_client.hpp"
+
+#include <absl/algorithm/container.h>
+
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "base/error.hpp"
+#include "proto/compaction.grpc.pb.h"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kMaxAttemptCount = 6;
+constexpr std::chrono::milliseconds kBackoffIncrement(100);
+
+}  // namespace
+
+void Rewrite::AddToChange(TableChange& change) const {
+    absl::c_copy(removed_segments, std::back_inserter(change.removed_segments));
+    absl::c_copy(output_segments, std::back_inserter(change.rewritten_segments));
+}
+
+RewriteClient::RewriteClient(const WorkerDirectory& workers, ChannelPool& channels,
+                             const grpc::ServerContext* parent_call, std::stop_token stop_token)
+    : workers_(workers), channels_(channels), parent_call_(parent_call), stop_token_(std::move(stop_token)) {}
+
+std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRequest& request,
+                                                  std::span<const SegmentGroup> groups) const {
+    std::vector<Rewrite> rewrites(groups.size());
+    std::atomic<size_t> next_index = 0;
+    const auto run_rewrites = [&](size_t worker_index) {
+        for (size_t index = next_index++; index < groups.size(); index = next_index++) {
+            rewrites[index].input_segments = groups[index];
+            RunRewrite(request, worker_index, rewrites[index]);
+        }
+    };
+    const size_t first_worker_index = std::random_device()();
+    const size_t thread_count = std::min(groups.size(), std::max<size_t>(workers_.ListWorkers()->size(), 1));
+    std::vector<std::jthread> threads(thread_count);
+    for (size_t index = 0; index < thread_count; ++index) {
+        threads[index] = std::jthread(run_rewrites, first_worker_index + index);
+    }
+    threads.clear();
+    return rewrites;
+}
+
+void RewriteClient::CheckNotCancelled() const {
+    if (stop_token_.stop_requested() || (parent_call_ != nullptr && parent_call_->IsCancelled())) {
+        throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
+    }
+}
+
+void RewriteClient::RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const {
+    try {
+        request.mutable_segments()->Assign(rewrite.input_segments.begin(), rewrite.input_segments.end());
+        const proto::RewriteSegmentsResponse response = CallWithFailover(request, worker_index);
+        rewrite.output_segments.assign(response.added_segments().begin(), response.added_segments().end());
+        for (const auto& segment : rewrite.input_segments) {
+            if (absl::c_contains(response.removed_object_keys(), segment.object_key())) {
+                rewrite.removed_segments.push_back(segment);
+            }
+        }
+    } catch (const std::exception&) {
+        rewrite = {.error = std::current_exception()};
+    }
+}
+
+proto::RewriteSegmentsResponse RewriteClient::CallWithFailover(const proto::RewriteSegmentsRequest& request,
+                                                               size_t worker_index) const {
+    for (size_t attempt_index = 0;; ++attempt_index) {
+        try {
+            return CallWorker(request, worker_index + attempt_index);
+        } catch (const Error& error) {
+            if (!error.IsRetryable() || attempt_index + 1 == kMaxAttemptCount) {
+                throw;
+            }
+        }
+        std::this_thread::sleep_for(attempt_index * kBackoffIncrement);
+    }
+}
+
+proto::RewriteSegmentsResponse RewriteClient::CallWorker(const proto::RewriteSegmentsRequest& request,
+                                                         size_t worker_index) const {
+    CheckNotCancelled();
+    const auto workers = workers_.ListWorkers();
+    if (workers->empty()) {
+        throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
+    }
+    const WorkerDescription& worker = (*workers)[worker_index % workers->size()];
+    const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
+                                                 : std::make_unique<grpc::ClientContext>();
+    const std::stop_callback cancel_call(stop_token_, [&] { context->TryCancel(); });
+    proto::CompactionService::Stub stub(channels_.GetChannel(worker.address));
+    proto::RewriteSegmentsResponse response;
+    CheckStatus(stub.RewriteSegments(context.get(), request, &response), worker.name);
+    return response;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,53 @@
+// Runs segment rewrites on the workers.
+#pragma once
+
+#include <grpcpp/server_context.h>
+
+#include <exception>
+#include <stop_token>
+#include <vector>
+
+#include "catalog/membership.hpp"
+#include "proto/compaction.pb.h"
+#include "rpc/channel.hpp"
+#include "storage/compaction_planner.hpp"
+#include "storage/table_change.hpp"
+
+namespace splitplan {
+
+struct Rewrite {
+    SegmentGroup input_segments;
+    SegmentGroup removed_segments;  ///< The inputs that output_segments replace.
+    SegmentGroup output_segments;
+    std::exception_ptr error;  ///< If set, the rewrite has no removed or output segments.
+
+    void AddToChange(TableChange& change) const;
+};
+
+/// Serves one operation, which ends early if `parent_call` is cancelled or `stop_token` is stopped. Thread-safe.
+class RewriteClient {
+public:
+    RewriteClient(const WorkerDirectory& workers, ChannelPool& channels, const grpc::ServerContext* parent_call,
+                  std::stop_token stop_token = {});
+
+    /// Runs `request` once with each group as its segments, one at a time per worker. A retryable failure moves the
+    /// group to another worker.
+    [[nodiscard]] std::vector<Rewrite> RewriteGroups(const proto::RewriteSegmentsRequest& request,
+                                                     std::span<const SegmentGroup> groups) const;
+    /// Throws CANCELLED if the operation must end.
+    void CheckNotCancelled() const;
+
+private:
+    void RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const;
+    [[nodiscard]] proto::RewriteSegmentsResponse CallWithFailover(const proto::RewriteSegmentsRequest& request,
+                                                                  size_t worker_index) const;
+    [[nodiscard]] proto::RewriteSegmentsResponse CallWorker(const proto::RewriteSegmentsRequest& request,
+                                                            size_t worker_index) const;
+
+    const WorkerDirectory& workers_;
+    ChannelPool& channels_;
+    const grpc::ServerContext* parent_call_;
+    std::stop_token stop_token_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,112 @@
+#include "coordinator/write/row_replacement.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/schema_validation.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr int kMaxAttemptCount = 50;
+constexpr size_t kMaxGroupSegmentCount = 32;
+constexpr uint64_t kMaxGroupBytes = uint64_t{128} << 20;
+
+using KeySet = absl::flat_hash_set<std::string_view>;
+
+void InsertKeys(const SegmentGroup& segments, KeySet& keys) {
+    for (const auto& segment : segments) {
+        keys.insert(segment.object_key());
+    }
+}
+
+/// Discards the rewrites that replace a segment that is no longer among `live_segments`.
+void DiscardStaleRewrites(const SegmentGroup& live_segments, std::vector<Rewrite>& rewrites) {
+    KeySet live_keys;
+    InsertKeys(live_segments, live_keys);
+    std::erase_if(rewrites, [&](const Rewrite& rewrite) {
+        return !std::ranges::all_of(rewrite.removed_segments,
+                                    [&](const auto& segment) { return live_keys.contains(segment.object_key()); });
+    });
+}
+
+std::vector<SegmentGroup> GroupUnexaminedSegments(const SegmentGroup& segments, const std::vector<Rewrite>& rewrites) {
+    KeySet examined_keys;
+    for (const Rewrite& rewrite : rewrites) {
+        InsertKeys(rewrite.input_segments, examined_keys);
+    }
+    std::vector<SegmentGroup> groups;
+    uint64_t byte_count = 0;
+    for (const auto& segment : segments) {
+        if (examined_keys.contains(segment.object_key())) {
+            continue;
+        }
+        if (groups.empty() || groups.back().size() == kMaxGroupSegmentCount || byte_count >= kMaxGroupBytes) {
+            groups.emplace_back();
+            byte_count = 0;
+        }
+        groups.back().push_back(segment);
+        byte_count += segment.byte_count();
+    }
+    if (groups.empty() && rewrites.empty()) {
+        groups.emplace_back();  // A rewrite without segments validates the predicate.
+    }
+    return groups;
+}
+
+/// Binds `change` to the table in `head` and returns the segments that its predicate can match.
+SegmentGroup FindCandidates(const PinnedSnapshot& head, TableChange& change) {
+    const proto::TableState* table = head.FindTable(change.table.name());
+    if (table == nullptr) {
+        return {};
+    }
+    CheckSchemaCompatibility(table->schema(), change.table);
+    change.table = table->schema();  // A rewrite must keep the columns that the writer does not know.
+    change.last_examined_segment_id = table->last_segment_id();
+    return head.FindSegments(table->schema().table_id(), change.replace_ranges);
+}
+
+}  // namespace
+
+proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
+                                const TableChange& append, const std::string& predicate) {
+    if (auto record = committer.FindCommit(write, append.table.name())) {
+        return std::move(*record);
+    }
+    proto::RewriteSegmentsRequest request;
+    request.set_lease_id(write.lease_id);
+    request.set_delete_predicate(predicate);
+    // Each attempt rewrites only the segments that were committed during the preceding one.
+    std::vector<Rewrite> completed_rewrites;
+    for (int attempt_count = 1;; ++attempt_count) {
+        const SnapshotPointer head = committer.GetDatabase().PinHead();
+        TableChange change = append;
+        change.operation = TableOperation::kReplace;
+        const SegmentGroup segments = FindCandidates(*head, change);
+        *request.mutable_table() = change.table;
+        DiscardStaleRewrites(segments, completed_rewrites);
+        for (Rewrite& rewrite :
+             rewrites.RewriteGroups(request, GroupUnexaminedSegments(segments, completed_rewrites))) {
+            if (rewrite.error) {
+                std::rethrow_exception(rewrite.error);
+            }
+            completed_rewrites.push_back(std::move(rewrite));
+        }
+        for (const Rewrite& rewrite : completed_rewrites) {
+            rewrite.AddToChange(change);
+        }
+        ReachFaultPoint("replacement.before_commit");
+        try {
+            return committer.CommitChange(write, change);
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kCommitConflict || attempt_count == kMaxAttemptCount) {
+                throw;
+            }
+        }
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,218 @@
+#include "coordinator/write/write_service.hpp"
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+#include "coordinator/write/maintenance.hpp"
+#include "coordinator/write/row_replacement.hpp"
+#include "coordinator/write/segment_receiver.hpp"
+#include "coordinator/write/table_compaction.hpp"
+#include "proto/write.grpc.pb.h"
+#include "rpc/authentication.hpp"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+namespace {
+
+using grpc::ServerContext;
+using grpc::Status;
+
+/// Several times the interval at which an idle coordinator advances its pin.
+constexpr std::chrono::milliseconds kPinAdvanceTimeout(1500);
+
+proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
+    proto::CommitResponse response;
+    response.set_snapshot_id(record.snapshot().snapshot_id());
+    response.set_row_count(record.added_row_count());
+    response.set_deleted_row_count(record.removed_row_count());
+    return response;
+}
+
+class WriteService final : public proto::WriteService::Service {
+public:
+    WriteService(proto::NodeConfig config, Database& database, ObjectStore& object_store,
+                 const WorkerDirectory& workers, ChannelPool& channels)
+        : config_(std::move(config)),
+          database_(database),
+          catalog_(database.GetCatalog()),
+          object_store_(object_store),
+          workers_(workers),
+          channels_(channels),
+          committer_(database) {
+        CreatePrivateDirectory(config_.data_directory());
+        if (!config_.maintenance().is_disabled()) {
+            maintenance_.emplace(config_.maintenance(), committer_, workers, channels);
+        }
+    }
+
+    Status BeginWrite(ServerContext* context, const proto::BeginWriteRequest* request,
+                      proto::BeginWriteResponse* response) override {
+        return HandleCall([&] {
+            const Principal principal = AuthorizeTableWrite(*context, request->table_name());
+            const SnapshotPointer head = database_.PinHead();
+            if (const auto* table = head->FindTable(request->table_name())) {
+                *response->mutable_table() = table->schema();
+            }
+            const LeaseId lease_id = catalog_.GetClient().GrantLease(catalog_.GetLeaseTtl());
+            catalog_.RegisterWriter(lease_id, kUserHolderPrefix + principal.user);
+            response->mutable_lease()->set_lease_id(lease_id);
+            response->mutable_lease()->set_lease_ttl_seconds(catalog_.GetLeaseTtl().count());
+        });
+    }
+
+    Status RenewWrite(ServerContext* context, const proto::WriteLease* request, proto::WriteLease* response) override {
+        return HandleCall([&] {
+            RenewOwnLease(request->lease_id(), Authorize(*context, Role::kWriter));
+            *response = *request;
+        });
+    }
+
+    Status PutSegment(ServerContext* context, grpc::ServerReader<proto::PutSegmentRequest>* reader,
+                      proto::Segment* response) override {
+        return HandleCall([&] {
+            const Principal principal = Authorize(*context, Role::kWriter);
+            proto::PutSegmentRequest request;
+            reader->Read(&request);
+            const LeaseId lease_id = request.lease().lease_id();
+            RenewOwnLease(lease_id, principal);
+            SegmentReceiver receiver(config_.data_directory());
+            receiver.AppendContent(request.content());
+            while (reader->Read(&request)) {
+                receiver.AppendContent(request.content());
+            }
+            if (context->IsCancelled()) {
+                throw Error(ErrorCode::kCancelled, "the segment upload was cancelled");
+            }
+            *response = receiver.StoreContent(object_store_, lease_id);
+        });
+    }
+
+    Status Commit(ServerContext* context, const proto::CommitRequest* request,
+                  proto::CommitResponse* response) override {
+        return HandleCall([&] {
+            const WriteIdentity write{.lease_id = request->lease().lease_id(),
+                                      .batch_id = request->batch_id(),
+                                      .content_digest = request->content_digest()};
+            // An ended lease is no error here: the request can repeat a commit that succeeded.
+            CheckLeaseOwner(write.lease_id, AuthorizeTableWrite(*context, request->table().name()));
+            const TableChange change{
+                .table = request->table(),
+                .added_segments = {request->added_segments().begin(), request->added_segments().end()},
+                .replace_ranges = {request->replace_ranges().begin(), request->replace_ranges().end()}};
+            *response = MakeCommitResponse(request->replace_where().empty()
+                                               ? committer_.CommitChange(write, change)
+                                               : ReplaceRows(committer_, RewriteClient(workers_, channels_, context),
+                                                             write, change, request->replace_where()));
+        });
+    }
+
+    Status AddColumn(ServerContext* context, const proto::AddColumnRequest* request,
+                     proto::CommitResponse* response) override {
+        return HandleCall([&] {
+            *response = CommitSchemaChange(
+                *context, *request, {.operation = TableOperation::kAddColumn, .added_column = request->column()});
+        });
+    }
+
+    Status DropTable(ServerContext* context, const proto::DropTableRequest* request,
+                     proto::CommitResponse* response) override {
+        return HandleCall(
+            [&] { *response = CommitSchemaChange(*context, *request, {.operation = TableOperation::kDropTable}); });
+    }
+
+    Status Compact(ServerContext* context, const proto::CompactRequest* request,
+                   proto::CompactResponse* response) override {
+        return HandleCall([&] {
+            AuthorizeTableWrite(*context, request->table_name());
+            *response = CompactTable(committer_, RewriteClient(workers_, channels_, context), request->table_name(),
+                                     {.is_full = true});
+        });
+    }
+
+    Status CollectGarbage(ServerContext* context, const proto::CollectGarbageRequest* request,
+                          proto::CollectGarbageResponse* response) override {
+        return HandleCall([&] {
+            Authorize(*context, Role::kAdmin);
+            proto::MaintenanceConfig maintenance = config_.maintenance();
+            if (request->has_retention_seconds()) {
+                maintenance.set_retention_seconds(request->retention_seconds());
+            }
+            CollectionOptions options = GetCollectionOptions(maintenance);
+            options.pin_advance_timeout = kPinAdvanceTimeout;
+            const CollectionResult result = splitplan::CollectGarbage(database_, options);
+            response->set_horizon_snapshot_id(result.horizon_snapshot_id);
+            response->set_deleted_object_count(result.deleted_object_count);
+        });
+    }
+
+    Status ListPins(ServerContext* context, const proto::ListPinsRequest* /*request*/,
+                    proto::ListPinsResponse* response) override {
+        return HandleCall([&] {
+            Authorize(*context, Role::kAdmin);
+            for (const PinEntry& pin : catalog_.ListPins()) {
+                proto::PinDescription& description = *response->add_pins();
+                description.set_snapshot_id(pin.snapshot_id);
+                description.set_holder(pin.holder);
+            }
+        });
+    }
+
+private:
+    Principal Authorize(const ServerContext& context, Role role) {
+        Principal principal = AuthenticateUser(context, config_.security());
+        principal.RequireRole(role);
+        return principal;
+    }
+
+    Principal AuthorizeTableWrite(const ServerContext& context, const std::string& table_name) {
+        Principal principal = Authorize(context, Role::kWriter);
+        principal.RequireTableGrant(table_name);
+        return principal;
+    }
+
+    /// Throws PERMISSION_DENIED if another holder has the writer lease. Returns false if nobody has it.
+    bool CheckLeaseOwner(LeaseId lease_id, const Principal& principal) {
+        const auto holder = catalog_.FindWriterHolder(lease_id);
+        if (holder && *holder != kUserHolderPrefix + principal.user) {
+            throw Error(ErrorCode::kPermissionDenied, "lease_id={} does not belong to user={}", lease_id,
+                        principal.user);
+        }
+        return holder.has_value();
+    }
+
+    void RenewOwnLease(LeaseId lease_id, const Principal& principal) {
+        if (!CheckLeaseOwner(lease_id, principal) || !catalog_.GetClient().RenewLease(lease_id)) {
+            throw Error(ErrorCode::kLeaseExpired, "lease_id={} has ended (lease_ttl={}); repeat the write", lease_id,
+                        catalog_.GetLeaseTtl());
+        }
+    }
+
+    template <typename Request>
+    proto::CommitResponse CommitSchemaChange(const ServerContext& context, const Request& request, TableChange change) {
+        AuthorizeTableWrite(context, request.table_name());
+        change.table.set_name(request.table_name());
+        const auto lease = database_.CreateWriter();
+        const WriteIdentity write{.lease_id = lease->GetId(),
+                                  .batch_id = request.batch_id(),
+                                  .content_digest = ComputeDigest(request.SerializeAsString())};
+        return MakeCommitResponse(committer_.CommitChange(write, change));
+    }
+
+    proto::NodeConfig config_;
+    Database& database_;
+    Catalog& catalog_;
+    ObjectStore& object_store_;
+    const WorkerDirectory& workers_;
+    ChannelPool& channels_;
+    Committer committer_;
+    std::optional<Maintenance> maintenance_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, Database& database,
+                                                  ObjectStore& object_store, const WorkerDirectory& workers,
+                                                  ChannelPool& channels) {
+    return std::make_unique<WriteService>(config, database, object_store, workers, channels);
+}
+
+}  // namespace splitplan

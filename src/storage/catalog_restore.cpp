@@ -1,0 +1,132 @@
+#include "storage/catalog_restore.hpp"
+
+#include <algorithm>
+#include <future>
+#include <ranges>
+
+#include "base/error.hpp"
+#include "catalog/leader_election.hpp"
+#include "storage/commit_log.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/garbage_collector.hpp"
+#include "storage/object_keys.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kReadThreadCount = 16;
+constexpr std::chrono::milliseconds kElectionPollInterval(500);
+
+/// Returns the new epoch.
+uint64_t FenceEarlierCatalogs(Catalog& catalog, CommitLog& commit_log) {
+    const std::vector<LogPosition> positions = commit_log.ListPositions();
+    const LogPosition head = GetLogPosition(catalog.ReadHead().head.value_or(proto::CommitRecord()));
+    if (positions.empty() || positions.back() <= head) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "the catalog, at snapshot_id={}, holds every commit that the object store records; "
+                    "there is nothing to restore",
+                    head.snapshot_id);
+    }
+    commit_log.WriteFence(positions.back().catalog_epoch + 1);
+    return positions.back().catalog_epoch + 1;
+}
+
+/// Drops the fences, and the unacknowledged records that a fenced catalog wrote after a restore.
+std::vector<LogPosition> SelectChain(const std::vector<LogPosition>& positions) {
+    std::vector<LogPosition> chain;
+    for (const LogPosition& position : std::views::reverse(positions)) {
+        if (position.snapshot_id > 0 && (chain.empty() || position.snapshot_id < chain.back().snapshot_id)) {
+            chain.push_back(position);
+        }
+    }
+    std::ranges::reverse(chain);
+    return chain;
+}
+
+/// Garbage collection relies on a history without gaps from the horizon on.
+void CheckChain(const std::vector<LogPosition>& chain, uint64_t horizon) {
+    const uint64_t first_id = std::max<uint64_t>(horizon, 1);
+    uint64_t next_id = first_id;
+    for (const LogPosition& position : chain) {
+        next_id += position.snapshot_id == next_id ? 1 : 0;
+    }
+    if (next_id == first_id || next_id <= chain.back().snapshot_id) {
+        throw Error(ErrorCode::kObjectNotFound,
+                    "the commit record of snapshot_id={} is missing under commits/; restore it from a backup", next_id);
+    }
+}
+
+std::vector<proto::CommitRecord> ReadRecords(CommitLog& commit_log, const std::vector<LogPosition>& chain) {
+    std::vector<proto::CommitRecord> records(chain.size());
+    std::vector<std::future<void>> readers(kReadThreadCount);
+    for (size_t first_index = 0; first_index < kReadThreadCount; ++first_index) {
+        readers[first_index] = std::async(std::launch::async, [&, first_index] {
+            for (size_t index = first_index; index < chain.size(); index += kReadThreadCount) {
+                records[index] = commit_log.ReadRecord(chain[index]);
+            }
+        });
+    }
+    std::ranges::for_each(readers, &std::future<void>::get);
+    return records;
+}
+
+/// Also verifies the digest of every node of the snapshot.
+std::vector<std::string> FindMissingObjects(ObjectStore& object_store, ManifestStore& manifests,
+                                            const proto::SnapshotReference& snapshot) {
+    auto keys = ListReachableObjects(manifests, snapshot);
+    for (const auto& stored_key : object_store.ListObjects(kDataPrefix, "")) {
+        keys.erase(stored_key);
+    }
+    return {keys.begin(), keys.end()};
+}
+
+/// Returns the first commit of the new epoch, which marks where the epoch branches off the previous one.
+proto::CommitRecord WriteRestoreLayer(ManifestStore& manifests, const proto::SnapshotReference& parent,
+                                      uint64_t catalog_epoch) {
+    proto::Manifest manifest;
+    *manifest.mutable_parent() = parent;
+    *manifest.mutable_tables() = manifests.ReadManifest(parent)->tables();
+    ManifestBuilder builder(0);  // No lease is needed: every collector is fenced or finds no head.
+    auto record =
+        MakeCommitRecord({.catalog_epoch = catalog_epoch, .snapshot_id = parent.snapshot_id() + 1}, "restore");
+    record.mutable_snapshot()->set_manifest_key(builder.GetKey());
+    record.mutable_snapshot()->set_manifest_digest(
+        manifests.WriteManifest(builder.GetKey(), builder.FinishManifest(std::move(manifest))));
+    return record;
+}
+
+}  // namespace
+
+RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store) {
+    LeaderElection election(catalog.GetClient(), "restore");
+    while (!election.TryAcquireLeadership()) {
+        std::this_thread::sleep_for(kElectionPollInterval);
+    }
+    CommitLog commit_log(object_store);
+    const uint64_t catalog_epoch = FenceEarlierCatalogs(catalog, commit_log);
+    ReachFaultPoint("restore.before_listing");
+    const uint64_t horizon = commit_log.ReadHorizon();
+    const std::vector<LogPosition> chain = SelectChain(commit_log.ListPositions());
+    CheckChain(chain, horizon);
+    std::vector<proto::CommitRecord> records = ReadRecords(commit_log, chain);
+    const proto::SnapshotReference last_snapshot = records.back().snapshot();
+
+    ManifestStore manifests(object_store);
+    auto missing_object_keys = FindMissingObjects(object_store, manifests, last_snapshot);
+    const proto::CommitRecord head = WriteRestoreLayer(manifests, last_snapshot, catalog_epoch);
+    catalog.ClearDatabase();
+    if (horizon == 0) {
+        records.push_back(MakeInitialRecord());
+    }
+    catalog.InsertRecords(records);
+    ReachFaultPoint("restore.before_record");
+    commit_log.WriteRecord(head);
+    ReachFaultPoint("restore.before_head");
+    catalog.InitializeHead(head, horizon);
+    return {.head = head.snapshot(),
+            .horizon_snapshot_id = horizon,
+            .commit_count = chain.size(),
+            .missing_object_keys = std::move(missing_object_keys)};
+}
+
+}  // namespace splitplan
