@@ -1,0 +1,55 @@
+// Predicates on one column that are evaluated on its codes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "scan/encoded_column.hpp"
+#include "scan/key_index.hpp"
+
+namespace splitplan {
+
+/// The rows of a row group that pass a filter.
+enum class FilterOutcome : uint8_t {
+    kNoRows,
+    kSomeRows,
+    kAllRows,
+    kNotApplicable,  ///< The filter is not evaluated for this encoding.
+};
+
+/// Consecutive rows that pass a filter.
+struct RowRun {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    uint32_t key_ordinal = 0;  ///< The ordinal of the rows' key, if the filter has a key index.
+};
+
+/// A filter throws for no value, so filters can run in any order. Not thread-safe.
+class ColumnFilter {
+public:
+    virtual ~ColumnFilter() = default;
+
+    /// Translates the predicate to the codes of `column`. The other methods require the outcome kSomeRows.
+    virtual FilterOutcome BindColumn(const EncodedColumn& column) = 0;
+    /// Writes the indexes into `selection` of the rows that pass. Returns their count.
+    virtual size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) = 0;
+    /// Appends all rows that pass, in ascending order. Returns false, without a change, if SelectRows is cheaper.
+    /// Requires a run index.
+    virtual bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) = 0;
+    [[nodiscard]] virtual const KeyIndex* GetKeyIndex() const { return nullptr; }
+};
+
+/// Passes the values from `minimum` to `maximum`. Requires an integer-ordered column.
+std::unique_ptr<ColumnFilter> CreateRangeFilter(int64_t minimum, int64_t maximum);
+
+/// Passes the keys of `index`, which has one column. The filtered column has the same type, or both are integers.
+std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index, const duckdb::LogicalType& type);
+
+/// Writes kNoMatch for the rows of the one-column chunk that fail, and any other number for those that pass.
+using ValuePredicate = std::function<void(duckdb::DataChunk& values, uint32_t* results)>;
+
+/// Evaluates `predicate` once per dictionary entry and for NULL. Applies only to small dictionaries.
+std::unique_ptr<ColumnFilter> CreateDictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate);
+
+}  // namespace splitplan

@@ -1,0 +1,43 @@
+// The layout of an encoded column. The same bytes serve in memory and in the disk cache.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "scan/kernels.hpp"
+
+namespace splitplan {
+
+/// Part of every cache key. Increment it when the layout or the batch format changes.
+inline constexpr uint32_t kColumnImageVersion = 1;
+
+enum class ColumnEncoding : uint8_t {
+    kFrameOfReference,  ///< A code per row; see FrameOfReference.
+    kDictionary,        ///< A code per row, which is the index of a heap entry. Entries need not be distinct.
+    kBatches,           ///< No codes. Each heap entry is an encoded batch. For nested and 16-byte types.
+};
+
+/// Locates a PackedArray within the image.
+struct ImageSection {
+    uint64_t offset = 0;
+    uint64_t value_count = 0;
+    uint32_t bit_width = 1;
+};
+
+/// The start of an image.
+struct ImageHeader {
+    ColumnEncoding encoding = ColumnEncoding::kBatches;
+    bool has_nulls = false;
+    uint8_t bucket_shift = 0;
+    uint32_t row_count = 0;
+    FrameOfReference frame;
+    ImageSection codes;  ///< One per row, then one `null_code`.
+    /// The run index, present if the codes ascend: entry i is the first row for which `code >> bucket_shift` >= i.
+    ImageSection bucket_starts;
+    ImageSection heap_offsets;  ///< The boundaries of the heap entries.
+    uint64_t heap_offset = 0;
+};
+
+using ColumnImage = std::string;
+
+}  // namespace splitplan

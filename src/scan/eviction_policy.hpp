@@ -1,0 +1,44 @@
+// Chooses which entries of a size-bounded cache to evict.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+namespace splitplan {
+
+/// Evicts the entry with the lowest exponentially decayed access count. The counts of a bounded number of absent
+/// entries are retained too. A scan that reads each entry once therefore cannot displace entries that are read often.
+/// Not thread-safe.
+class EvictionPolicy {
+public:
+    explicit EvictionPolicy(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+    /// Counts a hit or a miss.
+    void RecordAccess(const std::string& key);
+    /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
+    [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
+    [[nodiscard]] uint64_t GetResidentBytes() const { return resident_bytes_; }
+
+private:
+    struct Entry {
+        double score = 0;         ///< log2 of the sum of 2^clock_ over all accesses.
+        uint64_t byte_count = 0;  ///< 0 if the entry is absent.
+    };
+    using EntryMap = std::unordered_map<std::string, Entry>;
+    using ScoreOrder = std::set<std::pair<double, std::string_view>>;
+
+    void UpdateEntry(EntryMap::value_type& entry, Entry new_state);
+
+    uint64_t capacity_bytes_;
+    uint64_t resident_bytes_ = 0;
+    double clock_ = 0;  ///< In half-lives.
+    EntryMap entries_;
+    ScoreOrder resident_entries_;
+    ScoreOrder absent_entries_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,196 @@
+#include "scan/kernels.hpp"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "scan/kernels.cpp"
+#include <hwy/foreach_target.h>  // Must precede highway.h.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace splitplan::HWY_NAMESPACE {
+namespace {
+
+namespace simd = hwy::HWY_NAMESPACE;
+
+constexpr simd::CappedTag<uint32_t, 16> kLanes;
+constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
+
+void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
+    const simd::Repartition<uint8_t, decltype(kLanes)> byte_lanes;
+    const auto lane_offsets = simd::Mul(simd::Iota(kLanes, 0), simd::Set(kLanes, array.bit_width));
+    const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
+    const auto maximum_shift = simd::Set(kLanes, 31);
+    for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
+        const uint64_t first_bit = (first_row + index) * array.bit_width;
+        const uint8_t* bytes = array.bytes + (first_bit / 8);
+        const auto bit_offsets = simd::Add(lane_offsets, simd::Set(kLanes, first_bit % 8));
+        const auto word_indexes = simd::IndicesFromVec(kLanes, simd::ShiftRight<5>(bit_offsets));
+        const auto shifts = simd::And(bit_offsets, maximum_shift);
+        // A code spans at most two consecutive 32-bit words.
+        const auto low = simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes)), word_indexes);
+        const auto high =
+            simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes + 4)), word_indexes);
+        const auto high_bits = simd::Shl(simd::ShiftLeft<1>(high), simd::Sub(maximum_shift, shifts));
+        simd::StoreU(simd::And(simd::Or(simd::Shr(low, shifts), high_bits), mask), kLanes, codes + index);
+    }
+}
+
+template <typename Code>
+HWY_INLINE void GatherCodes(PackedArray array, RowSelection selection, Code* HWY_RESTRICT codes) {
+    HWY_UNROLL(4)
+    for (size_t index = 0; index < selection.count; ++index) {
+        codes[index] = static_cast<Code>(array.GetValue(selection.rows[index]));
+    }
+}
+
+void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
+    if (selection.is_contiguous) {
+        UnpackContiguousCodes(array, selection.rows[0], selection.count, codes);
+    } else {
+        GatherCodes(array, selection, codes);
+    }
+}
+
+template <typename Code>
+HWY_INLINE void DecodeCodes(const Code* HWY_RESTRICT codes, size_t count, FrameOfReference frame,
+                            IntegerVector& output) {
+    int64_t* HWY_RESTRICT values = output.values.data();
+    uint8_t* HWY_RESTRICT null_flags = output.null_flags.data();
+    for (size_t index = 0; index < count; ++index) {
+        values[index] = frame.DecodeValue(codes[index]);
+    }
+    if (output.has_null_flags) {
+        for (size_t index = 0; index < count; ++index) {
+            const bool is_null = codes[index] == static_cast<Code>(frame.null_code);
+            null_flags[index] = static_cast<uint8_t>(is_null);
+            values[index] &= static_cast<int64_t>(is_null) - 1;
+        }
+    }
+}
+
+void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection selection, IntegerVector& output) {
+    if (array.bit_width <= 32) {
+        alignas(64) VectorArray<uint32_t> codes;
+        HWY_NAMESPACE::UnpackCodes(array, selection, codes.data());
+        DecodeCodes(codes.data(), selection.count, frame, output);
+    } else {
+        alignas(64) VectorArray<uint64_t> codes;
+        GatherCodes(array, selection, codes.data());
+        DecodeCodes(codes.data(), selection.count, frame, output);
+    }
+}
+
+/// Appends the indexes of the lanes of `mask`, which starts at `index`, that are below `count`.
+HWY_INLINE size_t StoreIndexes(simd::Mask<decltype(kLanes)> mask, size_t index, size_t count, uint32_t* output) {
+    const auto indexes = simd::Iota(kLanes, static_cast<uint32_t>(index));
+    const auto selected = simd::And(mask, simd::Lt(indexes, simd::Set(kLanes, static_cast<uint32_t>(count))));
+    simd::StoreU(simd::Compress(indexes, selected), kLanes, output);
+    return simd::CountTrue(kLanes, selected);
+}
+
+size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes) {
+    size_t selected_count = 0;
+    for (size_t index = 0; index < values.size(); index += simd::Lanes(kLanes)) {
+        const auto distances = simd::Sub(simd::LoadU(kLanes, values.data() + index), simd::Set(kLanes, minimum));
+        const auto mask = simd::Le(distances, simd::Set(kLanes, maximum - minimum));
+        selected_count += StoreIndexes(mask, index, values.size(), indexes + selected_count);
+    }
+    return selected_count;
+}
+
+size_t SelectCodesInRange(PackedArray array, RowSelection selection, uint64_t minimum, uint64_t maximum,
+                          uint32_t* indexes) {
+    if (array.bit_width <= 32) {
+        alignas(64) VectorArray<uint32_t> codes;
+        HWY_NAMESPACE::UnpackCodes(array, selection, codes.data());
+        return HWY_NAMESPACE::SelectValuesInRange({codes.data(), selection.count}, minimum, maximum, indexes);
+    }
+    size_t selected_count = 0;
+    for (size_t index = 0; index < selection.count; ++index) {
+        indexes[selected_count] = index;
+        selected_count += static_cast<size_t>(array.GetValue(selection.rows[index]) - minimum <= maximum - minimum);
+    }
+    return selected_count;
+}
+
+size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, std::span<const RankWord> bitmap,
+                           uint32_t bit_offset, uint32_t* indexes) {
+    const auto last_word = simd::Set(kLanes, static_cast<uint32_t>(bitmap.size() - 1));
+    size_t selected_count = 0;
+    for (size_t index = 0; index < codes.size(); index += simd::Lanes(kLanes)) {
+        const auto code = simd::LoadU(kLanes, codes.data() + index);
+        const auto bit = simd::Add(code, simd::Set(kLanes, bit_offset));
+        const auto word_index = simd::ShiftRight<5>(bit);
+        const auto field_index = simd::BitCast(kSignedLanes, simd::ShiftLeft<1>(simd::Min(word_index, last_word)));
+        const auto word = simd::GatherIndex(kLanes, &bitmap.front().bits, field_index);
+        const auto is_set = simd::TestBit(simd::Shr(word, simd::And(bit, simd::Set(kLanes, 31))), simd::Set(kLanes, 1));
+        const auto is_valid = simd::And(simd::Le(word_index, last_word), simd::Ne(code, simd::Set(kLanes, null_code)));
+        selected_count += StoreIndexes(simd::And(is_set, is_valid), index, codes.size(), indexes + selected_count);
+    }
+    return selected_count;
+}
+
+void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap,
+                 uint32_t* HWY_RESTRICT ranks) {
+    const uint64_t last_bit = (bitmap.size() * 32) - 1;
+    for (size_t index = 0; index < keys.size(); ++index) {
+        const uint64_t bit = std::min(static_cast<uint64_t>(keys[index]) - static_cast<uint64_t>(base), last_bit);
+        const RankWord word = bitmap[bit / 32];
+        const uint32_t bits_through_key = word.bits << (31 - (bit % 32));
+        ranks[index] = (word.rank + std::popcount(bits_through_key) - 1) | ((bits_through_key >> 31) - 1);
+    }
+}
+
+void FillSequence(uint32_t first, size_t count, uint32_t* output) {
+    for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
+        simd::StoreU(simd::Iota(kLanes, static_cast<uint32_t>(first + index)), kLanes, output + index);
+    }
+}
+
+}  // namespace
+}  // namespace splitplan::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace splitplan {
+
+HWY_EXPORT(UnpackCodes);
+void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
+    HWY_DYNAMIC_DISPATCH(UnpackCodes)(array, selection, codes);
+}
+
+HWY_EXPORT(DecodeIntegers);
+void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection selection, IntegerVector& output) {
+    HWY_DYNAMIC_DISPATCH(DecodeIntegers)(array, frame, selection, output);
+}
+
+HWY_EXPORT(SelectCodesInRange);
+size_t SelectCodesInRange(PackedArray array, RowSelection selection, uint64_t minimum, uint64_t maximum,
+                          uint32_t* indexes) {
+    return HWY_DYNAMIC_DISPATCH(SelectCodesInRange)(array, selection, minimum, maximum, indexes);
+}
+
+HWY_EXPORT(SelectCodesInBitmap);
+size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, std::span<const RankWord> bitmap,
+                           uint32_t bit_offset, uint32_t* indexes) {
+    return HWY_DYNAMIC_DISPATCH(SelectCodesInBitmap)(codes, null_code, bitmap, bit_offset, indexes);
+}
+
+HWY_EXPORT(SelectValuesInRange);
+size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes) {
+    return HWY_DYNAMIC_DISPATCH(SelectValuesInRange)(values, minimum, maximum, indexes);
+}
+
+HWY_EXPORT(LookUpRanks);
+void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks) {
+    HWY_DYNAMIC_DISPATCH(LookUpRanks)(keys, base, bitmap, ranks);
+}
+
+HWY_EXPORT(FillSequence);
+void FillSequence(uint32_t first, size_t count, uint32_t* output) {
+    HWY_DYNAMIC_DISPATCH(FillSequence)(first, count, output);
+}
+
+}  // namespace splitplan
+#endif

@@ -1,0 +1,65 @@
+// The scan's inner loops. Each is compiled for several instruction sets and dispatched at run time.
+// Counts are at most kVectorSize, and every array of that count is a VectorArray.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "scan/integer_vector.hpp"
+#include "scan/packed_array.hpp"
+
+namespace splitplan {
+
+struct RowSelection {
+    const uint32_t* rows = nullptr;
+    size_t count = 0;
+    bool is_contiguous = false;  ///< rows[i] == rows[0] + i.
+    bool has_null_row = false;   ///< A row can equal the column's row count, which reads as NULL.
+};
+
+/// Maps a code to the value `base + code * step`, modulo 2^64.
+struct FrameOfReference {
+    int64_t base = 0;
+    uint64_t step = 1;
+    uint64_t null_code = 0;  ///< Represents NULL. Every other code is smaller.
+
+    [[nodiscard]] int64_t DecodeValue(uint64_t code) const {
+        return static_cast<int64_t>(static_cast<uint64_t>(base) + (code * step));
+    }
+};
+
+/// 32 bits of a bitmap, and the number of set bits in the preceding words.
+struct RankWord {
+    uint32_t bits = 0;
+    uint32_t rank = 0;
+};
+
+/// The result of looking up a key that is absent or NULL.
+inline constexpr uint32_t kNoMatch = UINT32_MAX;
+
+/// Requires `array.bit_width` <= 32.
+void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes);
+
+/// Sets `output.null_flags` only if the caller has set `output.has_null_flags`.
+void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection selection, IntegerVector& output);
+
+/// Writes the indexes into `selection` whose code is in [`minimum`, `maximum`]. Returns their count.
+size_t SelectCodesInRange(PackedArray array, RowSelection selection, uint64_t minimum, uint64_t maximum,
+                          uint32_t* indexes);
+
+/// Writes the indexes for which the code is not `null_code` and bit `code + bit_offset` (modulo 2^32) exists and is
+/// set. Returns their count.
+size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, std::span<const RankWord> bitmap,
+                           uint32_t bit_offset, uint32_t* indexes);
+
+/// Writes the indexes of the `values` in [`minimum`, `maximum`]. Returns their count.
+size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes);
+
+/// Writes the rank of bit `key - base`, or kNoMatch if that bit is absent or clear. The last bit must be clear.
+void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks);
+
+/// Writes `first`, `first + 1` and so on.
+void FillSequence(uint32_t first, size_t count, uint32_t* output);
+
+}  // namespace splitplan

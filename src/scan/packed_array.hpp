@@ -1,0 +1,55 @@
+// Arrays of unsigned integers with a fixed number of bits each.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+namespace splitplan {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// A view of bit-packed values. One unaligned 8-byte load reads any value.
+struct PackedArray {
+    /// Readable bytes after the last value, so that vector loads need no bounds check.
+    static constexpr uint64_t kPaddingBytes = 80;
+
+    const uint8_t* bytes = nullptr;
+    uint32_t bit_width = 0;  ///< From 1 to 57, or 64.
+
+    static uint32_t GetBitWidth(uint64_t maximum_value) {
+        const auto bit_width = static_cast<uint32_t>(std::bit_width(maximum_value | 1));
+        return bit_width > 57 ? 64 : bit_width;
+    }
+
+    static uint64_t GetByteCount(uint64_t value_count, uint32_t bit_width) {
+        return (value_count * bit_width / 8) + kPaddingBytes;
+    }
+
+    [[nodiscard]] uint64_t GetMask() const { return ~uint64_t{0} >> (64 - bit_width); }
+
+    [[nodiscard]] const uint8_t* GetAddress(uint64_t index) const { return bytes + (index * bit_width / 8); }
+
+    [[nodiscard]] uint64_t GetValue(uint64_t index) const {
+        uint64_t word = 0;
+        std::memcpy(&word, GetAddress(index), sizeof(word));
+        return (word >> (index * bit_width % 8)) & GetMask();
+    }
+};
+
+/// Writes `values` to `output`, which must have PackedArray::GetByteCount bytes.
+inline void PackValues(std::span<const uint64_t> values, uint32_t bit_width, char* output) {
+    uint64_t pending_bits = 0;
+    uint32_t pending_bit_count = 0;
+    for (const uint64_t value : values) {
+        pending_bits |= value << pending_bit_count;
+        std::memcpy(output, &pending_bits, sizeof(pending_bits));
+        const uint32_t byte_count = (pending_bit_count + bit_width) / 8;
+        output += byte_count;
+        pending_bits = byte_count == 8 ? 0 : pending_bits >> (byte_count * 8);
+        pending_bit_count = (pending_bit_count + bit_width) % 8;
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,163 @@
+#include "scan/segment_reader.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/main/connection.hpp>
+#include <parquet_reader.hpp>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "scan/column_encoder.hpp"
+
+namespace splitplan {
+namespace {
+
+/// All segments share one path, because an instance never frees its per-path state.
+constexpr const char* kSegmentPath = "segment://current";
+constexpr const char* kFileOption = "segment_file";
+
+class SegmentHandle final : public duckdb::FileHandle {
+public:
+    SegmentHandle(duckdb::FileSystem& file_system, duckdb::FileOpenFlags flags, SegmentFile& file)
+        : FileHandle(file_system, kSegmentPath, flags), file(file) {}
+    void Close() override {}
+
+    SegmentFile& file;
+};
+
+/// Serves the SegmentFile that the open option kFileOption points to.
+class SegmentFileSystem final : public duckdb::FileSystem {
+public:
+    [[nodiscard]] std::string GetName() const override { return "SegmentFileSystem"; }
+    bool CanHandleFile(const std::string& path) override { return path == kSegmentPath; }
+    bool CanSeek() override { return true; }
+    bool OnDiskFile(duckdb::FileHandle& handle) override { return true; }  // Disables the reader's own prefetching.
+    duckdb::timestamp_t GetLastModifiedTime(duckdb::FileHandle& handle) override { return duckdb::timestamp_t(0); }
+
+    int64_t GetFileSize(duckdb::FileHandle& handle) override {
+        return static_cast<int64_t>(handle.Cast<SegmentHandle>().file.GetSegment().byte_count());
+    }
+
+    using FileSystem::Read;
+    void Read(duckdb::FileHandle& handle, void* buffer, int64_t byte_count, duckdb::idx_t offset) override {
+        handle.Cast<SegmentHandle>().file.ReadBytes(offset, std::span(static_cast<char*>(buffer), byte_count));
+    }
+
+protected:
+    [[nodiscard]] bool SupportsOpenFileExtended() const override { return true; }
+
+    duckdb::unique_ptr<duckdb::FileHandle> OpenFileExtended(const duckdb::OpenFileInfo& info,
+                                                            duckdb::FileOpenFlags flags,
+                                                            duckdb::optional_ptr<duckdb::FileOpener> opener) override {
+        auto* file = std::bit_cast<SegmentFile*>(info.extended_info->options.at(kFileOption).GetPointer());
+        return duckdb::make_uniq<SegmentHandle>(*this, flags, *file);
+    }
+};
+
+std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& context, SegmentFile& file,
+                                                         size_t column_index) {
+    duckdb::OpenFileInfo info(kSegmentPath);
+    info.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
+    info.extended_info->options[kFileOption] = duckdb::Value::POINTER(std::bit_cast<uintptr_t>(&file));
+    auto reader = std::make_unique<duckdb::ParquetReader>(context, info, duckdb::ParquetOptions());
+
+    const proto::Segment& segment = file.GetSegment();
+    if (std::ssize(reader->columns) != segment.column_ids_size() ||
+        !std::ranges::equal(reader->GetFileMetadata()->row_groups, segment.row_group_row_counts(), {},
+                            &duckdb_parquet::RowGroup::num_rows)) {
+        throw Error(ErrorCode::kCorruptObject, "the columns or row groups of object_key={} differ from its manifest",
+                    segment.object_key());
+    }
+    reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(column_index));
+    reader->column_indexes.emplace_back(column_index);
+    return reader;
+}
+
+void FetchColumnChunks(const duckdb::ParquetReader& reader, uint32_t row_group_index, SegmentFile& file) {
+    const std::string& column_name = reader.columns[reader.column_indexes[0].GetPrimaryIndex()].name;
+    for (const auto& chunk : reader.GetFileMetadata()->row_groups[row_group_index].columns) {
+        const auto& metadata = chunk.meta_data;
+        if (metadata.path_in_schema[0] == column_name) {
+            const bool has_dictionary = metadata.__isset.dictionary_page_offset;
+            file.FetchRange(has_dictionary ? metadata.dictionary_page_offset : metadata.data_page_offset,
+                            metadata.total_compressed_size);
+        }
+    }
+}
+
+void DecodeColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader, const ColumnChunkId& chunk_id,
+                       const VectorConsumer& consume) {
+    duckdb::ParquetReaderScanState state;
+    reader.InitializeScan(context, state, {chunk_id.row_group_index});
+    duckdb::DataChunk chunk;
+    chunk.Initialize(context, {reader.columns[reader.column_indexes[0].GetPrimaryIndex()].type});
+    for (reader.Scan(context, state, chunk); chunk.size() > 0; reader.Scan(context, state, chunk)) {
+        if (chunk.data[0].GetType() == chunk_id.type) {
+            consume(chunk.data[0], chunk.size());
+        } else {
+            duckdb::Vector cast_values(chunk_id.type);
+            duckdb::VectorOperations::Cast(context, chunk.data[0], cast_values, chunk.size());
+            consume(cast_values, chunk.size());
+        }
+        chunk.Reset();
+    }
+}
+
+ColumnImage EncodeNullColumn(const duckdb::LogicalType& type, uint32_t row_count) {
+    return EncodeColumn(type, row_count, [&](const VectorConsumer& consume) {
+        for (size_t row = 0; row < row_count; row += kVectorSize) {
+            duckdb::Vector nulls{duckdb::Value(type)};
+            consume(nulls, std::min(kVectorSize, row_count - row));
+        }
+    });
+}
+
+}  // namespace
+
+SegmentReader::SegmentReader(uint32_t decoder_count) : free_decoder_count_(decoder_count) {
+    duckdb::DBConfig config;
+    config.options.maximum_threads = 1;
+    config.options.autoinstall_known_extensions = false;
+    config.options.autoload_known_extensions = false;
+    config.options.enable_external_file_cache = false;
+    config.options.use_temporary_directory = false;
+    database_ = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+    database_->GetFileSystem().RegisterSubSystem(duckdb::make_uniq<SegmentFileSystem>());
+}
+
+ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id) {
+    const proto::Segment& segment = file.GetSegment();
+    const uint32_t row_count = segment.row_group_row_counts(static_cast<int>(chunk_id.row_group_index));
+    const auto column = std::ranges::find(segment.column_ids(), chunk_id.column_id);
+    if (column == segment.column_ids().end()) {
+        return EncodeNullColumn(chunk_id.type, row_count);
+    }
+    try {
+        duckdb::Connection connection(*database_);
+        const auto reader = OpenParquetReader(*connection.context, file, column - segment.column_ids().begin());
+        FetchColumnChunks(*reader, chunk_id.row_group_index, file);
+        AcquireDecoder();
+        const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };
+        return EncodeColumn(chunk_id.type, row_count, [&](const VectorConsumer& consume) {
+            DecodeColumnChunk(*connection.context, *reader, chunk_id, consume);
+        });
+    } catch (const duckdb::Exception& exception) {
+        throw Error(ErrorCode::kCorruptObject, "cannot decode column_id={} of object_key={}: {}", chunk_id.column_id,
+                    segment.object_key(), duckdb::ErrorData(exception).RawMessage());
+    }
+}
+
+void SegmentReader::AcquireDecoder() {
+    std::unique_lock lock(mutex_);
+    decoder_released_.wait(lock, [&] { return free_decoder_count_ > 0; });
+    --free_decoder_count_;
+}
+
+void SegmentReader::ReleaseDecoder() {
+    const std::scoped_lock lock(mutex_);
+    ++free_decoder_count_;
+    decoder_released_.notify_one();
+}
+
+}  // namespace splitplan

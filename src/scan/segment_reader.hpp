@@ -1,0 +1,40 @@
+// Transcodes Parquet column chunks into column images.
+#pragma once
+
+#include <duckdb/main/database.hpp>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "scan/column_image.hpp"
+#include "scan/segment_file.hpp"
+
+namespace splitplan {
+
+/// One column of one row group of a segment.
+struct ColumnChunkId {
+    uint32_t row_group_index = 0;
+    uint32_t column_id = 0;
+    duckdb::LogicalType type;  ///< The Parquet values are cast to it.
+};
+
+/// Runs DuckDB's Parquet reader on a private instance. Thread-safe.
+class SegmentReader {
+public:
+    /// At most `decoder_count` calls decode at a time; any number can wait for the object store.
+    explicit SegmentReader(uint32_t decoder_count);
+
+    /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore.
+    ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id);
+
+private:
+    void AcquireDecoder();
+    void ReleaseDecoder();
+
+    std::unique_ptr<duckdb::DuckDB> database_;
+    std::mutex mutex_;
+    std::condition_variable decoder_released_;
+    uint32_t free_decoder_count_;
+};
+
+}  // namespace splitplan
