@@ -1,5 +1,7 @@
 #include "scan/column_filter.hpp"
 
+#include <duckdb/common/error_data.hpp>
+
 #include <algorithm>
 
 namespace splitplan {
@@ -91,7 +93,7 @@ public:
         }
         IntegerVector values;
         column.ReadIntegers(selection, values);
-        index_.LookUpIntegers({&values, 1}, selection.count, buffer.data());
+        index_.LookUpIntegers({&values}, selection.count, buffer.data());
         return SelectMatches(buffer, selection.count, indexes);
     }
 
@@ -140,7 +142,14 @@ public:
             return index_ != nullptr ? FilterOutcome::kSomeRows : FilterOutcome::kNotApplicable;
         }
         const uint64_t code_count = entry_count + (column.HasNulls() ? 1 : 0);
-        EvaluateDictionary(column, code_count);
+        try {
+            EvaluateDictionary(column, code_count);
+        } catch (const duckdb::Exception& exception) {
+            if (index_ != nullptr || duckdb::Exception::InvalidatesDatabase(duckdb::ErrorData(exception).Type())) {
+                throw;
+            }
+            return FilterOutcome::kNotApplicable;  // Other operators can still remove every row with the failing value.
+        }
         if (matches_.empty()) {
             return FilterOutcome::kNoRows;
         }

@@ -18,13 +18,6 @@ enum class FilterOutcome : uint8_t {
     kNotApplicable,  ///< The filter is not evaluated for this encoding.
 };
 
-/// Consecutive rows that pass a filter.
-struct RowRun {
-    uint32_t begin = 0;
-    uint32_t end = 0;
-    uint32_t key_ordinal = 0;  ///< The ordinal of the rows' key, if the filter has a key index.
-};
-
 /// A filter throws for no value, so filters can run in any order. Not thread-safe.
 class ColumnFilter {
 public:
@@ -49,7 +42,8 @@ std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index, const duckd
 /// Writes kNoMatch for the rows of the one-column chunk that fail, and any other number for those that pass.
 using ValuePredicate = std::function<void(duckdb::DataChunk& values, uint32_t* results)>;
 
-/// Evaluates `predicate` once per dictionary entry and for NULL. Applies only to small dictionaries.
+/// Evaluates `predicate` once per dictionary entry and for NULL. Applies only to small dictionaries on which it does
+/// not throw.
 std::unique_ptr<ColumnFilter> CreateDictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate);
 
 }  // namespace splitplan

@@ -14,7 +14,8 @@ constexpr size_t kMinAbsentEntryCount = 1024;
 }  // namespace
 
 void EvictionPolicy::RecordAccess(const std::string& key) {
-    while (absent_entries_.size() > kMinAbsentEntryCount + (kAbsentEntriesPerResidentEntry * resident_entries_.size())) {
+    while (absent_entries_.size() >
+           kMinAbsentEntryCount + (kAbsentEntriesPerResidentEntry * resident_entries_.size())) {
         const std::string absent_key(absent_entries_.begin()->second);
         absent_entries_.erase(absent_entries_.begin());
         entries_.erase(absent_key);

@@ -148,6 +148,62 @@ void FillSequence(uint32_t first, size_t count, uint32_t* output) {
     }
 }
 
+size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* HWY_RESTRICT rows,
+                  uint32_t* HWY_RESTRICT key_ordinals) {
+    std::span<RowRun> remaining_runs = runs;
+    size_t row_count = 0;
+    for (; !remaining_runs.empty(); remaining_runs = remaining_runs.subspan(1)) {
+        const RowRun run = remaining_runs.front();
+        const size_t length = std::min<size_t>(run.end - run.begin, capacity - row_count);
+        for (size_t index = 0; index < length; index += simd::Lanes(kLanes)) {
+            simd::StoreU(simd::Iota(kLanes, static_cast<uint32_t>(run.begin + index)), kLanes,
+                         rows + row_count + index);
+            simd::StoreU(simd::Set(kLanes, run.key_ordinal), kLanes, key_ordinals + row_count + index);
+        }
+        row_count += length;
+        if (run.begin + length < run.end) {
+            remaining_runs.front().begin += length;
+            break;
+        }
+    }
+    runs = remaining_runs;
+    return row_count;
+}
+
+void CompactValues(std::span<const uint32_t> indexes, uint32_t* values) {
+    HWY_UNROLL(4)
+    for (size_t index = 0; index < indexes.size(); ++index) {
+        values[index] = values[indexes[index]];
+    }
+}
+
+void AppendDigits(std::span<const uint32_t> digits, uint32_t radix, uint32_t* HWY_RESTRICT numbers) {
+    for (size_t index = 0; index < digits.size(); ++index) {
+        numbers[index] = (numbers[index] * radix) + digits[index];
+    }
+}
+
+void AssignBuckets(const IntegerVector& integers, size_t count, FrameOfReference frame,
+                   uint32_t* HWY_RESTRICT buckets) {
+    // Below 2^52, a floating-point quotient never rounds up to the next integer. Integer division does not vectorize.
+    for (size_t index = 0; index < count; ++index) {
+        const int64_t distance = std::clamp<int64_t>(integers.values[index] - frame.base, 0,
+                                                     frame.DecodeValue(frame.null_code) - frame.base);
+        buckets[index] = static_cast<int32_t>(static_cast<double>(distance) / static_cast<double>(frame.step));
+    }
+    for (size_t index = 0; integers.has_null_flags && index < count; ++index) {
+        buckets[index] = integers.null_flags[index] != 0 ? frame.null_code : buckets[index];
+    }
+}
+
+uint64_t BoundMagnitudes(std::span<const int64_t> values) {
+    int64_t bits = 0;
+    for (const int64_t value : values) {
+        bits |= value ^ (value >> 63);
+    }
+    return bits;
+}
+
 }  // namespace
 }  // namespace splitplan::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -186,6 +242,29 @@ HWY_EXPORT(LookUpRanks);
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks) {
     HWY_DYNAMIC_DISPATCH(LookUpRanks)(keys, base, bitmap, ranks);
 }
+
+HWY_EXPORT(ExpandRuns);
+size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ordinals) {
+    return HWY_DYNAMIC_DISPATCH(ExpandRuns)(runs, capacity, rows, key_ordinals);
+}
+
+HWY_EXPORT(CompactValues);
+void CompactValues(std::span<const uint32_t> indexes, uint32_t* values) {
+    HWY_DYNAMIC_DISPATCH(CompactValues)(indexes, values);
+}
+
+HWY_EXPORT(AppendDigits);
+void AppendDigits(std::span<const uint32_t> digits, uint32_t radix, uint32_t* numbers) {
+    HWY_DYNAMIC_DISPATCH(AppendDigits)(digits, radix, numbers);
+}
+
+HWY_EXPORT(AssignBuckets);
+void AssignBuckets(const IntegerVector& integers, size_t count, FrameOfReference frame, uint32_t* buckets) {
+    HWY_DYNAMIC_DISPATCH(AssignBuckets)(integers, count, frame, buckets);
+}
+
+HWY_EXPORT(BoundMagnitudes);
+uint64_t BoundMagnitudes(std::span<const int64_t> values) { return HWY_DYNAMIC_DISPATCH(BoundMagnitudes)(values); }
 
 HWY_EXPORT(FillSequence);
 void FillSequence(uint32_t first, size_t count, uint32_t* output) {

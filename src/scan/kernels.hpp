@@ -18,6 +18,13 @@ struct RowSelection {
     bool has_null_row = false;   ///< A row can equal the column's row count, which reads as NULL.
 };
 
+/// Consecutive rows that pass a filter.
+struct RowRun {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    uint32_t key_ordinal = 0;  ///< The ordinal of the rows' key, if the filter has a key index.
+};
+
 /// Maps a code to the value `base + code * step`, modulo 2^64.
 struct FrameOfReference {
     int64_t base = 0;
@@ -58,6 +65,21 @@ size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, u
 
 /// Writes the rank of bit `key - base`, or kNoMatch if that bit is absent or clear. The last bit must be clear.
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks);
+
+/// Moves up to `capacity` rows from the front of `runs` to `rows`, with their key ordinals. Returns their count.
+size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ordinals);
+
+/// Sets `values[i]` to `values[indexes[i]]`. The indexes must ascend.
+void CompactValues(std::span<const uint32_t> indexes, uint32_t* values);
+
+/// Sets `numbers[i]` to `numbers[i] * radix + digits[i]`.
+void AppendDigits(std::span<const uint32_t> digits, uint32_t radix, uint32_t* numbers);
+
+/// Writes `(value - frame.base) / frame.step`, or `frame.null_code`. The differences must be below 2^52.
+void AssignBuckets(const IntegerVector& integers, size_t count, FrameOfReference frame, uint32_t* buckets);
+
+/// Returns a number that is at least the absolute value, minus 1, of each of `values`.
+uint64_t BoundMagnitudes(std::span<const int64_t> values);
 
 /// Writes `first`, `first + 1` and so on.
 void FillSequence(uint32_t first, size_t count, uint32_t* output);

@@ -88,17 +88,16 @@ bool KeyIndex::TryMeasureDomains(const InputRelation& input, const std::vector<u
     return domain_size < 0x1p63;
 }
 
-const IntegerVector& KeyIndex::PackKeys(std::span<const IntegerVector> keys, size_t row_count,
-                                        IntegerVector& buffer) const {
+const IntegerVector& KeyIndex::PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const {
     if (keys.size() == 1) {
-        return keys.front();
+        return *keys.front();
     }
     buffer.has_null_flags = true;
     std::fill_n(buffer.values.begin(), row_count, 0);
     std::fill_n(buffer.null_flags.begin(), row_count, 0);
     for (size_t column = 0; column < keys.size(); ++column) {
         const KeyDomain domain = domains_[column];
-        const IntegerVector& key = keys[column];
+        const IntegerVector& key = *keys[column];
         for (size_t index = 0; index < row_count; ++index) {
             const uint64_t digit = static_cast<uint64_t>(key.values[index]) - domain.minimum;
             buffer.values[index] = static_cast<int64_t>((buffer.values[index] * (domain.GetRange() + 1)) + digit);
@@ -116,10 +115,12 @@ std::vector<uint32_t> KeyIndex::IndexIntegers(const InputRelation& input, const 
     std::vector<IntegerVector> columns(key_columns.size());
     IntegerVector buffer;
     VisitKeyChunks(input, key_columns, [&](duckdb::DataChunk& keys, uint64_t first_row) {
+        IntegerColumns integer_keys;
         for (size_t column = 0; column < columns.size(); ++column) {
             WidenVector(keys.data[column], keys.size(), columns[column]);
+            integer_keys.push_back(&columns[column]);
         }
-        const IntegerVector& packed = PackKeys(columns, keys.size(), buffer);
+        const IntegerVector& packed = PackKeys(integer_keys, keys.size(), buffer);
         for (size_t index = 0; index < keys.size(); ++index) {
             if (!packed.IsNull(index)) {
                 packed_keys.push_back(packed.values[index]);
@@ -166,7 +167,7 @@ void KeyIndex::OrderEntries(const std::vector<uint32_t>& rows, const std::vector
     }
 }
 
-void KeyIndex::LookUpIntegers(std::span<const IntegerVector> keys, size_t row_count, uint32_t* ordinals) const {
+void KeyIndex::LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* ordinals) const {
     IntegerVector buffer;
     const IntegerVector& packed = PackKeys(keys, row_count, buffer);
     integer_keys_.LookUpKeys({packed.values.data(), row_count}, ordinals);

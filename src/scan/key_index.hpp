@@ -10,6 +10,8 @@ namespace splitplan {
 
 class InputRelation;
 
+using IntegerColumns = std::vector<const IntegerVector*>;
+
 /// Numbers the distinct non-NULL keys with *ordinals*, which ascend with the key for one integer column. The rows that
 /// have such a key, ordered by ordinal, are the index's *entries*. Immutable. Thread-safe.
 class KeyIndex {
@@ -21,7 +23,7 @@ public:
 
     /// If true, probe with LookUpIntegers; otherwise with LookUpVectors. Both write ordinals or kNoMatch.
     [[nodiscard]] bool HasIntegerKeys() const { return has_integer_keys_; }
-    void LookUpIntegers(std::span<const IntegerVector> keys, size_t row_count, uint32_t* ordinals) const;
+    void LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* ordinals) const;
     /// `keys` must have the types of the key columns.
     void LookUpVectors(duckdb::DataChunk& keys, uint32_t* ordinals) const;
     /// Requires one integer key column.
@@ -53,7 +55,7 @@ private:
     /// Sets `domains_`. Returns false if their product does not fit in 63 bits.
     bool TryMeasureDomains(const InputRelation& input, const std::vector<uint32_t>& key_columns);
     /// Returns one integer per row. It is NULL if a column is NULL or outside its domain.
-    const IntegerVector& PackKeys(std::span<const IntegerVector> keys, size_t row_count, IntegerVector& buffer) const;
+    const IntegerVector& PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const;
     void OrderEntries(const std::vector<uint32_t>& rows, const std::vector<uint32_t>& ordinals, size_t key_count);
 
     bool has_integer_keys_ = false;

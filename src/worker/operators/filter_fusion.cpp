@@ -1,0 +1,199 @@
+#include "worker/operators/filter_fusion.hpp"
+
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <set>
+
+namespace splitplan {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+
+/// The predicate `slot BETWEEN minimum AND maximum`.
+struct IntegerRange {
+    Slot slot = 0;
+    int64_t minimum = INT64_MIN;
+    int64_t maximum = INT64_MAX;
+};
+
+/// Returns nullopt unless `expression` is an integer-ordered constant that has a predecessor and a successor.
+std::optional<int64_t> MatchConstant(const Expression& expression) {
+    if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT ||
+        !IsIntegerOrdered(expression.return_type)) {
+        return std::nullopt;
+    }
+    duckdb::Vector constant(expression.Cast<duckdb::BoundConstantExpression>().value);
+    IntegerVector integers;
+    WidenVector(constant, 1, integers);
+    const int64_t value = integers.values[0];
+    return integers.IsNull(0) || value == INT64_MIN || value == INT64_MAX ? std::nullopt : std::optional(value);
+}
+
+std::optional<IntegerRange> MatchNotNull(const Expression& expression) {
+    const Expression& operand = SkipWideningCasts(expression);
+    if (operand.GetExpressionClass() != ExpressionClass::BOUND_REF || !IsIntegerOrdered(operand.return_type)) {
+        return std::nullopt;
+    }
+    return IntegerRange{.slot = operand.Cast<duckdb::BoundReferenceExpression>().index};
+}
+
+std::optional<IntegerRange> MatchComparison(const Expression& left, duckdb::ExpressionType comparison,
+                                            const Expression& right) {
+    const auto range = MatchNotNull(left);
+    const auto constant = MatchConstant(right);
+    if (!range || !constant) {
+        return std::nullopt;
+    }
+    switch (comparison) {
+        case duckdb::ExpressionType::COMPARE_EQUAL:
+            return IntegerRange{.slot = range->slot, .minimum = *constant, .maximum = *constant};
+        case duckdb::ExpressionType::COMPARE_LESSTHAN:
+            return IntegerRange{.slot = range->slot, .maximum = *constant - 1};
+        case duckdb::ExpressionType::COMPARE_LESSTHANOREQUALTO:
+            return IntegerRange{.slot = range->slot, .maximum = *constant};
+        case duckdb::ExpressionType::COMPARE_GREATERTHAN:
+            return IntegerRange{.slot = range->slot, .minimum = *constant + 1};
+        case duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO:
+            return IntegerRange{.slot = range->slot, .minimum = *constant};
+        default:
+            return std::nullopt;
+    }
+}
+
+std::optional<IntegerRange> MatchRange(const Expression& predicate) {
+    const auto type = predicate.GetExpressionType();
+    if (type == duckdb::ExpressionType::OPERATOR_IS_NOT_NULL) {
+        return MatchNotNull(*predicate.Cast<duckdb::BoundOperatorExpression>().children[0]);
+    }
+    if (predicate.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON) {
+        const auto& comparison = predicate.Cast<duckdb::BoundComparisonExpression>();
+        const auto range = MatchComparison(*comparison.left, type, *comparison.right);
+        return range ? range
+                     : MatchComparison(*comparison.right, duckdb::FlipComparisonExpression(type), *comparison.left);
+    }
+    if (predicate.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN) {
+        const auto& between = predicate.Cast<duckdb::BoundBetweenExpression>();
+        const auto range = MatchNotNull(*between.input);
+        const auto lower = MatchConstant(*between.lower);
+        const auto upper = MatchConstant(*between.upper);
+        if (range && lower && upper) {
+            return IntegerRange{.slot = range->slot,
+                                .minimum = *lower + (between.lower_inclusive ? 0 : 1),
+                                .maximum = *upper - (between.upper_inclusive ? 0 : 1)};
+        }
+    }
+    return std::nullopt;
+}
+
+/// An expression with the executor that refers to it.
+struct PredicateExecutor {
+    PredicateExecutor(duckdb::ClientContext& context, duckdb::unique_ptr<Expression> predicate)
+        : expression(std::move(predicate)), executor(context, *expression) {}
+
+    size_t SelectRows(duckdb::DataChunk& arguments, uint32_t* indexes) {
+        duckdb::SelectionVector selection(indexes);
+        const size_t count = executor.SelectExpression(arguments, selection);
+        if (!std::is_sorted(indexes, indexes + count)) {
+            std::sort(indexes, indexes + count);  // A disjunction can yield the matches of each operand in turn.
+        }
+        return count;
+    }
+
+    duckdb::unique_ptr<Expression> expression;
+    duckdb::ExpressionExecutor executor;
+};
+
+const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+    std::set<Slot> slots;
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
+        predicate, [&](duckdb::BoundReferenceExpression& reference, duckdb::unique_ptr<Expression>& /*owner*/) {
+            slots.insert(std::exchange(reference.index, 0));
+        });
+    if (slots.size() != 1 || !pipeline.IsScannedColumn(*slots.begin())) {
+        return nullptr;
+    }
+    const duckdb::LogicalType& type = pipeline.GetBatch().GetType(*slots.begin());
+    if (type.InternalType() != duckdb::PhysicalType::VARCHAR) {
+        return nullptr;
+    }
+    const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
+    const auto test_values = [executor](duckdb::DataChunk& values, uint32_t* results) {
+        VectorArray<uint32_t> indexes;
+        std::fill_n(results, values.size(), kNoMatch);
+        for (const uint32_t index : std::span(indexes.data(), executor->SelectRows(values, indexes.data()))) {
+            results[index] = 0;
+        }
+    };
+    return &pipeline.GetSelector().AddFilter(*slots.begin(), CreateDictionaryFilter(type, test_values));
+}
+
+/// Returns the filter's outcome for the current row group, or nullptr if `predicate` has no encoded form.
+const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expression& predicate) {
+    if (!pipeline.GetTask().options.use_encoded_filters) {
+        return nullptr;
+    }
+    if (const auto range = MatchRange(predicate); range && pipeline.IsScannedColumn(range->slot)) {
+        return &pipeline.GetSelector().AddFilter(range->slot, CreateRangeFilter(range->minimum, range->maximum));
+    }
+    return TryAddDictionaryFilter(pipeline, predicate.Copy());
+}
+
+/// Returns a filter that passes at least the timestamps on the ascending `dates`.
+std::unique_ptr<ColumnFilter> CreateTimestampFilter(std::span<const int64_t> dates) {
+    constexpr int64_t kMicrosecondsPerDay = duckdb::Interval::MICROS_PER_DAY;
+    constexpr int64_t kMaxDay = INT64_MAX / kMicrosecondsPerDay;
+    if (dates.empty()) {
+        return CreateRangeFilter(1, 0);
+    }
+    const auto is_in_range = [](int64_t day) { return std::abs(day) < kMaxDay; };
+    return CreateRangeFilter(is_in_range(dates.front()) ? dates.front() * kMicrosecondsPerDay : INT64_MIN,
+                             is_in_range(dates.back()) ? ((dates.back() + 1) * kMicrosecondsPerDay) - 1 : INT64_MAX);
+}
+
+void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input, uint32_t key_column) {
+    const duckdb::LogicalType& column_type = pipeline.GetBatch().GetType(slot);
+    const duckdb::LogicalType& key_type = input.GetTypes()[key_column];
+    const auto is_integer = [](const duckdb::LogicalType& type) { return type.IsIntegral() && IsIntegerOrdered(type); };
+    if ((column_type == key_type && KeyIndex::SupportsType(key_type)) ||
+        (is_integer(column_type) && is_integer(key_type))) {
+        pipeline.GetSelector().AddKeyFilter(slot, input.GetKeyIndex({key_column}));
+    } else if (column_type.id() == duckdb::LogicalTypeId::TIMESTAMP && key_type.id() == duckdb::LogicalTypeId::DATE) {
+        const auto dates = input.GetKeyIndex({key_column}).GetIntegerKeys().GetSortedKeys();
+        pipeline.GetSelector().AddFilter(slot, CreateTimestampFilter(dates));
+    }
+}
+
+}  // namespace
+
+void FuseKeyFilters(ScanPipeline& pipeline) {
+    const ScanTask& task = pipeline.GetTask();
+    for (const proto::KeyFilter& filter : task.scan.key_filters()) {
+        const auto input = task.inputs.find(filter.input_id());
+        const auto slot = pipeline.FindScannedColumn(filter.column_id());
+        if (task.options.use_key_filters && input != task.inputs.end() && slot) {
+            FuseKeyFilter(pipeline, *slot, *input->second, filter.input_column_index());
+        }
+    }
+}
+
+void FusePredicate(ScanPipeline& pipeline, const Expression& predicate) {
+    if (predicate.GetExpressionType() == duckdb::ExpressionType::CONJUNCTION_AND) {
+        for (const auto& operand : predicate.Cast<duckdb::BoundConjunctionExpression>().children) {
+            FusePredicate(pipeline, *operand);
+        }
+        return;
+    }
+    const auto executor =
+        std::make_shared<PredicateExecutor>(pipeline.GetContext(), pipeline.ResolveExpression(predicate));
+    const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *executor->expression);
+    pipeline.AddPredicate([executor, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
+        if (outcome != nullptr && *outcome != FilterOutcome::kNotApplicable) {
+            return batch.GetRowCount();
+        }
+        return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
+    });
+}
+
+}  // namespace splitplan

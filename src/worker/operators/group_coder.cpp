@@ -1,0 +1,142 @@
+#include "worker/operators/group_coder.hpp"
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <optional>
+
+namespace splitplan {
+namespace {
+
+using duckdb::ExpressionClass;
+
+int64_t GetDatePartMicroseconds(const std::string& part_name) {
+    using enum duckdb::DatePartSpecifier;
+    auto part = INVALID;
+    duckdb::TryGetDatePartSpecifier(part_name, part);
+    switch (part) {
+        case YEAR:
+        case ISOYEAR:
+        case QUARTER:
+        case MONTH:
+        case WEEK:
+        case YEARWEEK:
+        case DAY:
+        case DOW:
+        case ISODOW:
+        case DOY:
+            return duckdb::Interval::MICROS_PER_DAY;
+        case HOUR:
+            return duckdb::Interval::MICROS_PER_HOUR;
+        case MINUTE:
+            return duckdb::Interval::MICROS_PER_MINUTE;
+        default:
+            return 0;
+    }
+}
+
+/// Returns the length of the aligned intervals of a TIMESTAMP argument within which `expression` is constant, or 0.
+int64_t GetBucketMicroseconds(const duckdb::Expression& expression) {
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+        return expression.return_type.id() == duckdb::LogicalTypeId::DATE ? duckdb::Interval::MICROS_PER_DAY : 0;
+    }
+    if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) {
+        return 0;
+    }
+    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    if (call.children.size() == 1) {
+        return GetDatePartMicroseconds(call.function.name);
+    }
+    if ((call.function.name == "date_trunc" || call.function.name == "date_part") &&
+        call.children[0]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {
+        return GetDatePartMicroseconds(call.children[0]->Cast<duckdb::BoundConstantExpression>().value.ToString());
+    }
+    return 0;
+}
+
+/// Returns the frame whose codes are the buckets of `column`, or nullopt if AssignBuckets cannot compute them.
+std::optional<FrameOfReference> MakeBucketFrame(const EncodedColumn& column, int64_t bucket_microseconds) {
+    constexpr int64_t kMaxMagnitude = int64_t{1} << 61;  // Excludes the infinities.
+    constexpr int64_t kMaxRange = int64_t{1} << 51;
+    const FrameOfReference& frame = column.GetFrame();
+    const int64_t maximum = frame.DecodeValue(std::max<uint64_t>(frame.null_code, 1) - 1);
+    if (column.GetEncoding() != ColumnEncoding::kFrameOfReference || frame.base < -kMaxMagnitude ||
+        maximum > kMaxMagnitude || maximum - frame.base > kMaxRange) {
+        return std::nullopt;
+    }
+    const int64_t base =
+        frame.base - (((frame.base % bucket_microseconds) + bucket_microseconds) % bucket_microseconds);
+    return FrameOfReference{.base = base,
+                            .step = static_cast<uint64_t>(bucket_microseconds),
+                            .null_code = static_cast<uint64_t>((maximum - base) / bucket_microseconds) + 1};
+}
+
+}  // namespace
+
+GroupCoder::GroupCoder(ScanBatch& batch, const std::vector<Slot>& group_slots) : batch_(batch) {
+    for (const Slot slot : group_slots) {
+        AddColumnDimensions(slot);
+    }
+}
+
+void GroupCoder::AddColumnDimensions(Slot slot) {
+    if (batch_.GetExpression(slot) == nullptr) {
+        dimensions_.insert({.slot = slot});
+    } else if (visited_slots_.insert(slot).second) {
+        AddExpressionDimensions(*batch_.GetExpression(slot));
+    }
+}
+
+void GroupCoder::AddExpressionDimensions(const duckdb::Expression& expression) {
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const duckdb::Expression& child) {
+        if (child.GetExpressionClass() != ExpressionClass::BOUND_REF) {
+            AddExpressionDimensions(child);
+            return;
+        }
+        const Slot slot = child.Cast<duckdb::BoundReferenceExpression>().index;
+        if (child.return_type.id() == duckdb::LogicalTypeId::TIMESTAMP && batch_.GetExpression(slot) == nullptr) {
+            dimensions_.insert({.slot = slot, .bucket_microseconds = GetBucketMicroseconds(expression)});
+        } else {
+            AddColumnDimensions(slot);
+        }
+    });
+}
+
+uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
+    frames_.clear();
+    uint64_t cell_count = 1;
+    for (const Dimension& dimension : dimensions_) {
+        const EncodedColumn& column = batch_.GetStorage(dimension.slot);
+        std::optional<FrameOfReference> frame;
+        if (dimension.bucket_microseconds > 0) {
+            frame = MakeBucketFrame(column, dimension.bucket_microseconds);
+        } else if (column.HasNarrowCodes()) {
+            frame = column.GetFrame();
+        }
+        if (!frame || cell_count * (frame->null_code + 1) > max_cell_count) {
+            return 0;
+        }
+        cell_count *= frame->null_code + 1;
+        frames_.push_back(*frame);
+    }
+    return cell_count;
+}
+
+void GroupCoder::ComputeCells(uint32_t* cells) {
+    const size_t row_count = batch_.GetRowCount();
+    alignas(64) VectorArray<uint32_t> codes;
+    auto frame = frames_.begin();
+    for (const Dimension& dimension : dimensions_) {
+        if (dimension.bucket_microseconds > 0) {
+            AssignBuckets(batch_.GetIntegers(dimension.slot), row_count, *frame, codes.data());
+        } else {
+            UnpackCodes(batch_.GetStorage(dimension.slot).GetCodes(), batch_.GetSelection(dimension.slot),
+                        codes.data());
+        }
+        AppendDigits({codes.data(), row_count}, frame->null_code + 1, cells);
+        ++frame;
+    }
+}
+
+}  // namespace splitplan

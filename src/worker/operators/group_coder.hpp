@@ -1,0 +1,39 @@
+// Assigns small integers to the groups of a row group without decoding or hashing their values.
+#pragma once
+
+#include <set>
+
+#include "worker/operators/scan_batch.hpp"
+
+namespace splitplan {
+
+/// A *cell* is a combination of the codes of the stored columns that the group expressions read. Rows of one cell
+/// belong to one group; a group can have several cells. Not thread-safe.
+class GroupCoder {
+public:
+    GroupCoder(ScanBatch& batch, const std::vector<Slot>& group_slots);
+
+    /// Returns the cell count of the current row group, or 0 if it exceeds `max_cell_count`.
+    uint64_t BindRowGroup(uint64_t max_cell_count);
+    /// For each row of the batch, multiplies its element of `cells` by the cell count and adds its cell.
+    void ComputeCells(uint32_t* cells);
+
+private:
+    /// A stored column, or for a positive `bucket_microseconds` the interval that its timestamp lies in.
+    struct Dimension {
+        Slot slot = 0;
+        int64_t bucket_microseconds = 0;
+
+        auto operator<=>(const Dimension&) const = default;
+    };
+
+    void AddColumnDimensions(Slot slot);
+    void AddExpressionDimensions(const duckdb::Expression& expression);
+
+    ScanBatch& batch_;
+    std::set<Slot> visited_slots_;
+    std::set<Dimension> dimensions_;
+    std::vector<FrameOfReference> frames_;  ///< Parallel to `dimensions_`.
+};
+
+}  // namespace splitplan

@@ -1,0 +1,175 @@
+#include "worker/operators/join_fusion.hpp"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_comparison_expression.hpp>
+
+#include <algorithm>
+
+#include "worker/operators/filter_fusion.hpp"
+#include "worker/operators/lookup_join.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ExpressionType;
+using duckdb::JoinType;
+
+/// A subplan that yields columns of an in-memory input.
+struct BuildSide {
+    const InputRelation* input = nullptr;
+    duckdb::column_binding_map_t<uint32_t> column_indexes;
+
+    [[nodiscard]] std::optional<uint32_t> FindColumn(const duckdb::Expression& expression) const {
+        if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) {
+            return std::nullopt;
+        }
+        return column_indexes.at(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+    }
+};
+
+std::optional<BuildSide> MatchBuildSide(const ScanTask& task, duckdb::LogicalOperator& plan) {
+    const auto bindings = plan.GetColumnBindings();
+    if (const auto* leaf = dynamic_cast<const LogicalInput*>(&plan)) {
+        const auto input = task.inputs.find(leaf->input_id);
+        if (input == task.inputs.end() || input->second->GetTypes() != leaf->column_types) {
+            return std::nullopt;
+        }
+        BuildSide build_side{.input = input->second.get()};
+        for (uint32_t index = 0; index < bindings.size(); ++index) {
+            build_side.column_indexes[bindings[index]] = index;
+        }
+        return build_side;
+    }
+    if (plan.type != duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
+        return std::nullopt;
+    }
+    auto build_side = MatchBuildSide(task, *plan.children[0]);
+    for (size_t index = 0; build_side && index < bindings.size(); ++index) {
+        const auto column_index = build_side->FindColumn(*plan.expressions[index]);
+        if (!column_index) {
+            return std::nullopt;
+        }
+        build_side->column_indexes[bindings[index]] = *column_index;
+    }
+    return build_side;
+}
+
+/// Returns the type of the equivalent join that has the scan on the left, or INVALID if its result depends on more
+/// than one scanned row at a time.
+JoinType GetProbeJoinType(JoinType join_type, size_t scan_child_index) {
+    switch (join_type) {
+        case JoinType::INNER:
+            return join_type;
+        case JoinType::LEFT:
+        case JoinType::SEMI:
+        case JoinType::ANTI:
+        case JoinType::MARK:
+            return scan_child_index == 0 ? join_type : JoinType::INVALID;
+        case JoinType::RIGHT:
+        case JoinType::RIGHT_SEMI:
+        case JoinType::RIGHT_ANTI:
+            return scan_child_index == 1 ? duckdb::InverseJoinType(join_type) : JoinType::INVALID;
+        default:
+            return JoinType::INVALID;
+    }
+}
+
+struct JoinKeys {
+    std::vector<const duckdb::Expression*> probe_expressions;
+    std::vector<uint32_t> build_columns;
+    bool matches_nulls = false;
+    bool has_build_casts = false;  ///< Only an index with integer keys can be probed with a wider type.
+    std::vector<duckdb::unique_ptr<duckdb::Expression>> residual_predicates;
+};
+
+JoinKeys SplitConditions(const duckdb::LogicalComparisonJoin& join, size_t scan_child_index,
+                         const BuildSide& build_side) {
+    JoinKeys keys;
+    for (const duckdb::JoinCondition& condition : join.conditions) {
+        const duckdb::Expression& probe_expression = scan_child_index == 0 ? *condition.left : *condition.right;
+        const duckdb::Expression& build_expression =
+            SkipWideningCasts(scan_child_index == 0 ? *condition.right : *condition.left);
+        const auto build_column = build_side.FindColumn(build_expression);
+        const bool matches_nulls = condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+        if (build_column && KeyIndex::SupportsType(build_expression.return_type) &&
+            (matches_nulls || condition.comparison == ExpressionType::COMPARE_EQUAL)) {
+            keys.probe_expressions.push_back(&probe_expression);
+            keys.build_columns.push_back(*build_column);
+            keys.matches_nulls |= matches_nulls;
+            keys.has_build_casts |= build_expression.return_type != probe_expression.return_type;
+        } else {
+            keys.residual_predicates.push_back(duckdb::make_uniq<duckdb::BoundComparisonExpression>(
+                condition.comparison, condition.left->Copy(), condition.right->Copy()));
+        }
+    }
+    return keys;
+}
+
+bool HasVolatileCondition(const duckdb::LogicalComparisonJoin& join) {
+    return std::ranges::any_of(join.conditions, [](const duckdb::JoinCondition& condition) {
+        return condition.left->IsVolatile() || condition.right->IsVolatile();
+    });
+}
+
+/// Returns nullptr if a lookup on `keys` cannot compute a join of `join_type`.
+const KeyIndex* FindJoinIndex(JoinType join_type, const JoinKeys& keys, const InputRelation& input) {
+    if (keys.build_columns.empty() || (join_type != JoinType::INNER && !keys.residual_predicates.empty()) ||
+        (join_type == JoinType::MARK && (keys.build_columns.size() > 1 || keys.matches_nulls))) {
+        return nullptr;
+    }
+    const KeyIndex& index = input.GetKeyIndex(keys.build_columns);
+    const bool is_inexact =
+        (keys.matches_nulls && index.HasNullKeys()) || (keys.has_build_casts && !index.HasIntegerKeys());
+    return is_inexact ? nullptr : &index;
+}
+
+JoinProbe CreateProbe(ScanPipeline& pipeline, JoinType join_type, const JoinKeys& keys, const KeyIndex& index) {
+    std::vector<Slot> key_slots;
+    for (const duckdb::Expression* expression : keys.probe_expressions) {
+        const Slot slot = pipeline.AddExpression(*expression);
+        key_slots.push_back(index.HasIntegerKeys() ? pipeline.GetBatch().GetUncastSlot(slot) : slot);
+    }
+    if ((join_type == JoinType::INNER || join_type == JoinType::SEMI) && key_slots.size() == 1 &&
+        pipeline.IsScannedColumn(key_slots[0])) {
+        pipeline.GetSelector().AddKeyFilter(key_slots[0], index);
+    }
+    return {pipeline, index, std::move(key_slots)};
+}
+
+}  // namespace
+
+bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, size_t scan_child_index) {
+    const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
+    const auto build_side = MatchBuildSide(pipeline.GetTask(), *join.children[1 - scan_child_index]);
+    if (!pipeline.GetTask().options.use_lookup_joins || join_type == JoinType::INVALID || !build_side ||
+        join.predicate || !join.mark_types.empty() || HasVolatileCondition(join)) {
+        return false;
+    }
+    const InputRelation& input = *build_side->input;
+    const JoinKeys keys = SplitConditions(join, scan_child_index, *build_side);
+    const KeyIndex* index = FindJoinIndex(join_type, keys, input);
+    if (index == nullptr) {
+        return false;
+    }
+
+    const JoinProbe probe = CreateProbe(pipeline, join_type, keys, *index);
+    if (join_type == JoinType::MARK) {
+        pipeline.BindColumn({join.mark_index, 0}, probe.AddMarkJoin());
+    } else if (join_type == JoinType::SEMI || join_type == JoinType::ANTI) {
+        probe.AddFilteringJoin(/*keeps_unmatched_rows=*/join_type == JoinType::ANTI);
+    } else {
+        const size_t source_index = probe.AddMatchingJoin(/*keeps_unmatched_rows=*/join_type == JoinType::LEFT);
+        for (const auto& [binding, column_index] : build_side->column_indexes) {
+            const auto load_storage =
+                std::bind_front(&InputRelation::GetIndexedColumn, &input, keys.build_columns, column_index);
+            pipeline.BindColumn(binding, pipeline.GetBatch().AddStoredColumn(input.GetTypes()[column_index],
+                                                                             source_index, load_storage));
+        }
+    }
+    for (const auto& predicate : keys.residual_predicates) {
+        FusePredicate(pipeline, *predicate);
+    }
+    return true;
+}
+
+}  // namespace splitplan

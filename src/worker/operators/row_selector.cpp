@@ -1,0 +1,111 @@
+#include "worker/operators/row_selector.hpp"
+
+#include <algorithm>
+
+namespace splitplan {
+namespace {
+
+/// `rows` must ascend.
+bool IsContiguous(const uint32_t* rows, size_t count) { return count > 0 && rows[count - 1] - rows[0] == count - 1; }
+
+}  // namespace
+
+RowSelector::RowSelector(ScanBatch& batch, ScanTask& task) : batch_(batch), task_(task) {
+    batch.AddSource(/*has_null_row=*/false);  // kRowGroupSource
+    batch.AddSource(/*has_null_row=*/false);  // kKeyOrdinalSource
+}
+
+const FilterOutcome& RowSelector::AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter) {
+    filters_.push_back({.slot = slot, .predicate = std::move(filter)});
+    return filters_.back().outcome;
+}
+
+void RowSelector::AddKeyFilter(Slot slot, const KeyIndex& index) {
+    if (task_.options.use_key_filters &&
+        std::ranges::none_of(filters_, [&](const Filter& filter) { return filter.IsKeyFilter(slot, index); })) {
+        AddFilter(slot, CreateKeyFilter(index, batch_.GetType(slot)));
+    }
+}
+
+const uint32_t* RowSelector::FindKeyOrdinals(Slot slot, const KeyIndex& index) const {
+    return run_filter_ != nullptr && run_filter_->IsKeyFilter(slot, index) ? batch_.GetRows(kKeyOrdinalSource)
+                                                                           : nullptr;
+}
+
+void RowSelector::SelectRuns(uint32_t row_count) {
+    active_filters_.clear();
+    run_filter_ = nullptr;
+    remaining_runs_ = {};
+    for (Filter& filter : filters_) {
+        filter.outcome = filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
+        if (filter.outcome == FilterOutcome::kNoRows) {
+            return;
+        }
+        if (filter.outcome == FilterOutcome::kSomeRows) {
+            active_filters_.push_back(&filter);
+        }
+    }
+    runs_ = {{.begin = 0, .end = row_count}};
+    if (task_.options.use_run_index) {
+        ChooseRunFilter();
+    }
+    remaining_runs_ = runs_;
+}
+
+void RowSelector::ChooseRunFilter() {
+    uint64_t minimum_row_count = UINT64_MAX;
+    for (const Filter* filter : active_filters_) {
+        const EncodedColumn& column = batch_.GetStorage(filter->slot);
+        candidate_runs_.clear();
+        if (!column.HasRunIndex() || !filter->predicate->TryFindRuns(column, candidate_runs_)) {
+            continue;
+        }
+        uint64_t row_count = 0;
+        for (const RowRun& run : candidate_runs_) {
+            row_count += run.end - run.begin;
+        }
+        if (row_count < minimum_row_count) {
+            minimum_row_count = row_count;
+            run_filter_ = filter;
+            runs_.swap(candidate_runs_);
+        }
+    }
+    std::erase(active_filters_, run_filter_);
+}
+
+bool RowSelector::ReadBatch() {
+    uint32_t* rows = batch_.GetRows(kRowGroupSource);
+    size_t row_count = 0;
+    while (row_count < kVectorSize / 2 && !remaining_runs_.empty()) {
+        task_.yield_cpu();
+        const size_t candidate_count = ExpandRuns(remaining_runs_, kVectorSize - row_count, rows + row_count,
+                                                  batch_.GetRows(kKeyOrdinalSource) + row_count);
+        row_count += FilterCandidates(row_count, candidate_count);
+    }
+    batch_.SetRowCount(row_count, IsContiguous(rows, row_count));
+    return row_count > 0;
+}
+
+size_t RowSelector::FilterCandidates(size_t first_index, size_t count) {
+    uint32_t* rows = batch_.GetRows(kRowGroupSource) + first_index;
+    VectorArray<uint32_t> indexes;
+    std::ranges::sort(active_filters_, {}, &Filter::GetPassRate);
+    for (Filter* filter : active_filters_) {
+        if (count == 0) {
+            break;
+        }
+        const RowSelection selection{.rows = rows, .count = count, .is_contiguous = IsContiguous(rows, count)};
+        count = filter->predicate->SelectRows(batch_.GetStorage(filter->slot), selection, indexes.data());
+        filter->tested_row_count += static_cast<double>(selection.count);
+        filter->passed_row_count += static_cast<double>(count);
+        if (count < selection.count) {
+            CompactValues({indexes.data(), count}, rows);
+            if (run_filter_ != nullptr) {
+                CompactValues({indexes.data(), count}, batch_.GetRows(kKeyOrdinalSource) + first_index);
+            }
+        }
+    }
+    return count;
+}
+
+}  // namespace splitplan

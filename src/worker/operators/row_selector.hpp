@@ -1,0 +1,62 @@
+// The first step of a fused scan: finds the rows of a row group that pass the filters on encoded columns.
+#pragma once
+
+#include "scan/column_filter.hpp"
+#include "worker/operators/scan_batch.hpp"
+#include "worker/operators/scan_step.hpp"
+#include "worker/operators/scan_task.hpp"
+
+namespace splitplan {
+
+/// The filter that selects the fewest rows through a run index supplies the candidates. The others test them, in
+/// ascending order of their observed pass rates. Not thread-safe.
+class RowSelector final : public ScanStep {
+public:
+    /// The source of `batch` that holds the row numbers within the row group.
+    static constexpr size_t kRowGroupSource = 0;
+
+    /// `batch` must have no sources.
+    RowSelector(ScanBatch& batch, ScanTask& task);
+
+    /// `slot` must be a scanned column. The result holds the filter's outcome for the current row group.
+    const FilterOutcome& AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter);
+    /// Has no effect if the same filter has been added.
+    void AddKeyFilter(Slot slot, const KeyIndex& index);
+    /// Returns the ordinal in `index` of `slot` for each row of the batch, or nullptr if they are unknown.
+    [[nodiscard]] const uint32_t* FindKeyOrdinals(Slot slot, const KeyIndex& index) const;
+
+    /// Takes the place of StartRowGroup.
+    void SelectRuns(uint32_t row_count);
+    bool ReadBatch() override;
+
+private:
+    static constexpr size_t kKeyOrdinalSource = 1;
+
+    struct Filter {
+        Slot slot = 0;
+        std::unique_ptr<ColumnFilter> predicate;
+        FilterOutcome outcome = FilterOutcome::kNotApplicable;
+        double tested_row_count = 1;
+        double passed_row_count = 0;
+
+        [[nodiscard]] double GetPassRate() const { return passed_row_count / tested_row_count; }
+        [[nodiscard]] bool IsKeyFilter(Slot key_slot, const KeyIndex& index) const {
+            return slot == key_slot && predicate->GetKeyIndex() == &index;
+        }
+    };
+
+    void ChooseRunFilter();
+    /// Removes the failing rows among the `count` rows from `first_index` of the batch. Returns the remaining count.
+    size_t FilterCandidates(size_t first_index, size_t count);
+
+    ScanBatch& batch_;
+    ScanTask& task_;
+    std::deque<Filter> filters_;
+    std::vector<Filter*> active_filters_;
+    const Filter* run_filter_ = nullptr;
+    std::vector<RowRun> runs_;
+    std::vector<RowRun> candidate_runs_;
+    std::span<RowRun> remaining_runs_;
+};
+
+}  // namespace splitplan

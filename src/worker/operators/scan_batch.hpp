@@ -1,0 +1,94 @@
+// The rows that flow through a fused scan, held as row numbers. Values are decoded only when a step asks for them.
+#pragma once
+
+#include <duckdb/common/types/vector_cache.hpp>
+#include <duckdb/execution/expression_executor.hpp>
+
+#include <deque>
+
+#include "scan/encoded_column.hpp"
+
+namespace splitplan {
+
+/// Identifies a column of a ScanBatch. Expressions refer to it with a BoundReferenceExpression.
+using Slot = size_t;
+
+/// Returns the operand of the casts at the root of `expression` that preserve every integer.
+const duckdb::Expression& SkipWideningCasts(const duckdb::Expression& expression);
+
+/// A row of the batch is one row number in each *source*: the scanned row group and the index of each join. A column is
+/// either stored in a source or computed from other columns. Its values are cached until the rows change.
+/// Not thread-safe.
+class ScanBatch {
+public:
+    using StorageLoader = std::function<std::shared_ptr<const EncodedColumn>()>;
+
+    explicit ScanBatch(duckdb::ClientContext& context) : context_(context) {}
+
+    /// Returns the index of the new source. See RowSelection for `has_null_row`.
+    size_t AddSource(bool has_null_row);
+    /// `load_storage` runs when the column is first read, unless SetStorage has been called.
+    Slot AddStoredColumn(const duckdb::LogicalType& type, size_t source_index, StorageLoader load_storage = {});
+    /// `expression` must not be volatile, because it can be evaluated more than once for a row.
+    Slot AddComputedColumn(duckdb::unique_ptr<duckdb::Expression> expression);
+    /// Adds a column that a step fills through OverwriteVector.
+    Slot AddColumn(const duckdb::LogicalType& type);
+
+    void SetStorage(Slot slot, std::shared_ptr<const EncodedColumn> storage) {
+        columns_[slot].storage = std::move(storage);
+    }
+    const EncodedColumn& GetStorage(Slot slot);
+    /// Returns nullptr unless the column is computed.
+    [[nodiscard]] const duckdb::Expression* GetExpression(Slot slot) const { return columns_[slot].expression.get(); }
+    [[nodiscard]] const duckdb::LogicalType& GetType(Slot slot) const { return columns_[slot].type; }
+    /// Returns the column of which `slot` is a widening integer cast, or `slot`.
+    [[nodiscard]] Slot GetUncastSlot(Slot slot) const { return columns_[slot].uncast_slot; }
+
+    [[nodiscard]] size_t GetRowCount() const { return row_count_; }
+    [[nodiscard]] size_t GetSourceCount() const { return sources_.size(); }
+    /// After writing row numbers, call SetRowCount unless no column of the source has been read since the last call.
+    [[nodiscard]] uint32_t* GetRows(size_t source_index) { return sources_[source_index].rows.data(); }
+    [[nodiscard]] RowSelection GetSelection(Slot stored_slot) const;
+    /// Discards all cached values. `is_contiguous` describes the first source.
+    void SetRowCount(size_t row_count, bool is_contiguous = false);
+    /// Keeps the rows at the ascending `indexes`.
+    void KeepRows(std::span<const uint32_t> indexes);
+
+    duckdb::Vector& GetVector(Slot slot);
+    /// Requires a word type.
+    const IntegerVector& GetIntegers(Slot slot);
+    /// Returns an empty flat vector whose content becomes the column's values for the current rows.
+    duckdb::Vector& OverwriteVector(Slot slot);
+    /// Returns a chunk, indexed by slot, in which the columns that `expression` refers to are current.
+    duckdb::DataChunk& GetArguments(const duckdb::Expression& expression);
+
+private:
+    struct Source {
+        alignas(64) VectorArray<uint32_t> rows{};
+        bool has_null_row = false;
+    };
+
+    struct Column {
+        duckdb::LogicalType type;
+        Slot uncast_slot = 0;
+        size_t source_index = 0;
+        StorageLoader load_storage;
+        std::shared_ptr<const EncodedColumn> storage;
+        duckdb::unique_ptr<duckdb::Expression> expression;
+        std::unique_ptr<duckdb::ExpressionExecutor> executor;
+        std::unique_ptr<duckdb::VectorCache> vector_buffer;
+        std::unique_ptr<IntegerVector> integers;
+        uint64_t vector_version = 0;
+        uint64_t integers_version = 0;
+    };
+
+    duckdb::ClientContext& context_;
+    std::deque<Source> sources_;
+    std::deque<Column> columns_;
+    duckdb::DataChunk vectors_;
+    size_t row_count_ = 0;
+    bool is_contiguous_ = false;
+    uint64_t version_ = 1;  ///< Incremented whenever the rows change.
+};
+
+}  // namespace splitplan

@@ -1,0 +1,134 @@
+#include "worker/operators/scan_binding.hpp"
+
+#include <duckdb/planner/operator/logical_distinct.hpp>
+
+#include "base/error.hpp"
+#include "worker/input_source.hpp"
+#include "worker/operators/aggregate_fusion.hpp"
+#include "worker/operators/dense_aggregate.hpp"
+#include "worker/operators/filter_fusion.hpp"
+#include "worker/operators/join_fusion.hpp"
+#include "worker/operators/top_n_threshold.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+using PlanPointer = duckdb::unique_ptr<LogicalOperator>;
+using Bindings = duckdb::vector<duckdb::ColumnBinding>;
+
+/// Returns the operators from the scan up to `plan`, or none if `plan` has no scan.
+std::vector<PlanPointer*> FindScanPath(PlanPointer& plan) {
+    if (dynamic_cast<const LogicalRemoteScan*>(plan.get()) != nullptr) {
+        return {&plan};
+    }
+    for (PlanPointer& child : plan->children) {
+        if (auto path = FindScanPath(child); !path.empty()) {
+            path.push_back(&plan);
+            return path;
+        }
+    }
+    return {};
+}
+
+std::vector<Slot> GetSlots(const ScanPipeline& pipeline, const Bindings& bindings) {
+    std::vector<Slot> slots;
+    for (const duckdb::ColumnBinding& binding : bindings) {
+        slots.push_back(pipeline.GetSlot(binding));
+    }
+    return slots;
+}
+
+void FuseProjection(ScanPipeline& pipeline, LogicalOperator& projection) {
+    std::vector<Slot> slots;
+    for (const auto& expression : projection.expressions) {
+        slots.push_back(pipeline.AddExpression(*expression));
+        if (expression->CanThrow()) {
+            pipeline.RequireEvaluation(slots.back());
+        }
+    }
+    const Bindings bindings = projection.GetColumnBindings();
+    for (size_t index = 0; index < bindings.size(); ++index) {
+        pipeline.BindColumn(bindings[index], slots[index]);
+    }
+}
+
+/// Returns true if `pipeline`, which computes `child`, now computes `parent`.
+bool TryFuseOperator(ScanPipeline& pipeline, LogicalOperator& parent, const LogicalOperator& child) {
+    if (HasVolatileExpression(parent.expressions)) {
+        return false;
+    }
+    switch (parent.type) {
+        case LogicalOperatorType::LOGICAL_PROJECTION:
+            FuseProjection(pipeline, parent);
+            return true;
+        case LogicalOperatorType::LOGICAL_FILTER:
+            for (const auto& predicate : parent.expressions) {
+                FusePredicate(pipeline, *predicate);
+            }
+            return true;
+        case LogicalOperatorType::LOGICAL_COMPARISON_JOIN:
+            return TryFuseJoin(pipeline, parent.Cast<duckdb::LogicalComparisonJoin>(),
+                               parent.children[0].get() == &child ? 0 : 1);
+        default:
+            return false;
+    }
+}
+
+/// Reduces the rows that `pipeline` passes to `parent`, which remains in the plan. It can change `bindings`.
+void FuseReduction(ScanPipeline& pipeline, LogicalOperator& parent, Bindings& bindings) {
+    const bool can_aggregate = pipeline.GetTask().options.use_dense_aggregation;
+    if (parent.type == LogicalOperatorType::LOGICAL_TOP_N) {
+        FuseTopNThreshold(pipeline, parent.Cast<duckdb::LogicalTopN>());
+    } else if (parent.type == LogicalOperatorType::LOGICAL_DISTINCT && can_aggregate) {
+        if (!HasVolatileExpression(parent.Cast<duckdb::LogicalDistinct>().distinct_targets)) {
+            AddDenseAggregate(pipeline, GetSlots(pipeline, bindings), {});
+        }
+    } else if (parent.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY && can_aggregate) {
+        bindings = TryFuseAggregate(pipeline, parent.Cast<duckdb::LogicalAggregate>()).value_or(bindings);
+    }
+}
+
+PlanPointer CreateSource(const std::shared_ptr<ScanPipeline>& pipeline, const Bindings& bindings,
+                         uint64_t estimated_row_count) {
+    const std::vector<Slot> output_slots = GetSlots(*pipeline, bindings);
+    auto leaf = duckdb::make_uniq<LogicalInput>();
+    leaf->bindings = bindings;
+    for (const Slot slot : output_slots) {
+        leaf->column_types.push_back(pipeline->GetBatch().GetType(slot));
+    }
+    leaf->SetEstimatedCardinality(estimated_row_count);
+    PlanPointer source = std::move(leaf);
+    BindInputs(source, [pipeline, output_slots](uint32_t /*input_id*/, const auto& /*types*/) -> ChunkReader {
+        if (pipeline->HasStarted()) {
+            throw Error(ErrorCode::kInvalidPlan, "a stage can read its scan only once");
+        }
+        return std::bind_front(&ScanPipeline::ReadChunk, pipeline, output_slots);
+    });
+    return source;
+}
+
+}  // namespace
+
+PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask& task) {
+    const std::vector<PlanPointer*> path = FindScanPath(plan);
+    if (path.empty()) {
+        return plan;
+    }
+    const auto pipeline = std::make_shared<ScanPipeline>(context, task, dynamic_cast<LogicalRemoteScan&>(**path[0]));
+    FuseKeyFilters(*pipeline);
+    size_t parent_index = 1;
+    while (parent_index < path.size() && TryFuseOperator(*pipeline, **path[parent_index], **path[parent_index - 1])) {
+        ++parent_index;
+    }
+    PlanPointer& fused_plan = *path[parent_index - 1];
+    Bindings bindings = fused_plan->GetColumnBindings();
+    if (parent_index < path.size()) {
+        FuseReduction(*pipeline, **path[parent_index], bindings);
+    }
+    fused_plan = CreateSource(pipeline, bindings, fused_plan->estimated_cardinality);
+    return plan;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,130 @@
+#include "worker/operators/scan_pipeline.hpp"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+class PredicateStep final : public ScanStep {
+public:
+    PredicateStep(ScanStep& child, ScanBatch& batch, ScanPipeline::RowPredicate predicate)
+        : child_(child), batch_(batch), predicate_(std::move(predicate)) {}
+
+    bool ReadBatch() override {
+        VectorArray<uint32_t> indexes;
+        while (child_.ReadBatch()) {
+            if (const size_t row_count = predicate_(indexes.data()); row_count > 0) {
+                batch_.KeepRows({indexes.data(), row_count});
+                return true;
+            }
+        }
+        return false;
+    }
+
+private:
+    ScanStep& child_;
+    ScanBatch& batch_;
+    ScanPipeline::RowPredicate predicate_;
+};
+
+}  // namespace
+
+bool HasVolatileExpression(const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions) {
+    return std::ranges::any_of(expressions, [](const auto& expression) { return expression->IsVolatile(); });
+}
+
+ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const LogicalRemoteScan& scan)
+    : context_(context), task_(task), reader_(task), batch_(context), selector_(batch_, task) {
+    for (size_t index = 0; index < scan.bindings.size(); ++index) {
+        if (scan.column_ids[index] != LogicalRemoteScan::kPlaceholderColumnId) {
+            reader_.AddColumn(scan.column_ids[index], scan.column_types[index]);
+            scanned_column_ids_.push_back(scan.column_ids[index]);
+            BindColumn(scan.bindings[index],
+                       batch_.AddStoredColumn(scan.column_types[index], RowSelector::kRowGroupSource));
+        }
+    }
+    for (size_t index = 0; index < scan.bindings.size(); ++index) {
+        if (scan.column_ids[index] == LogicalRemoteScan::kPlaceholderColumnId) {
+            BindColumn(scan.bindings[index],
+                       AddExpression(duckdb::BoundConstantExpression(duckdb::Value(scan.column_types[index]))));
+        }
+    }
+}
+
+std::optional<Slot> ScanPipeline::FindScannedColumn(uint32_t column_id) const {
+    const Slot slot = std::ranges::find(scanned_column_ids_, column_id) - scanned_column_ids_.begin();
+    return IsScannedColumn(slot) ? std::optional(slot) : std::nullopt;
+}
+
+Slot ScanPipeline::GetSlot(duckdb::ColumnBinding binding) const {
+    const auto entry = binding_slots_.find(binding);
+    if (entry == binding_slots_.end()) {
+        throw Error(ErrorCode::kInvalidPlan, "no operator produces column binding {}", binding.ToString());
+    }
+    return entry->second;
+}
+
+duckdb::unique_ptr<duckdb::Expression> ScanPipeline::ResolveExpression(const duckdb::Expression& expression) const {
+    auto copy = expression.Copy();
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
+        copy, [&](duckdb::BoundColumnRefExpression& reference, duckdb::unique_ptr<duckdb::Expression>& owner) {
+            const Slot slot = GetSlot(reference.binding);
+            owner = duckdb::make_uniq<duckdb::BoundReferenceExpression>(batch_.GetType(slot), slot);
+        });
+    return copy;
+}
+
+ScanStep& ScanPipeline::PrepareLastStep() {
+    if (!unevaluated_slots_.empty()) {
+        AddPredicate([this, slots = std::exchange(unevaluated_slots_, {})](uint32_t* /*indexes*/) {
+            for (const Slot slot : slots) {
+                batch_.GetVector(slot);
+            }
+            return batch_.GetRowCount();
+        });
+    }
+    return GetLastStep();
+}
+
+void ScanPipeline::AddPredicate(RowPredicate predicate) {
+    AddStep(std::make_unique<PredicateStep>(PrepareLastStep(), batch_, std::move(predicate)));
+}
+
+bool ScanPipeline::ReadChunk(const std::vector<Slot>& output_slots, duckdb::DataChunk& chunk) {
+    while (!std::exchange(has_started_, true) || !GetLastStep().ReadBatch()) {
+        if (!StartNextRowGroup()) {
+            return false;
+        }
+    }
+    for (size_t index = 0; index < output_slots.size(); ++index) {
+        chunk.data[index].Reference(batch_.GetVector(output_slots[index]));
+    }
+    chunk.SetCardinality(batch_.GetRowCount());
+    return true;
+}
+
+bool ScanPipeline::StartNextRowGroup() {
+    task_.yield_cpu();
+    auto row_group = reader_.ReadRowGroup();
+    if (!row_group) {
+        return false;
+    }
+    for (Slot slot = 0; slot < row_group->columns.size(); ++slot) {
+        batch_.SetStorage(slot, std::move(row_group->columns[slot]));
+    }
+    selector_.SelectRuns(row_group->row_count);
+    for (const auto& step : steps_) {
+        step->StartRowGroup();
+    }
+    return true;
+}
+
+}  // namespace splitplan

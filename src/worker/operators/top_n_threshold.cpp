@@ -1,0 +1,74 @@
+#include "worker/operators/top_n_threshold.hpp"
+
+#include <duckdb/common/radix.hpp>
+
+#include <queue>
+
+namespace splitplan {
+namespace {
+
+/// With a larger limit, maintaining the threshold costs more than it saves.
+constexpr uint64_t kMaxRowLimit = 1 << 17;
+
+/// Maps each value to a *rank* that does not decrease along the sort order, and passes a row unless `row_limit` earlier
+/// rows have a lower rank.
+class ThresholdPredicate {
+public:
+    ThresholdPredicate(ScanBatch& batch, Slot slot, const duckdb::BoundOrderByNode& order, size_t row_limit)
+        : batch_(batch),
+          slot_(slot),
+          inversion_mask_(order.type == duckdb::OrderType::DESCENDING ? -1 : 0),
+          null_rank_(order.null_order == duckdb::OrderByNullType::NULLS_FIRST ? INT64_MIN : INT64_MAX),
+          is_double_(batch.GetType(slot).id() == duckdb::LogicalTypeId::DOUBLE),
+          lowest_ranks_({}, std::vector<int64_t>(row_limit, INT64_MAX)) {}
+
+    size_t operator()(uint32_t* indexes) {
+        const IntegerVector& keys = batch_.GetIntegers(slot_);
+        size_t row_count = 0;
+        int64_t threshold = lowest_ranks_.top();
+        for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
+            const int64_t rank = keys.IsNull(index) ? null_rank_ : ComputeRank(keys.values[index]);
+            if (rank <= threshold) {
+                indexes[row_count++] = index;
+                if (rank < threshold) {
+                    lowest_ranks_.pop();
+                    lowest_ranks_.push(rank);
+                    threshold = lowest_ranks_.top();
+                }
+            }
+        }
+        return row_count;
+    }
+
+private:
+    [[nodiscard]] int64_t ComputeRank(int64_t word) const {
+        if (is_double_) {
+            word = static_cast<int64_t>(duckdb::Radix::EncodeDouble(std::bit_cast<double>(word)) / 2);
+        }
+        return word ^ inversion_mask_;
+    }
+
+    ScanBatch& batch_;
+    Slot slot_;
+    int64_t inversion_mask_;
+    int64_t null_rank_;
+    bool is_double_;
+    std::priority_queue<int64_t> lowest_ranks_;
+};
+
+}  // namespace
+
+void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n) {
+    if (!pipeline.GetTask().options.use_top_n_threshold || top_n.orders.empty() || top_n.limit == 0 ||
+        std::max(top_n.limit, top_n.offset) > kMaxRowLimit) {
+        return;
+    }
+    const duckdb::Expression& key = *top_n.orders[0].expression;
+    if (!key.IsVolatile() &&
+        (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE)) {
+        pipeline.AddPredicate(ThresholdPredicate(pipeline.GetBatch(), pipeline.AddExpression(key), top_n.orders[0],
+                                                 top_n.limit + top_n.offset));
+    }
+}
+
+}  // namespace splitplan

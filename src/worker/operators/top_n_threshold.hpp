@@ -1,0 +1,13 @@
+// Drops scanned rows that cannot be among the first rows of a top-n, before their other columns are decoded.
+#pragma once
+
+#include <duckdb/planner/operator/logical_top_n.hpp>
+
+#include "worker/operators/scan_pipeline.hpp"
+
+namespace splitplan {
+
+/// Appends a filter on the first sort key of `top_n`, if its type allows it. `top_n` must remain above the pipeline.
+void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n);
+
+}  // namespace splitplan
