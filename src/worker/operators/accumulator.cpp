@@ -19,7 +19,7 @@ int64_t GetInitialState(AccumulatorKind kind) {
 /// Sets the state of each row's group to `combine(state, row_index)`.
 template <typename Combine>
 void UpdateStates(std::span<const uint32_t> groups, int64_t* states, Combine combine) {
-const size_t row_count = groups.size();
+    const size_t row_count = groups.size();
 #pragma GCC unroll 4
     for (size_t index = 0; index < row_count; ++index) {
         states[groups[index]] = combine(states[groups[index]], index);
