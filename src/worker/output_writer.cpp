@@ -36,7 +36,8 @@ OutputWriter::OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& 
 
 void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
     while (encoders_.size() < partition_count_) {
-        encoders_.emplace_back(chunk.GetTypes(), BatchCompression::kFast);
+        encoders_.emplace_back(chunk.GetTypes(),
+                               request_.is_client_output() ? BatchCompression::kCompact : BatchCompression::kFast);
     }
     if (partition_count_ == 1) {
         AppendToPartition(0, chunk);
@@ -50,7 +51,8 @@ google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryO
     for (uint32_t partition_index = 0; partition_index < encoders_.size(); ++partition_index) {
         FlushPartition(partition_index);
     }
-    if (output_->batches.GetByteCount() > kMaxInlineBytes) {
+    const uint64_t byte_count = output_->batches.GetByteCount();
+    if (byte_count > kMaxInlineBytes || (request_.has_max_inline_bytes() && byte_count > request_.max_inline_bytes())) {
         for (proto::Unit& unit : units_) {
             unit.set_worker_address(worker_address);
         }

@@ -162,9 +162,12 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         return;
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
+    WorkerList called_workers;
     for (auto& [worker, messages] : messages_by_worker) {
         *request.mutable_tasks() = std::move(messages);
+        SetUploadAddresses(query_, called_workers, request);
         calls_.StartCall(worker, request);
+        called_workers.push_back(worker);
     }
 }
 

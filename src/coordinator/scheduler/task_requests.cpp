@@ -7,6 +7,9 @@
 namespace splitplan {
 namespace {
 
+constexpr uint64_t kMaxInlineBytesPerStage = 16 << 20;
+constexpr size_t kUploadTreeDegree = 32;
+
 /// Lists the non-empty committed units of `producer` in `partitions`.
 void AddUnits(const StageState& producer, PartitionRange partitions, proto::TaskInput& input) {
     std::vector<std::pair<uint64_t, const AttemptPart*>> ranked_parts;
@@ -35,6 +38,8 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
     proto::RunTasksRequest request = query.request_prototype;
     *request.mutable_stage() = *stage.stage;
     request.set_output_partition_count(stage.output_partition_count);
+    request.set_max_inline_bytes(kMaxInlineBytesPerStage / stage.tasks.size());
+    request.set_is_client_output(stage.stage == &*query.plan.stages().rbegin());
     for (const proto::StageInput& stage_input : stage.stage->inputs()) {
         if (stage_input.is_partitioned()) {
             continue;
@@ -43,13 +48,27 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
         input.set_input_id(stage_input.input_id());
         if (stage_input.has_upload_digest()) {
             *input.mutable_upload() = query.uploads_by_digest.at(stage_input.upload_digest());
-            input.add_upload_addresses(query.upload_address);
         } else {
             const StageState& producer = graph.GetProducer(stage_input);
             AddUnits(producer, {.begin = 0, .end = producer.output_partition_count}, input);
         }
     }
     return request;
+}
+
+void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& preceding_workers,
+                        proto::RunTasksRequest& request) {
+    const size_t parent_number = preceding_workers.size() / kUploadTreeDegree;  // 0 is the coordinator.
+    for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
+        if (!input.has_upload()) {
+            continue;
+        }
+        input.clear_upload_addresses();
+        if (parent_number > 0) {
+            input.add_upload_addresses(preceding_workers[parent_number - 1]->GetDescription().address);
+        }
+        input.add_upload_addresses(query.upload_address);
+    }
 }
 
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskState& task, uint32_t attempt_id,
