@@ -1,0 +1,155 @@
+#include "ingest/csv_inspection.hpp"
+
+#include <array>
+#include <regex>
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kSampleRowCount = 100'000;
+
+/// A column is ambiguous if every value matches `all_pattern` and some value contains `any_pattern`.
+struct AmbiguousNotation {
+    std::string_view all_pattern;
+    std::string_view any_pattern;
+    std::string_view remedy;
+};
+
+constexpr std::array<AmbiguousNotation, 3> kAmbiguousNotations = {{
+    {R"(\s*[-+]?(\d+|\d{1,3}([,. '\x{a0}\x{202f}]\d{3})+)([,.]\d+)?\s*)", R"([,'\x{a0}\x{202f}])",
+     "for numbers, pass --decimal-separator or --thousands-separator"},
+    {R"((?i)\s*([-+]?\d*\.?\d+|\d{4}-\d\d-\d\d[\d :.]*|NA|#?N/A|NULL|None|\\N|-)\s*)", R"((?i)N|^\s*-\s*$)",
+     "if it marks a missing value, pass it as --null-text"},
+    {R"((?i)\s*(\d\d?[-/. ](\d\d?|[a-z]{3,9})[-/. ]|[a-z]{3,9} \d\d?, )\d{4}([ T][\d:.]+ ?([AP]M)?)?\s*)", ".",
+     "for dates, pass --date-format or --timestamp-format"},
+}};
+
+std::string BuildDialectSql(const CsvOptions& options) {
+    std::vector<std::string> null_texts = {"''"};
+    std::ranges::transform(options.null_texts, std::back_inserter(null_texts), QuoteSqlString);
+    return std::format(R"(quote = '"', escape = '"', comment = '', skip = {}, encoding = {}, nullstr = [{}])",
+                       options.skipped_row_count, QuoteSqlString(options.encoding), JoinSqlList(null_texts));
+}
+
+std::string DetectDelimiter(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    // Without ignore_errors, one malformed row makes the sniffer choose a delimiter that does not occur.
+    return session
+        .RunQuery(std::format("SELECT Delimiter FROM sniff_csv({}[1], {}, header = true, all_varchar = true, "
+                              "ignore_errors = true, sample_size = 1)",
+                              QuoteSqlPaths({path}), BuildDialectSql(options)))
+        ->GetValue(0, 0)
+        .ToString();
+}
+
+void RejectUnsplitRows(duckdb::MaterializedQueryResult& first_rows) {
+    for (size_t row_index = 0; first_rows.ColumnCount() == 1 && row_index < first_rows.RowCount(); ++row_index) {
+        const std::string text = first_rows.GetValue(0, row_index).ToString();
+        if (text.find_first_of(",;|\t") != std::string::npos) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "the first row has one column, but row {} ('{}') contains a delimiter; close any open quote, "
+                        "skip a title with --skip-rows, or pass --delimiter",
+                        row_index + 1, text);
+        }
+    }
+}
+
+std::vector<std::string> ReadColumnNames(duckdb::MaterializedQueryResult& first_rows, const CsvOptions& options) {
+    static const std::regex kDataPattern(R"([-+]?\d[-\d.,:/ ]{0,40})");
+    std::vector<std::string> names;
+    duckdb::case_insensitive_set_t distinct_names;
+    for (size_t index = 0; index < first_rows.ColumnCount(); ++index) {
+        const duckdb::Value field = first_rows.GetValue(index, 0);
+        std::string name = field.IsNull() ? "" : field.ToString();
+        duckdb::StringUtil::Trim(name);
+        if (!options.has_header.has_value() && std::regex_match(name, kDataPattern)) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "column {} of the header is '{}', which looks like data; pass --no-header or --header",
+                        index + 1, name);
+        }
+        if (name.empty() || !distinct_names.insert(name).second) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "column {} of the header has the empty or repeated name '{}'; name the column, or skip a title "
+                        "with --skip-rows",
+                        index + 1, name);
+        }
+        names.push_back(std::move(name));
+    }
+    return names;
+}
+
+std::string BuildSampleSql(const InputFile& file) {
+    return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}), kSampleRowCount);
+}
+
+}  // namespace
+
+InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    if (std::filesystem::is_empty(path)) {
+        throw Error(ErrorCode::kInvalidInput, "the file is empty; a CSV file needs at least a header");
+    }
+    const std::string delimiter =
+        options.delimiter.empty() ? DetectDelimiter(session, path, options) : options.delimiter;
+    InputFile file{.path = path,
+                   .is_csv = true,
+                   .has_column_names = options.has_header.value_or(true),
+                   .dialect_sql = std::format("delim = {}, {}", QuoteSqlString(delimiter), BuildDialectSql(options))};
+    const auto first_rows =
+        session.RunQuery(std::format("FROM read_csv({}, {}, header = false, all_varchar = true, ignore_errors = true, "
+                                     "hive_partitioning = false, sample_size = 1, parallel = false) LIMIT 5",
+                                     QuoteSqlPaths({path}), file.dialect_sql));
+    if (first_rows->RowCount() == 0) {
+        throw Error(ErrorCode::kInvalidInput, "no row is readable; check --skip-rows and --encoding");
+    }
+    if (options.delimiter.empty()) {
+        RejectUnsplitRows(*first_rows);
+    }
+    file.column_names = file.has_column_names ? ReadColumnNames(*first_rows, options) : first_rows->names;
+    file.column_types = first_rows->types;
+    return file;
+}
+
+std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const InputFile& file,
+                                                const CsvOptions& options) {
+    std::string arguments = file.dialect_sql;
+    for (const auto& [name, value] : {std::pair{"decimal_separator", options.decimal_separator},
+                                      {"thousands", options.thousands_separator},
+                                      {"dateformat", options.date_format},
+                                      {"timestampformat", options.timestamp_format}}) {
+        arguments += value.empty() ? "" : std::format(", {} = {}", name, QuoteSqlString(value));
+    }
+    // The reader's error for a malformed row names its line, and the sniffer's does not.
+    session.RunQuery("SELECT count(COLUMNS(*)) FROM " + BuildSampleSql(file));
+    return session
+        .RunQuery(std::format("FROM read_csv({}, {}, header = {}, hive_partitioning = false, sample_size = {}) LIMIT 0",
+                              QuoteSqlPaths({file.path}), arguments, file.has_column_names, kSampleRowCount))
+        ->types;
+}
+
+void RejectAmbiguousText(IngestSession& session, const InputFile& file, const std::vector<size_t>& column_indexes) {
+    if (column_indexes.empty()) {
+        return;
+    }
+    std::vector<std::string> aggregates;
+    for (const size_t column_index : column_indexes) {
+        for (const auto& notation : kAmbiguousNotations) {
+            aggregates.push_back(
+                std::format(R"(CASE WHEN bool_and(regexp_full_match({0}, {1})) AND bool_or(regexp_matches({0}, '\d')) )"
+                            "THEN min(CASE WHEN regexp_matches({0}, {2}) THEN {0} END) END",
+                            GetInputColumnAlias(column_index), QuoteSqlString(std::string(notation.all_pattern)),
+                            QuoteSqlString(std::string(notation.any_pattern))));
+        }
+    }
+    const auto examples =
+        session.RunQuery(std::format("SELECT {} FROM {}", JoinSqlList(aggregates), BuildSampleSql(file)));
+    for (size_t index = 0; index < aggregates.size(); ++index) {
+        if (const duckdb::Value example = examples->GetValue(index, 0); !example.IsNull()) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "file '{0}', column '{1}': value '{2}' is ambiguous; {3}; for text, pass --column-type "
+                        "'{1}=VARCHAR'",
+                        file.path, file.column_names[column_indexes[index / kAmbiguousNotations.size()]],
+                        example.ToString(), kAmbiguousNotations.at(index % kAmbiguousNotations.size()).remedy);
+        }
+    }
+}
+
+}  // namespace splitplan

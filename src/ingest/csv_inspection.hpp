@@ -1,0 +1,19 @@
+// Detection of a CSV file's delimiter, header and column types. DuckDB's sniffer is denied the guesses that drop rows
+// (comments, skipped lines), and text that has several readings is refused.
+#pragma once
+
+#include "ingest/input_file.hpp"
+
+namespace splitplan {
+
+InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options);
+
+/// Returns the types that DuckDB detects in the first rows of `file`.
+std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const InputFile& file,
+                                                const CsvOptions& options);
+
+/// Throws INVALID_INPUT if one of the columns at `column_indexes`, which would become VARCHAR, holds numbers or dates
+/// in a notation that needs an option.
+void RejectAmbiguousText(IngestSession& session, const InputFile& file, const std::vector<size_t>& column_indexes);
+
+}  // namespace splitplan

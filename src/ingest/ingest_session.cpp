@@ -1,0 +1,82 @@
+#include "ingest/ingest_session.hpp"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <duckdb/parser/keyword_helper.hpp>
+
+namespace splitplan {
+namespace {
+
+duckdb::DuckDB OpenDatabase(const IngestResources& resources) {
+    duckdb::DBConfig config;
+    config.options.maximum_threads = resources.thread_count;
+    config.options.maximum_memory = resources.memory_limit_bytes;
+    config.options.temporary_directory = resources.directory / "spill";
+    config.options.autoinstall_known_extensions = false;
+    config.options.autoload_known_extensions = false;
+    config.options.enable_external_file_cache = false;
+    return duckdb::DuckDB(nullptr, &config);
+}
+
+}  // namespace
+
+IngestSession::IngestSession(IngestResources resources)
+    : resources_(std::move(resources)), database_(OpenDatabase(resources_)) {
+    RunQuery("SET GLOBAL TimeZone = 'UTC'");
+    RunQuery("SET GLOBAL Calendar = 'gregorian'");
+}
+
+duckdb::unique_ptr<duckdb::MaterializedQueryResult> IngestSession::RunQuery(const std::string& sql) {
+    auto result = duckdb::Connection(database_).Query(sql);
+    if (result->HasError()) {
+        throw ConvertIngestError(result->GetErrorObject());
+    }
+    return result;
+}
+
+void IngestSession::RestrictFileAccess() {
+    RunQuery(std::format("SET allowed_directories = [{}]", QuoteSqlString(resources_.directory)));
+    RunQuery("SET enable_external_access = false");
+}
+
+Error ConvertIngestError(const duckdb::ErrorData& error) {
+    const std::string& text = error.RawMessage();
+    // DuckDB's remedies name settings that the user cannot reach, and its excerpt shows generated SQL.
+    std::string message = text.substr(0, std::min(text.find("\nPossible "), text.find("\nLINE ")));
+    duckdb::StringUtil::RTrim(message);
+    if (error.Type() == duckdb::ExceptionType::OUT_OF_MEMORY) {
+        return {ErrorCode::kLimitExceeded, "{}; raise the memory limit or free temporary disk space", message};
+    }
+    if (error.Type() == duckdb::ExceptionType::INTERRUPT) {
+        return {ErrorCode::kCancelled, "the write was cancelled"};
+    }
+    if (error.Type() == duckdb::ExceptionType::INTERNAL) {
+        return {ErrorCode::kInternal, "{}", message};
+    }
+    // The CSV reader names the file in a list of its settings after the remedies.
+    constexpr std::string_view kFileLabel = "\n  file = ";
+    if (const size_t label_offset = text.rfind(kFileLabel); label_offset != std::string::npos) {
+        const size_t path_offset = label_offset + kFileLabel.size();
+        return {ErrorCode::kInvalidInput,
+                "file '{}': {}\nCorrect the file, or describe it with --delimiter, --skip-rows or --encoding",
+                text.substr(path_offset, text.find('\n', path_offset) - path_offset), message.substr(0, label_offset)};
+    }
+    return {ErrorCode::kInvalidInput, "{}", message};
+}
+
+std::string QuoteSqlString(const std::string& text) { return duckdb::KeywordHelper::WriteQuoted(text, '\''); }
+
+std::string QuoteSqlIdentifier(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
+
+std::string QuoteSqlPaths(const std::vector<std::string>& paths) {
+    const auto append_path = [](std::string* list, const std::string& path) {
+        *list += QuoteSqlString(absl::StrReplaceAll(path, {{"[", "[[]"}, {"*", "[*]"}, {"?", "[?]"}}));
+    };
+    return "[" + absl::StrJoin(paths, ", ", append_path) + "]";
+}
+
+std::string JoinSqlList(const std::vector<std::string>& items, std::string_view separator) {
+    return absl::StrJoin(items, separator);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,47 @@
+// The DuckDB instance on which one load or segment rewrite runs, and quoting for the SQL that it is given.
+#pragma once
+
+#include <duckdb.hpp>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+
+struct IngestResources {
+    std::filesystem::path directory;  ///< Existing directory for spill files and unsent segments.
+    uint32_t thread_count = 1;
+    uint64_t memory_limit_bytes = uint64_t{1} << 30;
+};
+
+/// Evaluates expressions in UTC, so that a table's content does not depend on the machine that wrote it.
+/// Thread-safe.
+class IngestSession {
+public:
+    explicit IngestSession(IngestResources resources);
+
+    /// Throws the result of ConvertIngestError.
+    duckdb::unique_ptr<duckdb::MaterializedQueryResult> RunQuery(const std::string& sql);
+    /// Denies access to every file outside the session's directory.
+    void RestrictFileAccess();
+
+    duckdb::DuckDB& GetDatabase() { return database_; }
+    [[nodiscard]] const IngestResources& GetResources() const { return resources_; }
+
+private:
+    IngestResources resources_;
+    duckdb::DuckDB database_;
+};
+
+Error ConvertIngestError(const duckdb::ErrorData& error);
+
+std::string QuoteSqlString(const std::string& text);
+std::string QuoteSqlIdentifier(const std::string& name);
+/// Returns a list literal with which DuckDB's file readers open exactly `paths`, even if they contain wildcards.
+std::string QuoteSqlPaths(const std::vector<std::string>& paths);
+std::string JoinSqlList(const std::vector<std::string>& items, std::string_view separator = ", ");
+
+}  // namespace splitplan

@@ -1,0 +1,76 @@
+#include "ingest/input_file.hpp"
+
+#include <fstream>
+
+#include "ingest/csv_inspection.hpp"
+
+namespace splitplan {
+namespace {
+
+bool IsParquetFile(const std::string& path) {
+    std::string magic_number(4, '\0');
+    std::ifstream(path, std::ios::binary).read(magic_number.data(), std::ssize(magic_number));
+    return path.ends_with(".parquet") || (magic_number == "PAR1" && !path.ends_with(".csv"));
+}
+
+}  // namespace
+
+std::string GetInputColumnAlias(size_t column_index) { return std::format("input_{}", column_index); }
+
+std::string InputFile::BuildReaderSql(const std::vector<std::string>& paths) const {
+    std::vector<std::string> columns;
+    for (const auto& name : column_names) {
+        const std::string alias = GetInputColumnAlias(columns.size());
+        columns.push_back(alias + ": " + (is_csv ? "'VARCHAR'" : QuoteSqlIdentifier(name)));
+    }
+    if (is_csv) {
+        return std::format(
+            "read_csv({}, {}, header = {}, columns = {{{}}}, auto_detect = false, hive_partitioning = false, "
+            "filename = 'file_path')",
+            QuoteSqlPaths(paths), dialect_sql, has_column_names, JoinSqlList(columns));
+    }
+    return std::format(
+        "(SELECT {}, file_path: splitplan_file_path FROM read_parquet({}, filename = 'splitplan_file_path'))",
+        JoinSqlList(columns), QuoteSqlPaths(paths));
+}
+
+std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::vector<std::string>& patterns) {
+    std::vector<std::string> paths;
+    for (const auto& pattern : patterns) {
+        duckdb::vector<duckdb::OpenFileInfo> matches = {pattern};
+        if (!std::filesystem::exists(pattern)) {
+            matches = session.GetDatabase().GetFileSystem().Glob(pattern);
+            std::ranges::sort(matches, {}, &duckdb::OpenFileInfo::path);
+        }
+        if (matches.empty()) {
+            throw Error(ErrorCode::kInvalidArgument, "no file matches '{}'", pattern);
+        }
+        for (const auto& match : matches) {
+            if (!std::filesystem::is_regular_file(match.path)) {
+                throw Error(ErrorCode::kInvalidArgument,
+                            "'{}' is not a regular file; save a stream to a file, and name a directory's files with a "
+                            "pattern such as 'data/*.csv'",
+                            match.path);
+            }
+            paths.push_back(match.path);
+        }
+    }
+    return paths;
+}
+
+InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    try {
+        if (!IsParquetFile(path)) {
+            return InspectCsvFile(session, path, options);
+        }
+        const auto result = session.RunQuery(std::format("FROM read_parquet({}) LIMIT 0", QuoteSqlPaths({path})));
+        return {.path = path, .column_names = result->names, .column_types = result->types};
+    } catch (const Error& error) {
+        if (error.GetMessage().starts_with("file '")) {
+            throw;
+        }
+        throw Error(error.GetCode(), "file '{}': {}", path, error.GetMessage());
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,33 @@
+// The CSV and Parquet files of a load.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "ingest/csv_options.hpp"
+#include "ingest/ingest_session.hpp"
+
+namespace splitplan {
+
+struct InputFile {
+    std::string path;
+    bool is_csv = false;
+    bool has_column_names = true;  ///< If false, columns are matched by position.
+    std::vector<std::string> column_names;
+    std::vector<duckdb::LogicalType> column_types;  ///< As read: every CSV column is VARCHAR.
+    std::string dialect_sql;                        ///< The arguments of read_csv that say how to split the file.
+
+    /// Returns a FROM item that reads `paths`, which must have this file's dialect and columns. Its columns are named
+    /// by GetInputColumnAlias, followed by `file_path`.
+    [[nodiscard]] std::string BuildReaderSql(const std::vector<std::string>& paths) const;
+};
+
+std::string GetInputColumnAlias(size_t column_index);
+
+/// Expands the patterns that are not file names. Throws INVALID_ARGUMENT unless each matches regular files.
+std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::vector<std::string>& patterns);
+
+/// Reads the format and columns of a file. Throws INVALID_INPUT.
+InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options);
+
+}  // namespace splitplan

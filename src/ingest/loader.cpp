@@ -1,0 +1,104 @@
+#include "ingest/loader.hpp"
+
+#include <future>
+
+#include "base/digest.hpp"
+#include "base/file.hpp"
+#include "ingest/input_query.hpp"
+#include "ingest/row_expression.hpp"
+#include "ingest/segment_writer.hpp"
+#include "ingest/write_client.hpp"
+
+namespace splitplan {
+namespace {
+
+std::string ComputeFileDigest(const std::string& path, const std::stop_token& stop_token) {
+    const File file(path, O_RDONLY);
+    DigestBuilder digest;
+    std::string buffer(kChecksumBlockBytes, '\0');
+    for (uint64_t offset = 0; !buffer.empty() && !stop_token.stop_requested(); offset += buffer.size()) {
+        buffer.resize(file.ReadAt(offset, buffer));
+        digest.AddBytes(buffer);
+    }
+    return digest.FinishDigest();
+}
+
+/// Covers the bytes of the files, but not their names or order, and the options that change their meaning.
+std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOptions& options,
+                                 const std::vector<std::string>& paths) {
+    std::vector<std::string> parts;
+    parts.reserve(paths.size());
+    for (const auto& path : paths) {
+        parts.push_back(ComputeFileDigest(path, stop_token));
+    }
+    std::ranges::sort(parts);
+    const CsvOptions& csv = options.csv;
+    parts.insert(parts.end(), {duckdb::StringUtil::Lower(options.table.name), options.replace_where.value_or(""),
+                               csv.delimiter, csv.encoding, csv.decimal_separator, csv.thousands_separator,
+                               csv.date_format, csv.timestamp_format, JoinSqlList(csv.null_texts),
+                               std::format("{} {} {}", csv.skipped_row_count, csv.has_header.value_or(true),
+                                           csv.keeps_empty_rows.value_or(true))});
+    DigestBuilder digest;
+    for (const auto& part : parts) {
+        digest.AddBytes(ComputeDigest(part));
+    }
+    return digest.FinishDigest();
+}
+
+proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& options, const std::vector<InputFile>& files,
+                                const proto::TableSchema* existing_table) {
+    if (existing_table != nullptr) {
+        RequireMatchingOptions(session, options.table, *existing_table);
+        return *existing_table;
+    }
+    if (!options.creates_table || files.empty()) {
+        throw Error(ErrorCode::kTableNotFound, "table '{}' does not exist; pass --create and a file to create it",
+                    options.table.name);
+    }
+    return InferTableSchema(session, options.table, files, options.csv);
+}
+
+}  // namespace
+
+proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
+                                const IngestResources& resources,
+                                const std::function<void(const proto::Segment&)>& report_segment) {
+    if (options.file_patterns.empty() && !options.replace_where) {
+        throw Error(ErrorCode::kInvalidArgument, "no FILE is given; name a file, or delete rows with --replace-where");
+    }
+    IngestSession session(resources);
+    const auto paths = ExpandInputPatterns(session, options.file_patterns);
+    std::packaged_task digest_task(ComputeContentDigest);
+    auto content_digest = digest_task.get_future();
+    const std::jthread digest_thread(std::move(digest_task), std::cref(options), std::cref(paths));
+
+    WriteTransaction transaction(connection, options.table.name);
+    std::vector<InputFile> files;
+    files.reserve(paths.size());
+    for (const auto& path : paths) {
+        files.push_back(InspectInputFile(session, path, options.csv));
+    }
+    const proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
+
+    proto::CommitRequest request;
+    *request.mutable_table() = table;
+    if (options.replace_where) {
+        const auto ranges = AnalyzeRowExpression(session, table, *options.replace_where, "replace_where").ranges;
+        request.set_replace_where(*options.replace_where);
+        request.mutable_replace_ranges()->Add(ranges.begin(), ranges.end());
+    }
+    if (!files.empty()) {
+        const auto source_sql = BuildInputQuery(session, table, files, options.csv, options.allows_missing_columns);
+        const auto segments = WriteSegments(session, table, source_sql, [&](const std::filesystem::path& path) {
+            auto segment = transaction.PutSegment(path);
+            report_segment(segment);
+            return segment;
+        });
+        request.mutable_added_segments()->Add(segments.begin(), segments.end());
+    }
+    request.set_batch_id(options.batch_id);
+    request.set_content_digest(content_digest.get());
+    return transaction.Commit(std::move(request));
+}
+
+}  // namespace splitplan

@@ -1,0 +1,20 @@
+// Validation of the SQL expressions that users give for partitioning and for deleting rows. Workers and other users'
+// loads evaluate them, so they must not be able to read anything but one row.
+#pragma once
+
+#include "ingest/ingest_session.hpp"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+struct RowExpression {
+    std::string sql;                         ///< Safe to embed in a query.
+    std::vector<proto::ColumnRange> ranges;  ///< Every row for which the expression is true lies within all of them.
+};
+
+/// Throws INVALID_ARGUMENT, naming `parameter_name`, unless `expression` is one expression whose value depends only on
+/// a row of `table`.
+RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSchema& table,
+                                   const std::string& expression, std::string_view parameter_name);
+
+}  // namespace splitplan

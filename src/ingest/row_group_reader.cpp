@@ -1,0 +1,123 @@
+#include "ingest/row_group_reader.hpp"
+
+#include <cmath>
+#include <ranges>
+#include <span>
+
+#include "ingest/row_expression.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::FlatVector;
+using duckdb::PhysicalType;
+
+std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql) {
+    std::string partition_expression = "NULL";
+    std::vector<std::string> sort_positions;
+    if (!table.partition_by().empty()) {
+        partition_expression = AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").sql;
+        sort_positions.push_back(std::to_string(table.columns_size() + 1));
+    }
+    for (const uint32_t column_id : table.cluster_column_ids()) {
+        const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
+        sort_positions.push_back(std::to_string(column - table.columns().begin() + 1));
+    }
+    return std::format("SELECT *, {} FROM ({}) {} {}", partition_expression, source_sql,
+                       sort_positions.empty() ? "" : "ORDER BY", JoinSqlList(sort_positions));
+}
+
+template <typename Float>
+bool HasNegativeZero(duckdb::Vector& vector, uint64_t value_count) {
+    return std::ranges::any_of(std::span(FlatVector::GetData<Float>(vector), value_count),
+                               [](Float value) { return value == 0 && std::signbit(value); });
+}
+
+/// Updates `byte_count` and `has_negative_zero` of `rows`.
+void MeasureVector(duckdb::Vector& vector, uint64_t value_count, RowGroupRows& rows) {
+    vector.Flatten(value_count);
+    const PhysicalType type = vector.GetType().InternalType();
+    rows.byte_count += duckdb::GetTypeIdSize(type) * value_count;
+    if (type == PhysicalType::VARCHAR) {
+        const auto* strings = FlatVector::GetData<duckdb::string_t>(vector);
+        const auto& validity = FlatVector::Validity(vector);
+        for (uint64_t index = 0; index < value_count; ++index) {
+            rows.byte_count += validity.RowIsValid(index) && !strings[index].IsInlined() ? strings[index].GetSize() : 0;
+        }
+    } else if (type == PhysicalType::FLOAT) {
+        rows.has_negative_zero |= HasNegativeZero<float>(vector, value_count);
+    } else if (type == PhysicalType::DOUBLE) {
+        rows.has_negative_zero |= HasNegativeZero<double>(vector, value_count);
+    } else if (type == PhysicalType::LIST) {
+        MeasureVector(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector), rows);
+    } else if (type == PhysicalType::STRUCT) {
+        for (const auto& field : duckdb::StructVector::GetEntries(vector)) {
+            MeasureVector(*field, value_count, rows);
+        }
+    }
+}
+
+/// Returns the number of leading rows of the sorted `chunk` that belong to the partition.
+uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, const duckdb::Value& partition_value) {
+    const auto row_indexes = std::views::iota(uint32_t{0}, static_cast<uint32_t>(chunk.size()));
+    const auto partition_end = std::ranges::partition_point(row_indexes, [&](uint32_t row_index) {
+        return duckdb::Value::NotDistinctFrom(chunk.data.back().GetValue(row_index), partition_value);
+    });
+    return partition_end - row_indexes.begin();
+}
+
+}  // namespace
+
+RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
+                               const std::stop_token& stop_token)
+    : connection_(session.GetDatabase()), stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
+    // With the default of 1 MB, only one thread at a time can produce rows.
+    duckdb::ClientConfig::GetConfig(*connection_.context).streaming_buffer_size =
+        uint64_t{session.GetResources().thread_count} * (16 << 20);
+    result_ = connection_.SendQuery(BuildLayoutQuery(session, table, source_sql));
+}
+
+std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count) {
+    if (!FetchChunk()) {
+        return std::nullopt;
+    }
+    RowGroupRows rows{.partition_value = chunk_->data.back().GetValue(0)};
+    while (rows.row_count < max_row_count && rows.byte_count < max_byte_count && FetchChunk()) {
+        const uint64_t row_count = CountPartitionRows(*chunk_, rows.partition_value);
+        if (row_count == 0) {
+            break;
+        }
+        rows.row_count += row_count;
+        for (auto& vector : rows.chunks.emplace_back(TakeRows(row_count))->data) {
+            MeasureVector(vector, row_count, rows);
+        }
+    }
+    return rows;
+}
+
+bool RowGroupReader::FetchChunk() {
+    if (!chunk_ && result_) {
+        chunk_ = result_->HasError() ? nullptr : result_->Fetch();
+        if (result_->HasError()) {
+            throw ConvertIngestError(result_->GetErrorObject());
+        }
+        if (!chunk_) {
+            result_.reset();
+        }
+    }
+    return chunk_ != nullptr;
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> RowGroupReader::TakeRows(uint64_t row_count) {
+    auto rows = std::move(chunk_);
+    if (row_count < rows->size()) {
+        chunk_ = duckdb::make_uniq<duckdb::DataChunk>();
+        chunk_->Initialize(duckdb::Allocator::DefaultAllocator(), rows->GetTypes());
+        rows->Copy(*chunk_, row_count);
+        rows->SetCardinality(row_count);
+    }
+    rows->data.pop_back();
+    return rows;
+}
+
+}  // namespace splitplan

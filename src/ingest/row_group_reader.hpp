@@ -1,0 +1,43 @@
+// Sorts rows into a table's layout and cuts them into row groups.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stop_token>
+
+#include "ingest/ingest_session.hpp"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+/// Consecutive rows of one partition.
+struct RowGroupRows {
+    std::vector<duckdb::unique_ptr<duckdb::DataChunk>> chunks;
+    duckdb::Value partition_value;
+    uint64_t row_count = 0;
+    uint64_t byte_count = 0;  ///< Uncompressed.
+    bool has_negative_zero = false;
+};
+
+/// Not thread-safe.
+class RowGroupReader {
+public:
+    /// `source_sql` is a query that returns the columns of `table`, with their names and types.
+    RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
+                   const std::stop_token& stop_token);
+
+    /// Reads until the partition ends or either limit is reached; the last chunk can exceed a limit.
+    /// Returns nullopt after the last row.
+    std::optional<RowGroupRows> ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count);
+
+private:
+    bool FetchChunk();
+    duckdb::unique_ptr<duckdb::DataChunk> TakeRows(uint64_t row_count);
+
+    duckdb::Connection connection_;
+    std::stop_callback<std::function<void()>> stop_callback_;
+    duckdb::unique_ptr<duckdb::QueryResult> result_;
+    duckdb::unique_ptr<duckdb::DataChunk> chunk_;  ///< Unread rows. The last column is the partition value.
+};
+
+}  // namespace splitplan

@@ -1,0 +1,103 @@
+#include "ingest/schema_inference.hpp"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <ranges>
+
+#include "ingest/csv_inspection.hpp"
+#include "ingest/table_definition.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kSampleFileCount = 10;
+
+std::vector<duckdb::LogicalType> DetectColumnTypes(IngestSession& session, const TableOptions& options,
+                                                   const InputFile& file, const CsvOptions& csv_options) {
+    if (!file.is_csv) {
+        return file.column_types;
+    }
+    auto types = DetectCsvTypes(session, file, csv_options);
+    std::vector<size_t> text_indexes;
+    for (size_t index = 0; index < types.size(); ++index) {
+        if (types[index].id() == duckdb::LogicalTypeId::VARCHAR &&
+            !options.column_types.contains(file.column_names.at(index))) {
+            text_indexes.push_back(index);
+        }
+    }
+    RejectAmbiguousText(session, file, text_indexes);
+    return types;
+}
+
+void ApplyTableOptions(IngestSession& session, const TableOptions& options, proto::TableSchema& table) {
+    const auto get_column_id = [&](const std::string& name, std::string_view option_name) {
+        const auto* column = FindColumnByName(table, name);
+        if (column == nullptr) {
+            throw Error(ErrorCode::kInvalidArgument, "{} names column '{}', which table '{}' lacks", option_name, name,
+                        table.name());
+        }
+        return column->column_id();
+    };
+    for (const auto& [name, type_name] : options.column_types) {
+        const auto type = ParseTypeName(session, type_name);
+        RequireStorableType(name, type);
+        std::ranges::find(*table.mutable_columns(), get_column_id(name, "--column-type"),
+                          &proto::ColumnSchema::column_id)
+            ->set_type(type.ToString());
+    }
+    if (!options.cluster_by.empty()) {
+        table.clear_cluster_column_ids();
+    }
+    for (const auto& name : options.cluster_by) {
+        table.add_cluster_column_ids(get_column_id(name, "--cluster-by"));
+    }
+    if (!options.partition_by.empty()) {
+        table.set_partition_by(options.partition_by);
+    }
+}
+
+}  // namespace
+
+proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& options,
+                                    const std::vector<InputFile>& files, const CsvOptions& csv_options) {
+    duckdb::case_insensitive_map_t<duckdb::LogicalType> common_types;
+    for (const auto& file : files | std::views::take(kSampleFileCount)) {
+        for (size_t index = 0; const auto& type : DetectColumnTypes(session, options, file, csv_options)) {
+            auto& common_type = common_types.try_emplace(file.column_names.at(index++), type).first->second;
+            // Text in a later file is more likely a bad value, or a column without values, than the intended type.
+            if (type.id() != duckdb::LogicalTypeId::VARCHAR) {
+                common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, type);
+            }
+        }
+    }
+    proto::TableSchema table;
+    table.set_name(options.name);
+    for (const auto& name : files.at(0).column_names) {
+        if (!options.column_types.contains(name)) {
+            RequireStorableType(name, common_types.at(name));
+        }
+        auto& column = *table.add_columns();
+        column.set_column_id(table.columns_size());
+        column.set_name(name);
+        column.set_type(common_types.at(name).ToString());
+    }
+    ApplyTableOptions(session, options, table);
+    return table;
+}
+
+void RequireMatchingOptions(IngestSession& session, const TableOptions& options, const proto::TableSchema& table) {
+    proto::TableSchema requested_table = table;
+    ApplyTableOptions(session, options, requested_table);
+    std::string differences;
+    google::protobuf::util::MessageDifferencer differencer;
+    differencer.ReportDifferencesToString(&differences);
+    if (!differencer.Compare(table, requested_table)) {
+        duckdb::StringUtil::RTrim(differences);
+        throw Error(ErrorCode::kSchemaMismatch,
+                    "table '{}' exists with another definition ({}); omit --partition-by, --cluster-by and "
+                    "--column-type, or load into a new table",
+                    table.name(), differences);
+    }
+}
+
+}  // namespace splitplan

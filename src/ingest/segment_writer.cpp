@@ -1,0 +1,178 @@
+#include "ingest/segment_writer.hpp"
+
+#include <deque>
+#include <future>
+#include <limits>
+
+#include "base/digest.hpp"
+#include "bridge/column_bounds.hpp"
+#include "ingest/parquet_file.hpp"
+#include "ingest/row_group_reader.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kMaxConcurrentUploads = 4;
+
+struct EncodedRowGroup {
+    duckdb::unique_ptr<duckdb::PreparedBatchData> pages;
+    duckdb::Value partition_value;
+    uint64_t row_count = 0;
+};
+
+IngestResources RemoveMemoryLimit(IngestResources resources) {
+    resources.memory_limit_bytes = std::numeric_limits<int64_t>::max();
+    return resources;
+}
+
+/// Encodes row groups in parallel, appends them to files in order, and stores finished files in parallel.
+class SegmentPipeline {
+public:
+    SegmentPipeline(const IngestResources& resources, const proto::TableSchema& table,
+                    const StoreSegmentFile& store_file, const SegmentLimits& limits)
+        : table_(table),
+          store_file_(store_file),
+          limits_(limits),
+          session_(RemoveMemoryLimit(resources)),
+          encoder_(session_, table, DictionaryEncoding::kEnabled),
+          plain_encoder_(session_, table, DictionaryEncoding::kDisabled) {}
+
+    void AddRowGroup(RowGroupRows rows) {
+        encodings_.push_back(std::async(std::launch::async, [this, rows = std::move(rows)]() mutable {
+            // DuckDB's dictionary would merge -0.0 and 0.0.
+            ParquetEncoder& encoder = rows.has_negative_zero ? plain_encoder_ : encoder_;
+            return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value,
+                                   rows.row_count};
+        }));
+        DrainEncodings(session_.GetResources().thread_count - 1);
+    }
+
+    std::vector<proto::Segment> FinishSegments() {
+        DrainEncodings(0);
+        CloseFile();
+        DrainUploads(0);
+        return std::move(stored_segments_);
+    }
+
+private:
+    void DrainEncodings(size_t max_pending_count) {
+        while (encodings_.size() > max_pending_count ||
+               (!encodings_.empty() &&
+                encodings_.front().wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
+            AppendRowGroup(encodings_.front().get());
+            encodings_.pop_front();
+        }
+    }
+
+    void DrainUploads(size_t max_pending_count) {
+        for (; uploads_.size() > max_pending_count; uploads_.pop_front()) {
+            stored_segments_.push_back(uploads_.front().get());
+        }
+    }
+
+    void AppendRowGroup(const EncodedRowGroup& row_group) {
+        if (partition_count_ == 0 || !duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
+            StartPartition(row_group.partition_value);
+        }
+        if (!file_) {
+            path_ = session_.GetResources().directory / (GenerateRandomId() + ".parquet");
+            file_ = std::make_unique<ParquetFile>(encoder_, path_);
+            segment_.set_partition_value(table_.partition_by().empty() ? "" : partition_value_.ToString());
+        }
+        file_->AppendRowGroup(*row_group.pages);
+        segment_.add_row_group_row_counts(row_group.row_count);
+        segment_.set_row_count(segment_.row_count() + row_group.row_count);
+        if (segment_.row_count() >= limits_.segment_row_count || file_->IsLargerThan(limits_.segment_bytes)) {
+            CloseFile();
+        }
+    }
+
+    void StartPartition(const duckdb::Value& partition_value) {
+        if (++partition_count_ > limits_.max_partition_count) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "partition_by='{}' divides the rows into more than {} partitions; use a coarser expression, or "
+                        "--cluster-by for a column with many values",
+                        table_.partition_by(), limits_.max_partition_count);
+        }
+        CloseFile();
+        partition_value_ = partition_value;
+    }
+
+    void CloseFile() {
+        if (!file_) {
+            return;
+        }
+        file_->WriteFooter();
+        file_.reset();
+        DrainUploads(std::min<size_t>(kMaxConcurrentUploads, session_.GetResources().thread_count) - 1);
+        uploads_.push_back(
+            std::async(std::launch::async, &SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {})));
+    }
+
+    proto::Segment StoreSegment(const std::filesystem::path& path, proto::Segment segment) {
+        DescribeColumns(path, segment);
+        segment.MergeFrom(store_file_(path));
+        std::filesystem::remove(path);
+        return segment;
+    }
+
+    /// Takes the ranges from the decoded file, because Parquet's own statistics omit NaN and truncate strings.
+    void DescribeColumns(const std::filesystem::path& path, proto::Segment& segment) {
+        std::vector<std::string> aggregates;
+        for (const auto& type : encoder_.GetTypes()) {
+            aggregates.push_back(type.IsNested() ? "min(NULL), max(NULL)"
+                                                 : std::format("min(#{0}), max(#{0})", aggregates.size() + 1));
+        }
+        const auto bounds = session_.RunQuery(std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)",
+                                                          JoinSqlList(aggregates), QuoteSqlPaths({path})));
+        for (size_t index = 0; const auto& column : table_.columns()) {
+            const auto& type = encoder_.GetTypes()[index];
+            segment.add_column_ids(column.column_id());
+            *segment.add_column_ranges() =
+                MakeColumnRange(column.column_id(), bounds->GetValue(2 * index, 0).DefaultCastAs(type),
+                                bounds->GetValue((2 * index) + 1, 0).DefaultCastAs(type));
+            ++index;
+        }
+    }
+
+    const proto::TableSchema& table_;
+    const StoreSegmentFile& store_file_;
+    const SegmentLimits& limits_;
+    /// Separate from the sort's session, whose memory limit would make encoding fail. The queues bound its memory.
+    IngestSession session_;
+    ParquetEncoder encoder_;
+    ParquetEncoder plain_encoder_;
+
+    uint64_t partition_count_ = 0;
+    duckdb::Value partition_value_;
+    std::filesystem::path path_;
+    std::unique_ptr<ParquetFile> file_;
+    proto::Segment segment_;
+    std::vector<proto::Segment> stored_segments_;
+
+    // Declared last, so that their destructors wait for the tasks before other members are destroyed.
+    std::deque<std::future<EncodedRowGroup>> encodings_;
+    std::deque<std::future<proto::Segment>> uploads_;
+};
+
+}  // namespace
+
+std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
+                                          const std::string& source_sql, const StoreSegmentFile& store_file,
+                                          const std::stop_token& stop_token, const SegmentLimits& limits) {
+    try {
+        RowGroupReader reader(session, table, source_sql, stop_token);
+        SegmentPipeline pipeline(session.GetResources(), table, store_file, limits);
+        while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
+            if (stop_token.stop_requested()) {
+                throw duckdb::InterruptException();
+            }
+            pipeline.AddRowGroup(std::move(*rows));
+        }
+        return pipeline.FinishSegments();
+    } catch (const duckdb::Exception& exception) {
+        throw ConvertIngestError(duckdb::ErrorData(exception));
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,35 @@
+// Writes rows as the Parquet segments of a table. Loading and compaction share it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "ingest/ingest_session.hpp"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+/// A row group or segment ends once it has reached one of its limits.
+struct SegmentLimits {
+    uint64_t row_group_row_count = 1 << 20;
+    uint64_t row_group_bytes = 128 << 20;  ///< Uncompressed.
+    uint64_t segment_row_count = 8 << 20;
+    uint64_t segment_bytes = 224 << 20;  ///< Compressed.
+    uint64_t max_partition_count = 10'000;
+};
+
+/// Stores the file at `path` and returns a Segment with object_key, byte_count and block_checksums.
+/// Called from several threads at once.
+using StoreSegmentFile = std::function<proto::Segment(const std::filesystem::path& path)>;
+
+/// Runs `source_sql`, which must return the columns of `table` with their names and types, and stores its rows.
+/// Each segment holds one partition. The segments of a partition are consecutive ranges of its rows in the order of
+/// the cluster columns. Beyond the session's memory limit, it takes about two row groups of memory per thread.
+std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
+                                          const std::string& source_sql, const StoreSegmentFile& store_file,
+                                          const std::stop_token& stop_token = {}, const SegmentLimits& limits = {});
+
+}  // namespace splitplan

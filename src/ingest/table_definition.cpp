@@ -1,0 +1,62 @@
+#include "ingest/table_definition.hpp"
+
+#include <duckdb/common/type_visitor.hpp>
+
+namespace splitplan {
+namespace {
+
+using duckdb::LogicalTypeId;
+
+/// Ignores the children of a nested type.
+bool IsStorableType(const duckdb::LogicalType& type) {
+    switch (type.id()) {
+        case LogicalTypeId::BOOLEAN:
+        case LogicalTypeId::DATE:
+        case LogicalTypeId::TIME:
+        case LogicalTypeId::TIMESTAMP:
+        case LogicalTypeId::TIMESTAMP_NS:
+        case LogicalTypeId::TIMESTAMP_TZ:
+        case LogicalTypeId::BLOB:
+        case LogicalTypeId::UUID:
+        case LogicalTypeId::LIST:
+        case LogicalTypeId::STRUCT:
+        case LogicalTypeId::MAP:
+            return true;
+        case LogicalTypeId::VARCHAR:
+            return duckdb::StringType::GetCollation(type).empty();
+        case LogicalTypeId::HUGEINT:  // The Parquet writer rounds both to DOUBLE.
+        case LogicalTypeId::UHUGEINT:
+            return false;
+        default:
+            return type.IsNumeric();
+    }
+}
+
+}  // namespace
+
+duckdb::LogicalType ParseTypeName(IngestSession& session, const std::string& type_name) {
+    duckdb::Connection connection(session.GetDatabase());
+    connection.BeginTransaction();
+    try {
+        return duckdb::TransformStringToLogicalType(type_name, *connection.context);
+    } catch (const duckdb::Exception&) {
+        throw Error(ErrorCode::kInvalidArgument, "'{}' is not a DuckDB type", type_name);
+    }
+}
+
+void RequireStorableType(const std::string& column_name, const duckdb::LogicalType& type) {
+    if (duckdb::TypeVisitor::Contains(type, std::not_fn(IsStorableType))) {
+        throw Error(ErrorCode::kUnsupported,
+                    "column '{}' has type {}, which Parquet segments cannot hold exactly; choose another type, such as "
+                    "VARCHAR or DECIMAL(38,0) (for load, with --column-type NAME=TYPE)",
+                    column_name, type.ToString());
+    }
+}
+
+const proto::ColumnSchema* FindColumnByName(const proto::TableSchema& table, const std::string& column_name) {
+    const auto match = std::ranges::find_if(
+        table.columns(), [&](const auto& column) { return duckdb::StringUtil::CIEquals(column.name(), column_name); });
+    return match == table.columns().end() ? nullptr : &*match;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,132 @@
+#include "ingest/value_conversion.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <duckdb/main/extension/extension_loader.hpp>
+
+namespace splitplan {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+
+/// Returns the number of decimal places that the numeric literal `text` needs: 1 for "2.50", 3 for "1e-3".
+int64_t CountDecimalPlaces(duckdb::string_t text) {
+    const std::string_view literal(text.GetData(), text.GetSize());
+    int64_t fraction_digit_count = 0;
+    int64_t trailing_zero_count = 0;
+    int32_t exponent = 0;
+    bool is_in_fraction = false;
+    bool is_zero = true;
+    for (size_t index = 0; index < literal.size(); ++index) {
+        const char character = literal[index];
+        if (absl::ascii_isdigit(character)) {
+            fraction_digit_count += is_in_fraction ? 1 : 0;
+            trailing_zero_count = character == '0' ? trailing_zero_count + 1 : 0;
+            is_zero &= character == '0';
+        } else if (character == '.') {
+            is_in_fraction = true;
+        } else if (absl::ascii_tolower(character) == 'e' && absl::SimpleAtoi(literal.substr(index + 1), &exponent)) {
+            break;
+        }
+    }
+    return is_zero ? 0 : fraction_digit_count - trailing_zero_count - exponent;
+}
+
+std::string BuildTryCast(const std::string& value, const LogicalType& type) {
+    return std::format("TRY_CAST({} AS {})", value, type.ToString());
+}
+
+ValueConversion BuildNumberConversion(std::string input, const std::string& output, const LogicalType& type,
+                                      const CsvOptions& options) {
+    if (!options.thousands_separator.empty()) {
+        input = std::format(R"(regexp_replace({}, {}, '\1', 'g'))", input,
+                            QuoteSqlString(R"(\Q)" + options.thousands_separator + R"(\E(\d\d\d))"));
+    }
+    if (options.decimal_separator == ",") {
+        input = std::format("replace(replace({}, '.', '?'), ',', '.')", input);  // A point makes the cast fail.
+    }
+    ValueConversion conversion{
+        .cast_sql = BuildTryCast(input, type),
+        .remedy = "correct it, or describe it with --decimal-separator, --thousands-separator or --null-text"};
+    if (type.IsFloating()) {
+        // A fraction becomes the nearest floating-point number, but an integer must keep every digit.
+        conversion.is_exact_sql = std::format(
+            R"(CASE WHEN abs({1}) < 16777216 THEN true WHEN NOT isfinite({1}) THEN NOT regexp_matches({0}, '\d') )"
+            R"(ELSE regexp_matches({0}, '[.eE]') OR printf('%.0f', abs({1})) = trim({0}, ' ').ltrim('+-0') END)",
+            input, output);
+    } else {
+        const int scale = type.id() == LogicalTypeId::DECIMAL ? duckdb::DecimalType::GetScale(type) : 0;
+        conversion.is_exact_sql = std::format("count_decimal_places({}) <= {}", input, scale);
+    }
+    return conversion;
+}
+
+/// Returns a pattern for the time of day that `type` holds without loss.
+std::string BuildTimePattern(const LogicalType& type) {
+    if (type.id() == LogicalTypeId::DATE) {
+        return "[0:.]+";
+    }
+    const int fraction_digit_count = type.id() == LogicalTypeId::TIMESTAMP_NS ? 9 : 6;
+    return std::format(R"([\d:]+(\.\d{{0,{}}}0*)?)", fraction_digit_count);
+}
+
+/// Excludes what DuckDB's casts misread or ignore: two-digit years, excess precision, UTC offsets and "PM".
+std::string BuildTemporalPattern(const LogicalType& type) {
+    if (type.id() == LogicalTypeId::TIME) {
+        return std::format(R"(\s*{}\s*)", BuildTimePattern(type));
+    }
+    const char* zone_pattern = type.id() == LogicalTypeId::TIMESTAMP_TZ ? "[Z +-].*" : "Z| UTC|[+-][0:]+";
+    return std::format(R"((?i)\s*-?(infinity|\d{{4,}}\D\d+\D\d+( \(BC\))?([ T]{}({})?)?)\s*)", BuildTimePattern(type),
+                       zone_pattern);
+}
+
+ValueConversion BuildTemporalConversion(const std::string& input, const std::string& output, const LogicalType& type,
+                                        const CsvOptions& options) {
+    const bool is_date = type.id() == LogicalTypeId::DATE;
+    const std::string& format = is_date ? options.date_format : options.timestamp_format;
+    ValueConversion conversion{
+        .cast_sql = BuildTryCast(input, type),
+        .is_exact_sql = std::format("regexp_full_match({}, '{}')", input, BuildTemporalPattern(type)),
+        .remedy = is_date ? "correct it, or give its format, such as --date-format '%d/%m/%Y'"
+                          : "correct it, or give its format, such as --timestamp-format '%d/%m/%Y %H:%M'"};
+    if (type.id() == LogicalTypeId::TIME) {
+        conversion.remedy = "write it as HH:MM:SS";
+    } else if (!format.empty()) {
+        const std::string timestamp = std::format("try_strptime({}, {})", input, QuoteSqlString(format));
+        conversion.cast_sql = BuildTryCast(timestamp, type);
+        conversion.is_exact_sql = std::format("{} = {}", output, timestamp);
+    }
+    return conversion;
+}
+
+}  // namespace
+
+void RegisterConversionFunctions(IngestSession& session) {
+    duckdb::ExtensionLoader(*session.GetDatabase().instance, "splitplan")
+        .RegisterFunction(
+            duckdb::ScalarFunction("count_decimal_places", {LogicalTypeId::VARCHAR}, LogicalTypeId::BIGINT,
+                                   [](duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
+                                       duckdb::UnaryExecutor::Execute<duckdb::string_t, int64_t>(
+                                           arguments.data[0], result, arguments.size(), CountDecimalPlaces);
+                                   }));
+}
+
+ValueConversion BuildValueConversion(const std::string& input, const LogicalType& input_type, const std::string& output,
+                                     const LogicalType& output_type, const CsvOptions& options) {
+    const bool is_text = input_type.id() == LogicalTypeId::VARCHAR;
+    if (is_text && output_type.IsNumeric()) {
+        return BuildNumberConversion(input, output, output_type, options);
+    }
+    if (is_text && output_type.IsTemporal()) {
+        return BuildTemporalConversion(input, output, output_type, options);
+    }
+    if (is_text && !output_type.IsNested()) {
+        return {.cast_sql = BuildTryCast(input, output_type), .is_exact_sql = "true", .remedy = "correct it"};
+    }
+    return {.cast_sql = BuildTryCast(input, output_type),
+            .is_exact_sql = std::format("{} IS NOT DISTINCT FROM {}", BuildTryCast(output, input_type), input),
+            .remedy = "cast the column in the file"};
+}
+
+}  // namespace splitplan

@@ -1,0 +1,67 @@
+#include "ingest/write_client.hpp"
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+#include "base/file.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr int kRenewalsPerLease = 5;
+
+proto::BeginWriteResponse BeginWrite(ClusterConnection& connection, const std::string& table_name) {
+    proto::BeginWriteRequest request;
+    request.set_table_name(table_name);
+    return CallWriteService(connection, &WriteStub::BeginWrite, request, std::chrono::seconds(20));
+}
+
+}  // namespace
+
+WriteTransaction::WriteTransaction(ClusterConnection& connection, const std::string& table_name)
+    : connection_(connection),
+      write_(BeginWrite(connection, table_name)),
+      renewal_interval_(std::chrono::milliseconds(std::chrono::seconds(write_.lease().lease_ttl_seconds())) /
+                        kRenewalsPerLease),
+      lease_renewal_("lease renewal", renewal_interval_, [this] {
+          CallWriteService(connection_, &WriteStub::RenewWrite, write_.lease(), renewal_interval_);
+      }) {}
+
+const proto::TableSchema* WriteTransaction::FindTable() const { return write_.has_table() ? &write_.table() : nullptr; }
+
+proto::Segment WriteTransaction::PutSegment(const std::filesystem::path& path) {
+    const File file(path, O_RDONLY);
+    const uint64_t byte_count = file.GetSize();
+    proto::Segment segment;
+    connection_.CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+        WriteStub stub(channel);
+        grpc::ClientContext context;
+        const auto stream = stub.PutSegment(&context, &segment);
+        proto::PutSegmentRequest request;
+        *request.mutable_lease() = write_.lease();
+        std::string& content = *request.mutable_content();
+        std::vector<uint64_t> checksums;
+        for (uint64_t offset = 0; offset < byte_count; offset += kChecksumBlockBytes) {
+            content.resize(kChecksumBlockBytes);
+            content.resize(file.ReadAt(offset, content));
+            checksums.push_back(ComputeChecksum(content));
+            if (!stream->Write(request)) {
+                break;
+            }
+        }
+        stream->WritesDone();
+        CheckStatus(stream->Finish(), endpoint);
+        if (segment.byte_count() != byte_count || !std::ranges::equal(checksums, segment.block_checksums())) {
+            throw Error(ErrorCode::kUnavailable,
+                        "{} stored a segment whose checksums differ from those of the {} bytes sent", endpoint,
+                        byte_count);
+        }
+    });
+    return segment;
+}
+
+proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request) {
+    *request.mutable_lease() = write_.lease();
+    return CallWriteService(connection_, &WriteStub::Commit, request);
+}
+
+}  // namespace splitplan

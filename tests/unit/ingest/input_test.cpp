@@ -1,0 +1,122 @@
+#include "unit/ingest/ingest_fixture.hpp"
+
+namespace splitplan {
+namespace {
+
+using InputTest = IngestFixture;
+using TextPairs = std::vector<std::pair<std::string, std::string>>;
+
+TEST_F(InputTest, CsvDialectsGiveTheSameRows) {
+    for (const char* content :
+         {"id,name\n1,a\n2,#b\n", "\xef\xbb\xbfid,name\r\n1,a\r\n2,#b", "id;name\n1;a\n\n2;#b\n\n",
+          "NAME\tId\na\t1\n#b\t2\n", "\"id\",\" name \"\n\"001\",\"a\"\n 2.0 ,#b\n"}) {
+        EXPECT_EQ(LoadCsv(content), "1|a;2|#b;") << content;
+    }
+}
+
+TEST_F(InputTest, ExactTextIsConverted) {
+    const std::vector<std::array<std::string, 3>> cases = {
+        {"INTEGER", "1.5e1", "15"},
+        {"DECIMAL(9,2)", "1.2500", "1.25"},
+        {"DOUBLE", "-9007199254740992", "-9007199254740992.0"},
+        {"DOUBLE", "nan", "nan"},
+        {"FLOAT", "0.1", "0.1"},
+        {"DATE", "2024/1/2 00:00:00", "2024-01-02"},
+        {"DATE", "-infinity", "-infinity"},
+        {"TIME", "10:00:00.5", "10:00:00.5"},
+        {"TIMESTAMP", "2024-01-02T03:04:05.123456000Z", "2024-01-02 03:04:05.123456"},
+        {"TIMESTAMPTZ", "2024-01-02 03:04:05+02", "2024-01-02 01:04:05+00"},
+        {"INTEGER[]", "[1]", "[1]"}};
+    for (const auto& [type, text, expected] : cases) {
+        DefineTable(std::format("SELECT NULL::{} AS amount", type));
+        EXPECT_EQ(LoadCsv("amount\n" + text), expected + ";");
+    }
+}
+
+TEST_F(InputTest, LossyTextNamesFileColumnAndValue) {
+    for (const auto& [type, text] : TextPairs{{"INTEGER", "1.5"},
+                                              {"INTEGER", "15e-1"},
+                                              {"INTEGER", "abc"},
+                                              {"TINYINT", "300"},
+                                              {"DECIMAL(9,2)", "1.234"},
+                                              {"DOUBLE", "9007199254740993"},
+                                              {"DOUBLE", "1e999"},
+                                              {"FLOAT", "16777217"},
+                                              {"BOOLEAN", "maybe"},
+                                              {"DATE", "01/02/24"},
+                                              {"DATE", "2024-01-02 10:00:00"},
+                                              {"TIME", "10:00:00 PM"},
+                                              {"TIMESTAMP", "2024-01-02 10:00:00+02"},
+                                              {"TIMESTAMP", "2024-01-02 10:00:00.1234567"},
+                                              {"INTEGER[]", "[1.5]"}}) {
+        DefineTable(std::format("SELECT NULL::{} AS amount", type));
+        EXPECT_THAT([&] { LoadCsv("amount\n" + text); },
+                    FailsWith(ErrorCode::kInvalidInput, "input.csv", "amount", text));
+    }
+}
+
+TEST_F(InputTest, ParquetValuesAreConvertedOnlyWithoutLoss) {
+    DefineTable("SELECT 1::SMALLINT AS id, 1::DECIMAL(9,2) AS amount");
+    LoadPaths({WriteParquetFile("SELECT 1.25::DOUBLE AS amount, 7::BIGINT AS id")});
+    EXPECT_EQ(FormatRows(BuildStoredRowsQuery()), "7|1.25;");
+    EXPECT_THAT([&] { LoadPaths({WriteParquetFile("SELECT 1 AS id, 1.255 AS amount")}); },
+                FailsWith(ErrorCode::kInvalidInput, ".parquet", "amount", "1.255"));
+}
+
+TEST_F(InputTest, ColumnsMustMatchTheTable) {
+    DefineTable("SELECT 1 AS id, 2 AS amount");
+    EXPECT_THAT([&] { LoadCsv("id\n1\n"); }, FailsWith(ErrorCode::kSchemaMismatch, "input.csv", "amount"));
+    EXPECT_THAT([&] { LoadCsv("id,amount,note\n1,2,3\n"); },
+                FailsWith(ErrorCode::kSchemaMismatch, "input.csv", "note"));
+}
+
+TEST_F(InputTest, AmbiguousOrMalformedCsvNamesTheOption) {
+    for (const auto& [content, option] : TextPairs{{"Report\na,b\n1,2\n", "--skip-rows"},
+                                                   {"Report\na;b\n1;2\n", "--skip-rows"},
+                                                   {"Report,\na,b\n1,2\n", "--skip-rows"},
+                                                   {"a,b\n1,2\n3,4,5\n6,7,8\n", "--delimiter"},
+                                                   {"a,b\n1\n3,4\n", "--delimiter"},
+                                                   {"1,x\n2,y\n", "--no-header"},
+                                                   {"a;b\n1;2,5\n", "--decimal-separator"},
+                                                   {"a,b\n1,\"2,500\"\n", "--thousands-separator"},
+                                                   {"a,b\n1,01/02/2024\n", "--date-format"},
+                                                   {"a,b\n1,31.12.2024\n", "--date-format"},
+                                                   {"a,b\n1,2\n2,NA\n", "--null-text"},
+                                                   {"a,b\n1,2\n,\n", "--skip-empty-rows"},
+                                                   {"a,b\n1,caf\xe9\n", "--encoding"},
+                                                   {"a,caf\xe9\nx,y\n", "--encoding"},
+                                                   {"a,b\n1,\"x\n2,y\n", "quote"},
+                                                   {"", "header"}}) {
+        table.Clear();
+        EXPECT_THAT([&] { LoadCsv(content); }, FailsWith(ErrorCode::kInvalidInput, "input.csv", option)) << content;
+    }
+}
+
+TEST_F(InputTest, OptionsDescribeASpreadsheetExport) {
+    csv_options = {.encoding = "latin-1",
+                   .skipped_row_count = 1,
+                   .keeps_empty_rows = false,
+                   .decimal_separator = ",",
+                   .thousands_separator = ".",
+                   .date_format = "%d.%m.%Y",
+                   .null_texts = {"NA"}};
+    EXPECT_EQ(LoadCsv("Report;;\nday;amount;name\n01.02.2024;1.234,5;caf\xe9\n;;\n02.02.2024;NA;b\n"),
+              "2024-02-01|1234.5|café;2024-02-02|NULL|b;");
+}
+
+TEST_F(InputTest, NamesAreNeverInterpreted) {
+    WriteTextFile("it's 1.csv", "other\n5\n");
+    LoadPaths({WriteTextFile("it's [1].csv", "\"a\"\"b\",it's,file_path,select\n1,2,3,4\n")});
+    EXPECT_EQ(table.columns(0).name(), "a\"b");
+    EXPECT_EQ(FormatRows(BuildStoredRowsQuery()), "1|2|3|4;");
+}
+
+TEST_F(InputTest, NewTableTakesTheCommonTypeOfItsFiles) {
+    WriteTextFile("1.csv", "amount\n1\n");
+    WriteTextFile("2.csv", "amount\n2.5\n");
+    LoadPaths({directory.GetPath() / "*.csv", WriteParquetFile("SELECT 3 AS amount")});
+    EXPECT_EQ(FormatRows(BuildStoredRowsQuery()), "1.0;2.5;3.0;");
+}
+
+}  // namespace
+}  // namespace splitplan
