@@ -6,6 +6,10 @@
 
 namespace splitplan {
 
+void AddLoadCommand(CLI::App& app);
+void AddSqlCommand(CLI::App& app);
+void AddTableCommand(CLI::App& app);
+void AddMaintenanceCommands(CLI::App& app);
 void AddServerCommands(CLI::App& app);
 
 }  // namespace splitplan

@@ -15,6 +15,10 @@ int RunCommand(int argument_count, char** arguments) {
     CLI::App app("Runs one SQL query across local files and a remote warehouse.", "splitplan");
     app.set_version_flag("--version", SPLITPLAN_VERSION);
     app.require_subcommand(1);
+    AddLoadCommand(app);
+    AddSqlCommand(app);
+    AddTableCommand(app);
+    AddMaintenanceCommands(app);
     AddServerCommands(app);
     try {
         app.parse(argument_count, arguments);

@@ -1,0 +1,153 @@
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <sysexits.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <ext/stdio_filebuf.h>
+#include <future>
+#include <iostream>
+#include <regex>
+
+#include "base/file.hpp"
+#include "cli/client_flags.hpp"
+#include "cli/commands.hpp"
+#include "cli/installation.hpp"
+#include "ingest/ingest_session.hpp"
+
+namespace splitplan {
+namespace {
+
+struct SqlArguments {
+    ClientOptions client;
+    std::optional<std::string> sql;
+    std::string script_path;
+    std::string format = "table";
+};
+
+std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, bool is_interactive) {
+    // The extension reads the token from the environment, so it appears on no command line.
+    const std::string attach_sql =
+        std::format("SET autoinstall_known_extensions = false; LOAD {}; ATTACH {} AS wh",
+                    QuoteSqlString(GetExtensionPath()), QuoteSqlString("splitplan:" + arguments.client.endpoints));
+    std::vector<std::string> shell_arguments = {GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd",
+                                                attach_sql};
+    const auto add_arguments = [&](std::initializer_list<std::string> added_arguments) {
+        shell_arguments.insert(shell_arguments.end(), added_arguments);
+    };
+    if (is_interactive) {
+        add_arguments({"-cmd", ".bail off"});
+    } else {
+        add_arguments({"-batch", "-init", "/dev/null", "-cmd", ".maxrows -1"});
+    }
+    if (arguments.format == "csv") {
+        add_arguments({"-csv", "-nullvalue", ""});
+    } else if (arguments.format == "json") {
+        add_arguments({"-json"});
+    }
+    if (arguments.sql) {
+        add_arguments({"-c", *arguments.sql});
+    }
+    return shell_arguments;
+}
+
+[[noreturn]] void ExecuteProgram(std::vector<std::string> arguments) {
+    std::vector<char*> pointers(arguments.size() + 1);
+    std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+    execv(pointers[0], pointers.data());
+    ThrowSystemError("execute", arguments[0]);
+}
+
+/// Copies the shell's error messages to stderr. Returns whether the first error code in them is retryable.
+bool ForwardErrorMessages(int descriptor) {
+    constexpr size_t kMaxPrefixBytes = 500;
+    static const std::regex kErrorCodePattern(R"(: ([A-Z_]+( \(retryable\))?: ))");
+    std::optional<Error> first_error;
+    __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::in);
+    std::istream messages(&buffer);
+    for (std::string line; std::getline(messages, line);) {
+        std::cerr << line << '\n';
+        line.resize(std::min(line.size(), kMaxPrefixBytes));
+        if (std::smatch match; !first_error && std::regex_search(line, match, kErrorCodePattern)) {
+            first_error = Error::Parse(match.str(1));
+        }
+    }
+    return first_error && first_error->IsRetryable();
+}
+
+/// Copies the shell's output to stdout. Returns whether there was any.
+bool ForwardOutput(int descriptor) {
+    __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::in);
+    if (buffer.sgetc() == EOF) {
+        return false;
+    }
+    if (!(std::cout << &buffer << std::flush) || buffer.sgetc() != EOF) {
+        std::cerr << "cannot write the result to standard output\n";
+        std::_Exit(EXIT_FAILURE);
+    }
+    return true;
+}
+
+/// The shell exits with status 1 for every error, so it runs as a child whose messages decide the status.
+int RunBatchShell(const SqlArguments& arguments) {
+    if (!arguments.script_path.empty()) {
+        dup2(File(arguments.script_path, O_RDONLY).GetDescriptor(), STDIN_FILENO);
+    }
+    std::array<int, 2> error_pipe{};
+    std::array<int, 2> json_pipe{};
+    const bool has_pipes = pipe2(error_pipe.data(), O_CLOEXEC) == 0 && pipe2(json_pipe.data(), O_CLOEXEC) == 0;
+    const pid_t shell_pid = has_pipes ? fork() : -1;
+    if (shell_pid < 0) {
+        ThrowSystemError("start", "duckdb");
+    }
+    if (shell_pid == 0) {
+        prctl(PR_SET_PDEATHSIG, SIGINT);  // Makes the shell cancel its query and exit.
+        dup2(error_pipe[1], STDERR_FILENO);
+        if (arguments.format == "json") {
+            dup2(json_pipe[1], STDOUT_FILENO);
+        }
+        ExecuteProgram(BuildShellArguments(arguments, false));
+    }
+    close(error_pipe[1]);
+    close(json_pipe[1]);
+    auto is_retryable = std::async(std::launch::async, ForwardErrorMessages, error_pipe[0]);
+    const bool has_json_output = ForwardOutput(json_pipe[0]);
+    is_retryable.wait();
+    int wait_status = 0;
+    waitpid(shell_pid, &wait_status, 0);
+    if (wait_status == 0) {
+        if (arguments.format == "json" && !has_json_output) {
+            std::cout << "[]\n" << std::flush;  // The shell prints nothing for an empty result.
+        }
+        return EXIT_SUCCESS;
+    }
+    if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGPIPE) {
+        throw Error(ErrorCode::kInternal, "the DuckDB shell was terminated by signal {}", WTERMSIG(wait_status));
+    }
+    return is_retryable.get() ? EX_TEMPFAIL : EXIT_FAILURE;
+}
+
+[[noreturn]] void RunSql(const SqlArguments& arguments) {
+    if (!arguments.sql && arguments.script_path.empty() && isatty(STDIN_FILENO) != 0) {
+        ExecuteProgram(BuildShellArguments(arguments, true));
+    }
+    std::_Exit(RunBatchShell(arguments));
+}
+
+}  // namespace
+
+void AddSqlCommand(CLI::App& app) {
+    const auto arguments = std::make_shared<SqlArguments>();
+    auto& command = *app.add_subcommand("sql", "Run SQL, or DuckDB's shell, with the warehouse attached as wh");
+    auto* sql = command.add_option_function<std::string>(
+        "-c,--command", [arguments](const std::string& text) { arguments->sql = text; }, "SQL statements to run");
+    command.add_option("-f,--file", arguments->script_path, "File of SQL statements to run")
+        ->check(CLI::ExistingFile)
+        ->excludes(sql);
+    command.add_option("--format", arguments->format, "Output format")->check(CLI::IsMember({"table", "csv", "json"}));
+    AddClientFlags(command, arguments->client);
+    command.callback([arguments] { RunSql(*arguments); });
+}
+
+}  // namespace splitplan
