@@ -83,12 +83,7 @@ CacheEntryWriter::CacheEntryWriter(std::filesystem::path path, uint64_t capacity
 
 CacheEntryWriter::~CacheEntryWriter() { unlink(temporary_path_.c_str()); }
 
-void CacheEntryWriter::WriteBlock(uint64_t range_index, uint64_t row_count, const std::vector<std::string>& batches) {
-    proto::ParsedFileBlock block;
-    block.set_row_count(row_count);
-    for (const std::string& batch : batches) {
-        *block.add_batches() = AppendBytes(batch);
-    }
+void CacheEntryWriter::AddBlock(uint64_t range_index, proto::ParsedFileBlock block) {
     const std::scoped_lock lock(mutex_);
     blocks_.emplace(range_index, std::move(block));
 }

@@ -34,14 +34,14 @@ public:
     CacheEntryWriter(std::filesystem::path path, uint64_t capacity_bytes, proto::ParsedFileFooter footer);
     ~CacheEntryWriter();
 
-    /// Blocks are ordered by `range_index`, then by call order. Throws LIMIT_EXCEEDED beyond the capacity.
-    void WriteBlock(uint64_t range_index, uint64_t row_count, const std::vector<std::string>& batches);
+    /// Returns the location of `bytes`. Throws LIMIT_EXCEEDED beyond the capacity.
+    proto::ParsedFileBatch AppendBytes(std::string_view bytes);
+    /// Blocks are ordered by `range_index`, then by call order.
+    void AddBlock(uint64_t range_index, proto::ParsedFileBlock block);
     /// Replaces the entry atomically, then evicts expired and least recently used entries.
     void PublishEntry();
 
 private:
-    proto::ParsedFileBatch AppendBytes(std::string_view bytes);
-
     std::filesystem::path path_;
     std::filesystem::path temporary_path_;
     uint64_t capacity_bytes_;

@@ -11,12 +11,31 @@ struct ScannedColumn {
     int entry_index;
 };
 
+bool CanMatch(const proto::ParsedFileFooter& footer, const proto::ParsedFileBlock& block,
+              const proto::ColumnRange& range) {
+    const auto position = std::ranges::find(footer.column_indexes(), range.column_id());
+    if (position == footer.column_indexes().end()) {
+        return true;
+    }
+    const auto& batch = block.batches(static_cast<int>(position - footer.column_indexes().begin()));
+    return (!range.minimum().has_integer() || batch.maximum() >= range.minimum().integer()) &&
+           (!range.maximum().has_integer() || batch.minimum() <= range.maximum().integer());
+}
+
 class CachedScan final : public CsvScan {
 public:
-    CachedScan(const CacheEntryReader& entry, std::vector<ScannedColumn> columns)
-        : entry_(entry), columns_(std::move(columns)) {}
+    CachedScan(const CacheEntryReader& entry, std::vector<ScannedColumn> columns,
+               const std::vector<proto::ColumnRange>& ranges)
+        : entry_(entry), columns_(std::move(columns)) {
+        for (const proto::ParsedFileBlock& block : entry.GetFooter().blocks()) {
+            if (std::ranges::all_of(ranges,
+                                    [&](const auto& range) { return CanMatch(entry.GetFooter(), block, range); })) {
+                blocks_.push_back(&block);
+            }
+        }
+    }
 
-    [[nodiscard]] duckdb::idx_t MaxThreads() const override { return std::max(entry_.GetFooter().blocks_size(), 1); }
+    [[nodiscard]] duckdb::idx_t MaxThreads() const override { return std::max<size_t>(blocks_.size(), 1); }
 
     duckdb::unique_ptr<CsvScanCursor> CreateCursor(duckdb::ExecutionContext& context) override {
         return duckdb::make_uniq<Cursor>(*this);
@@ -45,11 +64,11 @@ private:
 
     private:
         bool OpenNextBlock(duckdb::ClientContext& context, const duckdb::DataChunk& output) {
-            const int block_index = scan_.next_block_index_++;
-            if (block_index >= scan_.entry_.GetFooter().blocks_size()) {
+            const size_t block_index = scan_.next_block_index_++;
+            if (block_index >= scan_.blocks_.size()) {
                 return false;
             }
-            const proto::ParsedFileBlock& block = scan_.entry_.GetFooter().blocks(block_index);
+            const proto::ParsedFileBlock& block = *scan_.blocks_[block_index];
             range_index = block_index;
             remaining_row_count_ = block.row_count();
             decoders_.clear();
@@ -71,7 +90,8 @@ private:
 
     const CacheEntryReader& entry_;
     std::vector<ScannedColumn> columns_;
-    std::atomic<int> next_block_index_ = 0;
+    std::vector<const proto::ParsedFileBlock*> blocks_;
+    std::atomic<size_t> next_block_index_ = 0;
 };
 
 }  // namespace
@@ -92,7 +112,7 @@ duckdb::unique_ptr<CsvScan> TryCreateCachedScan(const CsvBindData& data,
             return nullptr;
         }
     }
-    return duckdb::make_uniq<CachedScan>(*data.entry, std::move(columns));
+    return duckdb::make_uniq<CachedScan>(*data.entry, std::move(columns), data.ranges);
 }
 
 }  // namespace splitplan

@@ -5,6 +5,7 @@
 #include <duckdb/function/table_function.hpp>
 
 #include "extension/file_cache/cache_entry.hpp"
+#include "proto/table.pb.h"
 
 namespace splitplan {
 
@@ -31,6 +32,8 @@ struct CsvBindData final : duckdb::TableFunctionData {
     std::unique_ptr<const CacheEntryReader> entry;  ///< Null unless an entry exists for `schema.file_version`.
     bool has_retyped_columns = false;  ///< The reader parses columns as other types, so the cache does not apply.
     bool is_recording_enabled = false;
+    /// Implied by the filters above the scan. `column_id` is an index into `types`.
+    std::vector<proto::ColumnRange> ranges;
 };
 
 /// One thread's position in a scan.

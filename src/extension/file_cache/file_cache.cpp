@@ -3,9 +3,12 @@
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/common/multi_file/multi_file_reader.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include "bridge/column_bounds.hpp"
 #include "extension/file_cache/csv_binding.hpp"
+#include "planner/staging/predicate_ranges.hpp"
 
 namespace splitplan {
 namespace {
@@ -56,6 +59,23 @@ void PushDownTypes(ClientContext& context, duckdb::optional_ptr<duckdb::Function
     data.reader.type_pushdown(context, data.BindReader(context), column_types);
 }
 
+/// Leaves the filters in the plan; the ranges only skip cached blocks.
+void CollectRanges(ClientContext& context, duckdb::LogicalGet& get, duckdb::FunctionData* data,
+                   duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& filters) {
+    for (const auto& filter : filters) {
+        for (const auto& range : staging::ExtractRanges(*filter)) {
+            if (range.operand->GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) {
+                continue;
+            }
+            const auto& binding = range.operand->Cast<duckdb::BoundColumnRefExpression>().binding;
+            if (const auto& column = get.GetColumnIds()[binding.column_index]; !column.IsVirtualColumn()) {
+                data->Cast<CsvBindData>().ranges.push_back(
+                    MakeColumnRange(column.GetPrimaryIndex(), range.minimum, range.maximum));
+            }
+        }
+    }
+}
+
 duckdb::virtual_column_map_t GetVirtualColumns(ClientContext& context,
                                                duckdb::optional_ptr<duckdb::FunctionData> bind_data) {
     duckdb::MultiFileReaderBindData reader_data;
@@ -70,6 +90,7 @@ duckdb::TableFunction MakeCachingFunction(const duckdb::TableFunction& reader) {
     function.get_partition_data = GetPartitionData;
     function.table_scan_progress = GetProgress;
     function.cardinality = EstimateCardinality;
+    function.pushdown_complex_filter = CollectRanges;
     function.type_pushdown = PushDownTypes;
     function.get_virtual_columns = GetVirtualColumns;
     function.serialize = reader.serialize;  // Throws: a CSV scan cannot be serialized.

@@ -26,6 +26,55 @@ ColumnIds AppendCachedColumns(const CsvBindData& data, ColumnIds column_ids) {
     return column_ids;
 }
 
+/// Accumulates one column of a block, and its bounds.
+class ColumnEncoder {
+public:
+    explicit ColumnEncoder(const duckdb::LogicalType& type) : encoder_({type}, BatchCompression::kFast) {}
+
+    [[nodiscard]] uint64_t GetRowCount() const { return encoder_.GetRowCount(); }
+    [[nodiscard]] bool IsFull() const { return encoder_.IsFull(); }
+
+    void AppendVector(duckdb::Vector& vector, uint64_t row_count) {
+        duckdb::DataChunk chunk;
+        chunk.data.emplace_back(vector);
+        chunk.SetCardinality(row_count);
+        chunk.Flatten();
+        encoder_.AppendChunk(chunk);
+        if (vector.GetType().InternalType() == duckdb::PhysicalType::INT32) {
+            WidenBounds<int32_t>(chunk.data[0], row_count);
+        } else if (vector.GetType().InternalType() == duckdb::PhysicalType::INT64) {
+            WidenBounds<int64_t>(chunk.data[0], row_count);
+        } else {
+            minimum_ = INT64_MIN;
+            maximum_ = INT64_MAX;
+        }
+    }
+
+    proto::ParsedFileBatch WriteBatch(CacheEntryWriter& writer) {
+        auto batch = writer.AppendBytes(encoder_.FinishBatch());
+        batch.set_minimum(std::exchange(minimum_, INT64_MAX));
+        batch.set_maximum(std::exchange(maximum_, INT64_MIN));
+        return batch;
+    }
+
+private:
+    template <typename Integer>
+    void WidenBounds(duckdb::Vector& vector, uint64_t row_count) {
+        const auto* values = duckdb::FlatVector::GetData<Integer>(vector);
+        const auto& validity = duckdb::FlatVector::Validity(vector);
+        for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+            if (validity.RowIsValid(row_index)) {
+                minimum_ = std::min<int64_t>(minimum_, values[row_index]);
+                maximum_ = std::max<int64_t>(maximum_, values[row_index]);
+            }
+        }
+    }
+
+    BatchEncoder encoder_;
+    int64_t minimum_ = INT64_MAX;
+    int64_t maximum_ = INT64_MIN;
+};
+
 class ParsingScan final : public CsvScan {
 public:
     ParsingScan(duckdb::ClientContext& context, CsvBindData& data, const ColumnIds& column_ids)
@@ -55,7 +104,7 @@ private:
             : scan_(scan),
               reader_state_(scan.data_.reader.init_local(context, scan.reader_input_, scan.reader_state_.get())) {
             for (const auto& type : scan.recorded_types_) {
-                encoders_.emplace_back(duckdb::vector<duckdb::LogicalType>{type}, BatchCompression::kFast);
+                encoders_.emplace_back(type);
             }
             if (!encoders_.empty()) {
                 recorded_chunk_.Initialize(context.client, scan.recorded_types_);
@@ -93,14 +142,11 @@ private:
         void RecordChunk(uint64_t previous_range_index) {
             const bool is_at_end = recorded_chunk_.size() == 0;
             if (is_at_end || range_index != previous_range_index ||
-                std::ranges::any_of(encoders_, &BatchEncoder::IsFull)) {
+                std::ranges::any_of(encoders_, &ColumnEncoder::IsFull)) {
                 FlushBlock(previous_range_index);
             }
             for (size_t index = 0; index < encoders_.size(); ++index) {
-                duckdb::DataChunk column;
-                column.data.emplace_back(recorded_chunk_.data[index]);
-                column.SetCardinality(recorded_chunk_);
-                encoders_[index].AppendChunk(column);
+                encoders_[index].AppendVector(recorded_chunk_.data[index], recorded_chunk_.size());
             }
             if (is_at_end && !std::exchange(is_closed_, true) && --scan_.open_cursor_count_ == 0) {
                 scan_.PublishEntry();
@@ -110,16 +156,19 @@ private:
         void FlushBlock(uint64_t block_range_index) {
             const uint64_t row_count = encoders_.front().GetRowCount();
             if (row_count > 0) {
-                std::vector<std::string> batches(encoders_.size());
-                std::ranges::transform(encoders_, batches.begin(), &BatchEncoder::FinishBatch);
-                scan_.writer_->WriteBlock(block_range_index, row_count, batches);
+                proto::ParsedFileBlock block;
+                block.set_row_count(row_count);
+                for (ColumnEncoder& encoder : encoders_) {
+                    *block.add_batches() = encoder.WriteBatch(*scan_.writer_);
+                }
+                scan_.writer_->AddBlock(block_range_index, std::move(block));
             }
         }
 
         ParsingScan& scan_;
         duckdb::unique_ptr<duckdb::LocalTableFunctionState> reader_state_;
         duckdb::DataChunk recorded_chunk_;
-        std::vector<BatchEncoder> encoders_;
+        std::vector<ColumnEncoder> encoders_;
         bool is_closed_ = false;
     };
 

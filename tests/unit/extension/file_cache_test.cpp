@@ -90,7 +90,10 @@ TEST_F(FileCacheTest, PreservesValuesAndOrderOfParallelScan) {
     ExpectEqualResults("FROM FILE LIMIT 3");
     ExpectEqualResults("FROM FILE WHERE id % 997 = 0");
     ExpectEqualResults("SELECT count(*), sum(hash(id, ratio, note, day)) FROM FILE");
-    ExpectEqualResults("SELECT count(*) FROM FILE");
+    for (const char* filter : {"true", "id <= 0", "id >= 499999", "id > 499999", "id BETWEEN 130000 AND 140000",
+                               "id < 5 OR id > 499990", "day > '2028-06-01' AND ratio > 1.5"}) {
+        ExpectEqualResults(std::format("SELECT count(*) FROM FILE WHERE {}", filter));
+    }
     ExpectEqualResults("SELECT day, id FROM FILE LIMIT 3 OFFSET 400000");
     ASSERT_THAT(ListEntries(), SizeIs(1));
     EXPECT_EQ(fs::status(cache_directory_).permissions(), fs::perms::owner_all);
