@@ -9,15 +9,12 @@
 #include "base/error.hpp"
 
 namespace splitplan {
-namespace {
 
 void CheckOpenSslResult(int result, std::string_view function_name) {
-    if (result != 1) {
+    if (result <= 0) {
         throw Error(ErrorCode::kInternal, "{} returned {}", function_name, result);
     }
 }
-
-}  // namespace
 
 uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
     return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);

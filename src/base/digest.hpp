@@ -31,6 +31,9 @@ private:
 /// Returns the 32-byte SHA-256 digest of `bytes`.
 std::string ComputeDigest(std::string_view bytes);
 
+/// Throws INTERNAL unless `result` is positive, which is how OpenSSL functions report success.
+void CheckOpenSslResult(int result, std::string_view function_name);
+
 std::string EncodeHex(std::string_view bytes);
 
 /// Returns `byte_count` cryptographically random bytes in hexadecimal.

@@ -1,6 +1,7 @@
 #include "base/file.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -50,6 +51,14 @@ File::~File() {
     if (descriptor_ >= 0) {
         close(descriptor_);
     }
+}
+
+File File::CreateInMemory(const std::string& name) {
+    File file;
+    file.path_ = name;
+    file.descriptor_ = memfd_create(name.c_str(), MFD_CLOEXEC);
+    CheckSystemResult(file.descriptor_, "create", name);
+    return file;
 }
 
 uint64_t File::GetSize() const {

@@ -24,6 +24,9 @@ public:
     File& operator=(File&& other) noexcept;
     ~File();
 
+    /// Creates an anonymous file in memory. `name` appears in error messages.
+    static File CreateInMemory(const std::string& name);
+
     [[nodiscard]] int GetDescriptor() const { return descriptor_; }
     [[nodiscard]] uint64_t GetSize() const;
     /// Returns the number of bytes read, which is less than the size of `buffer` only at the end of the file.
@@ -32,8 +35,10 @@ public:
     void Sync() const;
 
 private:
+    File() = default;
+
     std::filesystem::path path_;
-    int descriptor_;
+    int descriptor_ = -1;
 };
 
 /// Reads to the end of the file. `path` can be a pipe or a procfs file.

@@ -1,5 +1,7 @@
 #include "base/shutdown_signal.hpp"
 
+#include <absl/time/time.h>
+
 #include <csignal>
 
 namespace splitplan {
@@ -24,6 +26,12 @@ void WaitForShutdownSignal() {
     const sigset_t signals = GetShutdownSignals();
     int signal_number = 0;
     sigwait(&signals, &signal_number);
+}
+
+bool WaitForShutdownSignal(std::chrono::milliseconds timeout) {
+    const sigset_t signals = GetShutdownSignals();
+    const timespec duration = absl::ToTimespec(absl::FromChrono(timeout));
+    return sigtimedwait(&signals, nullptr, &duration) > 0;
 }
 
 }  // namespace splitplan

@@ -1,6 +1,8 @@
 // Synchronous handling of SIGTERM and SIGINT for server processes.
 #pragma once
 
+#include <chrono>
+
 namespace splitplan {
 
 /// Blocks both signals in the calling thread and its future threads. Call it before any thread starts.
@@ -8,5 +10,8 @@ void BlockShutdownSignals();
 
 /// Returns when either signal arrives.
 void WaitForShutdownSignal();
+
+/// Returns false if neither signal arrives within `timeout`.
+bool WaitForShutdownSignal(std::chrono::milliseconds timeout);
 
 }  // namespace splitplan

@@ -10,6 +10,8 @@ void AddLoadCommand(CLI::App& app);
 void AddSqlCommand(CLI::App& app);
 void AddTableCommand(CLI::App& app);
 void AddMaintenanceCommands(CLI::App& app);
+void AddCatalogCommand(CLI::App& app);
+void AddClusterCommand(CLI::App& app);
 void AddServerCommands(CLI::App& app);
 
 }  // namespace splitplan

@@ -19,7 +19,9 @@ int RunCommand(int argument_count, char** arguments) {
     AddSqlCommand(app);
     AddTableCommand(app);
     AddMaintenanceCommands(app);
+    AddClusterCommand(app);
     AddServerCommands(app);
+    AddCatalogCommand(app);
     try {
         app.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {

@@ -19,6 +19,19 @@ Address ParseAddress(const std::string& address) {
     return {.host = std::string(absl::StripSuffix(absl::StripPrefix(host, "["), "]")), .port = port};
 }
 
+bool IsIpAddress(const std::string& host) {
+    in6_addr buffer{};
+    return inet_pton(AF_INET, host.c_str(), &buffer) == 1 || inet_pton(AF_INET6, host.c_str(), &buffer) == 1;
+}
+
+std::string GetListenAddress(const std::string& address) {
+    const auto [host, port] = ParseAddress(address);
+    if (IsIpAddress(host)) {
+        return address;
+    }
+    return std::format("{}:{}", IsLoopbackHost(host) ? "127.0.0.1" : "0.0.0.0", port);
+}
+
 bool IsLoopbackHost(const std::string& host) {
     in_addr ipv4_address{};
     if (inet_pton(AF_INET, host.c_str(), &ipv4_address) == 1) {

@@ -14,6 +14,12 @@ struct Address {
 /// Throws INVALID_ARGUMENT unless `address` is host:port or [IPv6]:port.
 Address ParseAddress(const std::string& address);
 
+bool IsIpAddress(const std::string& host);
+
+/// Returns the address to bind in order to serve `address`. A host name selects every interface, because a machine can
+/// resolve its own name differently than its peers do.
+std::string GetListenAddress(const std::string& address);
+
 /// Returns true for "localhost", 127.0.0.0/8 and ::1. Does not resolve names.
 bool IsLoopbackHost(const std::string& host);
 

@@ -41,7 +41,7 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
     }
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kMaxIdleThreadCount);
-    builder.AddListeningPort(address, credentials);
+    builder.AddListeningPort(GetListenAddress(address), credentials);
     for (auto* service : services) {
         builder.RegisterService(service);
     }

@@ -1,0 +1,67 @@
+#include "cli/catalog_member/etcd_command.hpp"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "base/error.hpp"
+#include "cli/installation.hpp"
+#include "rpc/address.hpp"
+
+namespace splitplan {
+namespace {
+
+std::string GetListenUrl(const std::string& url) {
+    const auto [scheme, address] = std::pair<std::string, std::string>(absl::StrSplit(url, "://"));
+    if (scheme == "unix") {
+        return url;
+    }
+    if (scheme != "https") {
+        RequireLoopbackAddress(address);
+    }
+    return std::format("{}://{}", scheme, GetListenAddress(address));
+}
+
+}  // namespace
+
+Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::SecurityConfig& security,
+                          const std::filesystem::path& etcd_directory, std::vector<std::string> joined_peers) {
+    const bool has_tls = !security.certificate_file().empty();
+    const std::string client_url = (has_tls ? "https://" : "http://") + member.client_address();
+    const std::string cluster_state = joined_peers.empty() ? "new" : "existing";
+    joined_peers.push_back(std::format("{}={}", member.name(), member.peer_url()));
+    std::vector<std::string> arguments{
+        GetBundledProgramPath("etcd"),
+        "--name=" + member.name(),
+        "--data-dir=" + etcd_directory.string(),
+        "--listen-client-urls=" + GetListenUrl(client_url),
+        "--advertise-client-urls=" + client_url,
+        "--listen-peer-urls=" + GetListenUrl(member.peer_url()),
+        "--initial-advertise-peer-urls=" + member.peer_url(),
+        "--initial-cluster=" + absl::StrJoin(joined_peers, ","),
+        "--initial-cluster-state=" + cluster_state,
+        "--pre-vote",
+        "--auto-compaction-retention=5m",
+        // Bounds the log that a rejoining member replays.
+        "--snapshot-count=10000",
+        // The check refuses any change for 5 s after a member connects. The supervisor removes only its own stopped
+        // member and adds only learners, and neither can cost the quorum.
+        "--strict-reconfig-check=false",
+        "--grpc-keepalive-min-time=1s",
+        "--enable-grpc-gateway=false",
+        "--logger=zap",
+        "--log-level=warn",
+    };
+    if (has_tls) {
+        for (const std::string prefix : {"--", "--peer-"}) {
+            arguments.insert(arguments.end(),
+                             {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + security.ca_file(),
+                              prefix + "cert-file=" + security.certificate_file(),
+                              prefix + "key-file=" + security.private_key_file()});
+        }
+        // A peer must present a certificate of the cluster's CA, but can connect from any of its interfaces.
+        arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+    }
+    return {.arguments = std::move(arguments)};
+}
+
+}  // namespace splitplan

@@ -1,0 +1,74 @@
+#include "cli/catalog_member/member_clients.hpp"
+
+#include <algorithm>
+
+#include "proto/catalog_member.grpc.pb.h"
+#include "proto/etcd.grpc.pb.h"
+#include "proto/etcd_cluster.grpc.pb.h"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+namespace {
+
+using ClusterStub = etcdserverpb::Cluster::Stub;
+
+constexpr std::chrono::seconds kCallTimeout{2};
+
+template <typename Stub, typename Request, typename Response>
+Response CallMember(ChannelPool& channels, const std::string& address,
+                    grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                    const Request& request = {}) {
+    Stub stub(channels.GetChannel(address));
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+    Response response;
+    CheckStatus((stub.*method)(&context, request, &response), address);
+    return response;
+}
+
+etcdserverpb::MemberRequest CreateMemberRequest(uint64_t member_id) {
+    etcdserverpb::MemberRequest request;
+    request.set_id(member_id);
+    return request;
+}
+
+}  // namespace
+
+proto::CatalogMemberState FetchMemberState(ChannelPool& channels, const std::string& supervisor_address) {
+    return CallMember(channels, supervisor_address, &proto::CatalogMemberService::Stub::GetMemberState);
+}
+
+QuorumClient::QuorumClient(ChannelPool& channels, std::string client_address)
+    : channels_(channels), address_(std::move(client_address)) {
+    // MemberList reads local state, which is current only after this read.
+    etcdserverpb::TxnRequest request;
+    request.add_success()->mutable_request_range()->set_key("quorum");
+    CallMember(channels_, address_, &etcdserverpb::KV::Stub::Txn, request);
+}
+
+std::optional<etcdserverpb::Member> QuorumClient::FindMember(const std::string& peer_url) const {
+    const auto response = CallMember(channels_, address_, &ClusterStub::MemberList);
+    for (const auto& member : response.members()) {
+        if (std::ranges::count(member.peer_urls(), peer_url) > 0) {
+            return member;
+        }
+    }
+    return std::nullopt;
+}
+
+void QuorumClient::RemoveMember(uint64_t member_id) const {
+    CallMember(channels_, address_, &ClusterStub::MemberRemove, CreateMemberRequest(member_id));
+}
+
+etcdserverpb::MemberAddResponse QuorumClient::AddLearner(const std::string& peer_url) const {
+    etcdserverpb::MemberAddRequest request;
+    request.add_peer_urls(peer_url);
+    request.set_is_learner(true);
+    return CallMember(channels_, address_, &ClusterStub::MemberAdd, request);
+}
+
+void QuorumClient::PromoteLearner(uint64_t member_id) const {
+    CallMember(channels_, address_, &ClusterStub::MemberPromote, CreateMemberRequest(member_id));
+}
+
+}  // namespace splitplan

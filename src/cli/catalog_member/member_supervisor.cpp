@@ -1,0 +1,207 @@
+#include "cli/catalog_member/member_supervisor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "base/shutdown_signal.hpp"
+#include "cli/catalog_member/etcd_command.hpp"
+#include "cli/catalog_member/member_clients.hpp"
+#include "cli/catalog_member/raft_log.hpp"
+#include "cli/catalog_member/start_policy.hpp"
+#include "proto/catalog_member.grpc.pb.h"
+#include "rpc/authentication.hpp"
+#include "rpc/server.hpp"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using State = proto::CatalogMemberState;
+
+constexpr auto kStepInterval = 30ms;
+constexpr auto kVoterStepInterval = 500ms;
+/// Time for a leader to transfer its leadership. etcd has synced every acknowledged write, so SIGKILL is safe.
+constexpr auto kEtcdStopTimeout = 500ms;
+
+const proto::CatalogMember& FindOwnMember(const proto::CatalogMemberConfig& config) {
+    const auto member = std::ranges::find(config.members(), config.name(), &proto::CatalogMember::name);
+    if (member == config.members().end()) {
+        throw Error(ErrorCode::kInvalidArgument, "name \"{}\" is not in `members`; list every member", config.name());
+    }
+    return *member;
+}
+
+class MemberSupervisor final : public proto::CatalogMemberService::Service {
+public:
+    explicit MemberSupervisor(const proto::CatalogMemberConfig& config)
+        : config_(config),
+          member_(FindOwnMember(config)),
+          etcd_directory_(std::filesystem::path(config.data_directory()) / "etcd"),
+          learner_marker_path_(etcd_directory_ / "learner"),
+          channels_(config.security()) {
+        SetPhase(State::WAITING);
+    }
+
+    grpc::Status GetMemberState(grpc::ServerContext* context, const proto::GetMemberStateRequest* /*request*/,
+                                State* response) override {
+        return HandleCall([&] {
+            AuthenticateNode(*context, config_.security());
+            const std::scoped_lock lock(mutex_);
+            *response = state_;
+        });
+    }
+
+    void RunUntilShutdown() {
+        std::string previous_reason;
+        do {
+            try {
+                RunStep();
+            } catch (const Error& error) {
+                if (!error.IsRetryable()) {
+                    throw;
+                }
+                if (std::exchange(previous_reason, error.GetMessage()) != error.GetMessage()) {
+                    spdlog::info("waiting: {}", error.GetMessage());
+                }
+            }
+        } while (!WaitForShutdownSignal(state_.phase() == State::VOTER ? kVoterStepInterval : kStepInterval));
+    }
+
+private:
+    void RunStep() {
+        if (etcd_ && !etcd_->IsRunning()) {
+            spdlog::warn("etcd exited");
+            etcd_.reset();
+            SetPhase(State::WAITING);
+        }
+        if (state_.phase() == State::VOTER) {
+            return;
+        }
+        const auto quorum = FindQuorum();
+        if (quorum && etcd_) {
+            PromoteLearner(*quorum);
+        } else if (quorum) {
+            JoinAsLearner(*quorum);
+        } else if (!etcd_) {
+            StartWithoutQuorum();
+        }
+    }
+
+    std::optional<QuorumClient> FindQuorum() {
+        for (const auto& member : config_.members()) {
+            try {
+                if (member.name() != member_.name()) {
+                    return QuorumClient(channels_, member.client_address());
+                }
+            } catch (const Error& error) {
+                spdlog::debug("member {} has no quorum: {}", member.name(), error.what());
+            }
+        }
+        return std::nullopt;
+    }
+
+    void JoinAsLearner(const QuorumClient& quorum) {
+        if (const auto previous_member = quorum.FindMember(member_.peer_url())) {
+            quorum.RemoveMember(previous_member->id());
+        }
+        const auto response = quorum.AddLearner(member_.peer_url());
+        // A quorum without this member has committed that change, so it holds every earlier write too.
+        MoveDataAside();
+        CreatePrivateDirectory(etcd_directory_);
+        WriteFileAtomically(learner_marker_path_, "");
+        std::vector<std::string> peers;
+        for (const auto& peer : response.members()) {
+            if (peer.id() != response.member().id()) {
+                peers.push_back(std::format("{:x}={}", peer.id(), peer.peer_urls(0)));
+            }
+        }
+        StartEtcd(peers);
+    }
+
+    void MoveDataAside() const {
+        const std::filesystem::path previous_directory = etcd_directory_.string() + ".previous";
+        if (state_.last_index() > 0) {
+            std::filesystem::remove_all(previous_directory);
+            std::filesystem::rename(etcd_directory_, previous_directory);
+        }
+        std::filesystem::remove_all(etcd_directory_);
+    }
+
+    void PromoteLearner(const QuorumClient& quorum) {
+        const auto member = quorum.FindMember(member_.peer_url());
+        if (!member) {
+            return;  // etcd exits once it learns of its removal.
+        }
+        if (member->is_learner()) {
+            quorum.PromoteLearner(member->id());
+        }
+        std::filesystem::remove(learner_marker_path_);
+        File(etcd_directory_, O_RDONLY).Sync();
+        SetPhase(State::VOTER);
+    }
+
+    void StartWithoutQuorum() {
+        std::vector<State> states;
+        for (const auto& member : config_.members()) {
+            try {
+                states.push_back(FetchMemberState(channels_, member.supervisor_address()));
+            } catch (const Error& error) {
+                throw Error(error.GetCode(), "there is no quorum, and the log of member {} cannot be compared: {}",
+                            member.name(), error.GetMessage());
+            }
+        }
+        if (ChooseMemberToStart(states) != member_.name()) {
+            throw Error(ErrorCode::kUnavailable, "the members with more advanced logs have not formed a quorum");
+        }
+        if (state_.last_index() == 0) {
+            MoveDataAside();
+        }
+        StartEtcd({});
+    }
+
+    void StartEtcd(const std::vector<std::string>& joined_peers) {
+        etcd_.emplace(CreateEtcdCommand(member_, config_.security(), etcd_directory_, joined_peers), kEtcdStopTimeout);
+        SetPhase(std::filesystem::exists(learner_marker_path_) ? State::LEARNER : State::VOTER);
+    }
+
+    void SetPhase(State::Phase phase) {
+        const LogPosition position = phase == State::WAITING ? ReadLastLogPosition(etcd_directory_) : LogPosition();
+        const std::scoped_lock lock(mutex_);
+        state_.set_name(member_.name());
+        state_.set_phase(phase);
+        state_.set_last_term(position.term);
+        state_.set_last_index(position.index);
+        spdlog::info(
+            "phase={}{}", State::Phase_Name(phase),
+            phase == State::WAITING ? std::format(" last_term={} last_index={}", position.term, position.index) : "");
+    }
+
+    const proto::CatalogMemberConfig& config_;
+    const proto::CatalogMember& member_;
+    std::filesystem::path etcd_directory_;
+    /// Exists from the start of a join until the promotion.
+    std::filesystem::path learner_marker_path_;
+    ChannelPool channels_;
+    std::optional<ChildProcess> etcd_;
+    std::mutex mutex_;
+    State state_;  ///< Only the main thread writes it, so that thread reads it without `mutex_`.
+};
+
+}  // namespace
+
+void RunCatalogMember(const proto::CatalogMemberConfig& config) {
+    CreatePrivateDirectory(config.data_directory());
+    MemberSupervisor supervisor(config);
+    // Binding the address also excludes a second supervisor of the same member.
+    const auto server =
+        StartInternalServer(FindOwnMember(config).supervisor_address(), config.security(), {&supervisor});
+    supervisor.RunUntilShutdown();
+    server->Shutdown(std::chrono::system_clock::now());
+}
+
+}  // namespace splitplan

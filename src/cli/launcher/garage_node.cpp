@@ -1,0 +1,170 @@
+#include "cli/launcher/garage_node.hpp"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+#include "base/file.hpp"
+#include "cli/installation.hpp"
+#include "cli/launcher/topology.hpp"
+#include "object_store/object_store.hpp"
+#include "rpc/address.hpp"
+
+namespace splitplan {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxReplicationFactor = 3;
+constexpr size_t kEd25519KeyBytes = 32;
+/// Garage uses capacities as relative weights, not as limits.
+constexpr uint64_t kNodeCapacityBytes = uint64_t{1} << 40;
+
+constexpr std::string_view kConfigTemplate = R"(metadata_dir = {}
+data_dir = {}
+metadata_fsync = true
+data_fsync = true
+compression_level = "none"
+replication_factor = {}
+rpc_bind_addr = "{}"
+rpc_public_addr = "{}"
+rpc_secret = "{}"
+bootstrap_peers = {}
+
+[s3_api]
+s3_region = "{}"
+api_bind_addr = "{}"
+)";
+
+bool ContainsId(const json& items, const std::string& id) {
+    return std::ranges::any_of(items, [&](const json& item) { return item.at("id") == id; });
+}
+
+}  // namespace
+
+GarageNode::GarageNode(const proto::Topology& topology, const proto::Node& node, std::filesystem::path node_directory)
+    : topology_(topology),
+      node_(node),
+      directory_(std::move(node_directory)),
+      stores_(ListNodes(topology, proto::Node::object_store)) {}
+
+Command GarageNode::PrepareServer() const {
+    const auto metadata_directory = directory_ / "metadata";
+    CreatePrivateDirectory(metadata_directory);
+    const std::string key_pair = DeriveKeyPair(node_);
+    WriteFileAtomically(metadata_directory / "node_key", key_pair);
+    WriteFileAtomically(metadata_directory / "node_key.pub", key_pair.substr(kEd25519KeyBytes));
+    const std::string peer_address = GetAddress(node_, PortKind::kPeer);
+    // JSON strings and arrays are valid TOML.
+    WriteFileAtomically(directory_ / "garage.toml",
+                        std::format(kConfigTemplate, json(metadata_directory).dump(), json(directory_ / "data").dump(),
+                                    std::min(stores_.size(), kMaxReplicationFactor), GetListenAddress(peer_address),
+                                    peer_address, topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
+                                    topology_.settings().object_store().region(), GetPlaintextS3Address(node_)));
+    return CreateCommand({"server"});
+}
+
+void GarageNode::InitializeServer() const {
+    if (stores_.size() > 1 && CallAdminApi(node_, "GetClusterHealth", nullptr).at("connectedNodes") < stores_.size()) {
+        // Garage itself retries a peer that was not yet listening only after 30 s or more.
+        CallAdminApi(node_, "ConnectClusterNodes", ListOtherPeers());
+    }
+    if (node_.name() == stores_.front().name()) {
+        UpdateLayout();
+        CreateKeyAndBucket();
+    }
+}
+
+/// Returns the Ed25519 seed followed by the public key.
+std::string GarageNode::DeriveKeyPair(const proto::Node& node) const {
+    std::string key_pair = ComputeDigest(node.name() + "/" + topology_.garage_rpc_secret());
+    key_pair.resize(2 * kEd25519KeyBytes);
+    auto* bytes = reinterpret_cast<unsigned char*>(key_pair.data());
+    const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+        EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, bytes, kEd25519KeyBytes), EVP_PKEY_free);
+    size_t byte_count = kEd25519KeyBytes;
+    CheckOpenSslResult(EVP_PKEY_get_raw_public_key(key.get(), bytes + kEd25519KeyBytes, &byte_count),
+                       "EVP_PKEY_get_raw_public_key");
+    return key_pair;
+}
+
+std::string GarageNode::GetNodeId(const proto::Node& node) const {
+    return EncodeHex(DeriveKeyPair(node).substr(kEd25519KeyBytes));
+}
+
+std::string GarageNode::GetPeerAddress(const proto::Node& node) const {
+    return std::format("{}@{}", GetNodeId(node), GetAddress(node, PortKind::kPeer));
+}
+
+std::vector<std::string> GarageNode::ListOtherPeers() const {
+    std::vector<std::string> peers;
+    for (const auto& store : stores_) {
+        if (store.name() != node_.name()) {
+            peers.push_back(GetPeerAddress(store));
+        }
+    }
+    return peers;
+}
+
+Command GarageNode::CreateCommand(const std::vector<std::string>& arguments) const {
+    Command command{.arguments = {GetBundledProgramPath("garage"), "--config", directory_ / "garage.toml"},
+                    .environment = {"RUST_LOG=warn", "NO_COLOR=1"}};
+    command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
+    return command;
+}
+
+json GarageNode::CallAdminApi(const proto::Node& node, const std::string& method, const json& request) const {
+    // The request goes through stdin because it can hold a secret.
+    const std::string response =
+        RunProcess(CreateCommand({"--rpc-host", GetPeerAddress(node), "json-api", method, "-"}), request.dump());
+    return json::parse(response);
+}
+
+void GarageNode::UpdateLayout() const {
+    const json layout = CallAdminApi(node_, "GetClusterLayout", nullptr);
+    const uint64_t version = layout.at("version");
+    json new_roles = json::array();
+    for (const auto& store : stores_) {
+        if (!ContainsId(layout.at("roles"), GetNodeId(store))) {
+            new_roles.push_back({{"id", GetNodeId(store)},
+                                 {"zone", store.host()},
+                                 {"capacity", kNodeCapacityBytes},
+                                 {"tags", json::array()}});
+        }
+    }
+    if (new_roles.empty()) {
+        return;
+    }
+    // A node with an empty disk must receive the existing layout instead of creating a conflicting one.
+    for (const auto& store : stores_) {
+        if (store.name() != node_.name() && CallAdminApi(store, "GetClusterLayout", nullptr).at("version") > version) {
+            throw Error(ErrorCode::kUnavailable, "{} has not received the layout of {}", node_.name(), store.name());
+        }
+    }
+    CallAdminApi(node_, "UpdateClusterLayout", {{"roles", new_roles}});
+    CallAdminApi(node_, "ApplyClusterLayout", {{"version", version + 1}});
+}
+
+void GarageNode::CreateKeyAndBucket() const {
+    const auto config = GetHostSettings(topology_, node_.host()).object_store();
+    const auto marker_path = directory_ / "initialized";
+    if (std::filesystem::exists(marker_path)) {
+        return;
+    }
+    // A node lists its own replica, which is empty on a new disk, so another node is asked.
+    if (stores_.size() > 1 && !CallAdminApi(stores_.back(), "ListBuckets", nullptr).empty()) {
+        return;
+    }
+    if (!ContainsId(CallAdminApi(node_, "ListKeys", nullptr), config.access_key_id())) {
+        CallAdminApi(node_, "ImportKey",
+                     {{"accessKeyId", config.access_key_id()}, {"secretAccessKey", config.secret_access_key()}});
+    }
+    RunProcess(CreateCommand({"key", "allow", "--create-bucket", config.access_key_id()}), "");
+    CreateS3Bucket(config);
+    WriteFileAtomically(marker_path, "");
+}
+
+}  // namespace splitplan

@@ -1,0 +1,43 @@
+// Configuration and initialization of Garage, the bundled object store.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/process.hpp"
+#include "proto/cluster.pb.h"
+
+namespace splitplan {
+
+/// Node keys are derived from the RPC secret, so every host knows its peers' ids before they start.
+class GarageNode {
+public:
+    GarageNode(const proto::Topology& topology, const proto::Node& node, std::filesystem::path node_directory);
+
+    /// Writes the configuration and the node key, and returns the server's command.
+    [[nodiscard]] Command PrepareServer() const;
+
+    /// Connects the running server to its peers. The topology's first object store also adds new nodes to the layout
+    /// and creates the access key and the bucket. Idempotent; throws until the nodes that it needs are running.
+    void InitializeServer() const;
+
+private:
+    [[nodiscard]] std::string DeriveKeyPair(const proto::Node& node) const;
+    [[nodiscard]] std::string GetNodeId(const proto::Node& node) const;
+    [[nodiscard]] std::string GetPeerAddress(const proto::Node& node) const;
+    [[nodiscard]] std::vector<std::string> ListOtherPeers() const;
+    [[nodiscard]] Command CreateCommand(const std::vector<std::string>& arguments) const;
+    nlohmann::json CallAdminApi(const proto::Node& node, const std::string& method,
+                                const nlohmann::json& request) const;
+    void UpdateLayout() const;
+    void CreateKeyAndBucket() const;
+
+    const proto::Topology& topology_;
+    const proto::Node& node_;
+    std::filesystem::path directory_;
+    std::vector<proto::Node> stores_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,87 @@
+#include "cli/launcher/node_command.hpp"
+
+#include <format>
+
+#include "base/file.hpp"
+#include "base/json_file.hpp"
+#include "cli/installation.hpp"
+#include "cli/launcher/garage_node.hpp"
+#include "cli/launcher/haproxy_config.hpp"
+#include "cli/launcher/topology.hpp"
+#include "proto/catalog_member.pb.h"
+
+namespace splitplan {
+namespace {
+
+using std::filesystem::path;
+
+Command PrepareSubcommand(std::vector<std::string> arguments, const google::protobuf::Message& config,
+                          const path& directory) {
+    WriteFileAtomically(directory / "config.json", FormatJson(config));
+    arguments.insert(arguments.begin(), GetExecutablePath());
+    arguments.insert(arguments.end(), {"--config", directory / "config.json"});
+    return {.arguments = std::move(arguments), .environment = {"AWS_EC2_METADATA_DISABLED=true"}};
+}
+
+Command PrepareServer(const proto::Topology& topology, const proto::Node& node, const path& directory) {
+    proto::NodeConfig config = GetHostSettings(topology, node.host());
+    config.set_name(node.name());
+    config.set_data_directory(directory / "data");
+    config.set_internal_address(GetAddress(node, PortKind::kInternal));
+    config.set_metrics_address(GetAddress(node, PortKind::kMetrics));
+    if (node.role() == proto::Node::coordinator) {
+        config.mutable_coordinator()->set_client_address(GetAddress(node, PortKind::kClient));
+    } else {
+        config.mutable_security()->clear_token_secret();
+    }
+    CreatePrivateDirectory(config.data_directory());
+    return PrepareSubcommand({proto::Node::Role_Name(node.role())}, config, directory);
+}
+
+Command PrepareCatalogMember(const proto::Topology& topology, const proto::Node& node, const path& directory) {
+    proto::CatalogMemberConfig config;
+    config.set_name(node.name());
+    config.set_data_directory(directory / "data");
+    *config.mutable_security() = topology.settings().security();
+    config.mutable_security()->clear_token_secret();
+    for (const auto& member_node : ListNodes(topology, proto::Node::catalog)) {
+        auto& member = *config.add_members();
+        member.set_name(member_node.name());
+        member.set_client_address(GetAddress(member_node, PortKind::kClient));
+        member.set_supervisor_address(GetAddress(member_node, PortKind::kInternal));
+        // etcd stores peer URLs. The ports of a local cluster can change, so its members use Unix sockets in the
+        // working directory, whose names etcd requires to have the form host:port.
+        member.set_peer_url(config.security().certificate_file().empty()
+                                ? std::format("unix://{}.socket:0", member_node.name())
+                                : "https://" + GetAddress(member_node, PortKind::kPeer));
+    }
+    return PrepareSubcommand({"catalog", "run"}, config, directory);
+}
+
+Command PrepareHaproxy(const proto::Topology& topology, const std::string& config, const path& directory) {
+    WriteFileAtomically(directory / "haproxy.cfg", config);
+    // -db keeps it in the foreground. -dR disables SO_REUSEPORT, which would share a port that is in use.
+    return {.arguments = {"haproxy", "-db", "-dR", "-f", directory / "haproxy.cfg"},
+            .environment = GetHaproxyEnvironment(topology.settings().security())};
+}
+
+}  // namespace
+
+Command PrepareNode(const proto::Topology& topology, const proto::Node& node, const path& data_directory) {
+    const path directory = data_directory / node.name();
+    CreatePrivateDirectory(directory);
+    switch (node.role()) {
+        case proto::Node::catalog:
+            return PrepareCatalogMember(topology, node, directory);
+        case proto::Node::object_store:
+            return GarageNode(topology, node, directory).PrepareServer();
+        case proto::Node::object_store_proxy:
+            return PrepareHaproxy(topology, FormatObjectStoreProxyConfig(node), directory);
+        case proto::Node::load_balancer:
+            return PrepareHaproxy(topology, FormatLoadBalancerConfig(topology, node), directory);
+        default:
+            return PrepareServer(topology, node, directory);
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,41 @@
+// Addresses and shared settings derived from a cluster's topology.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "proto/cluster.pb.h"
+
+namespace splitplan {
+
+/// The offset of a port from Node.base_port.
+enum class PortKind : uint8_t { kClient, kInternal, kPeer, kMetrics };
+inline constexpr uint32_t kPortsPerNode = 4;
+inline constexpr const char* kTopologyFileName = "topology.json";
+
+/// Returns a name such as "object-store-SUFFIX".
+std::string FormatNodeName(proto::Node::Role role, const std::string& suffix);
+
+std::string GetAddress(const proto::Node& node, PortKind kind);
+
+std::vector<proto::Node> ListNodes(const proto::Topology& topology, proto::Node::Role role);
+
+/// Returns the comma-separated addresses that clients use: the load balancers' or, without any, the coordinators'.
+std::string GetClientEndpoint(const proto::Topology& topology);
+
+/// Returns the address of an object store's S3 API. It has no TLS, so it is on loopback.
+std::string GetPlaintextS3Address(const proto::Node& node);
+
+/// `node` is an object store or its proxy.
+std::string GetS3Url(const proto::Node& node);
+
+/// Returns the shared settings with the catalog and object store endpoints for a node on `host`.
+proto::NodeConfig GetHostSettings(const proto::Topology& topology, const std::string& host);
+
+/// Returns a topology without nodes that holds new secrets and the credentials for a bundled object store.
+proto::Topology GenerateSecrets();
+
+/// Returns the token of the user "admin", which has no catalog record and therefore cannot be revoked.
+std::string CreateRootToken(const proto::Topology& topology);
+
+}  // namespace splitplan
