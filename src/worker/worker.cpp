@@ -6,6 +6,7 @@
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership.hpp"
 #include "rpc/server.hpp"
+#include "worker/compaction/compaction_service.hpp"
 #include "worker/worker_service.hpp"
 
 namespace splitplan {
@@ -31,8 +32,9 @@ void RunWorker(const proto::NodeConfig& config) {
     const proto::WorkerConfig& limits = worker.config.worker();
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);
-    const auto server =
-        StartInternalServer(config.internal_address(), config.security(), {&worker_service, &exchange_service});
+    CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);
+    const auto server = StartInternalServer(config.internal_address(), config.security(),
+                                            {&worker_service, &exchange_service, &compaction_service});
     {
         const WorkerRegistration registration(config.catalog(), worker.channels,
                                               {.name = config.name(),

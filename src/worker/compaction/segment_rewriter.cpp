@@ -1,0 +1,126 @@
+#include "worker/compaction/segment_rewriter.hpp"
+
+#include "base/digest.hpp"
+#include "ingest/row_expression.hpp"
+#include "ingest/segment_writer.hpp"
+#include "ingest/table_definition.hpp"
+#include "storage/segment_store.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kDownloadRangeBytes = 16 * kChecksumBlockBytes;
+
+/// Consecutive input files that have the same columns.
+struct SegmentFiles {
+    const proto::Segment* first_segment;
+    std::vector<std::string> paths;
+};
+
+void DownloadSegment(ObjectStore& object_store, const proto::Segment& segment, const std::filesystem::path& path) {
+    const File file(path, O_WRONLY | O_CREAT);
+    std::vector<uint64_t> checksums;
+    for (uint64_t offset = 0; offset < segment.byte_count(); offset += kDownloadRangeBytes) {
+        const std::string range = object_store.GetObjectRange(
+            segment.object_key(), offset, std::min(kDownloadRangeBytes, segment.byte_count() - offset));
+        for (size_t block_offset = 0; block_offset < range.size(); block_offset += kChecksumBlockBytes) {
+            checksums.push_back(ComputeChecksum(std::string_view(range).substr(block_offset, kChecksumBlockBytes)));
+        }
+        file.WriteAt(offset, range);
+    }
+    if (!std::ranges::equal(checksums, segment.block_checksums())) {
+        throw Error(ErrorCode::kCorruptObject, "object_key={} does not match its checksums; restore it from a backup",
+                    segment.object_key());
+    }
+}
+
+std::string BuildSegmentQuery(IngestSession& session, const proto::TableSchema& table, const SegmentFiles& files) {
+    const auto& column_ids = files.first_segment->column_ids();
+    std::vector<std::string> columns;
+    for (const auto& column : table.columns()) {
+        const auto match = std::ranges::find(column_ids, column.column_id());
+        columns.push_back(
+            std::format("CAST({} AS {}) AS {}",
+                        match == column_ids.end() ? "NULL" : std::format("#{}", match - column_ids.begin() + 1),
+                        ParseTypeName(session, column.type()).ToString(), QuoteSqlIdentifier(column.name())));
+    }
+    return std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)", JoinSqlList(columns),
+                       QuoteSqlPaths(files.paths));
+}
+
+uint64_t CountMatchingRows(IngestSession& session, const std::string& query, const std::string& predicate) {
+    return session.RunQuery(std::format("SELECT count(*) FILTER ({} IS TRUE) FROM ({})", predicate, query))
+        ->GetValue(0, 0)
+        .GetValue<uint64_t>();
+}
+
+std::vector<proto::Segment> WriteRetainedRows(IngestSession& session, ObjectStore& object_store,
+                                              const proto::RewriteSegmentsRequest& request,
+                                              const std::vector<SegmentFiles>& inputs, const std::string& predicate,
+                                              const std::stop_token& stop_token) {
+    if (inputs.empty()) {
+        return {};
+    }
+    std::vector<std::string> queries;
+    queries.reserve(inputs.size());
+    for (const auto& files : inputs) {
+        queries.push_back(BuildSegmentQuery(session, request.table(), files));
+    }
+    const auto source_sql =
+        std::format("FROM ({}) WHERE {} IS NOT TRUE", JoinSqlList(queries, " UNION ALL "), predicate);
+    const auto store_file = [&](const std::filesystem::path& path) {
+        return StoreSegment(object_store, request.lease_id(), File(path, O_RDONLY));
+    };
+    return WriteSegments(session, request.table(), source_sql, store_file, stop_token);
+}
+
+}  // namespace
+
+proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const proto::RewriteSegmentsRequest& request,
+                                               const IngestResources& resources, const std::stop_token& stop_token) {
+    IngestSession session(resources);
+    session.RestrictFileAccess();
+    const proto::TableSchema& table = request.table();
+    const bool is_deletion = !request.delete_predicate().empty();
+    const std::string predicate =
+        is_deletion ? AnalyzeRowExpression(session, table, request.delete_predicate(), "replace_where").sql : "false";
+
+    proto::RewriteSegmentsResponse response;
+    std::vector<SegmentFiles> inputs;
+    uint64_t expected_row_count = 0;
+    for (const auto& segment : request.segments()) {
+        if (stop_token.stop_requested()) {
+            throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
+        }
+        const std::string path = resources.directory / GenerateRandomId();
+        DownloadSegment(object_store, segment, path);
+        const uint64_t deleted_row_count =
+            is_deletion ? CountMatchingRows(
+                              session, BuildSegmentQuery(session, table, {.first_segment = &segment, .paths = {path}}),
+                              predicate)
+                        : 0;
+        if (is_deletion && deleted_row_count == 0) {
+            continue;
+        }
+        response.add_removed_object_keys(segment.object_key());
+        response.set_deleted_row_count(response.deleted_row_count() + deleted_row_count);
+        expected_row_count += segment.row_count() - deleted_row_count;
+        if (inputs.empty() || !std::ranges::equal(inputs.back().first_segment->column_ids(), segment.column_ids())) {
+            inputs.emplace_back(&segment);
+        }
+        inputs.back().paths.push_back(path);
+    }
+
+    uint64_t row_count = 0;
+    for (auto& segment : WriteRetainedRows(session, object_store, request, inputs, predicate, stop_token)) {
+        row_count += segment.row_count();
+        *response.add_added_segments() = std::move(segment);
+    }
+    if (row_count != expected_row_count) {
+        throw Error(ErrorCode::kCorruptObject, "a rewrite of table '{}' gave row_count={}, expected {}", table.name(),
+                    row_count, expected_row_count);
+    }
+    return response;
+}
+
+}  // namespace splitplan
