@@ -39,3 +39,5 @@ add_subdirectory(proto)
 foreach(module base rpc object_store catalog storage bridge scan planner ingest worker coordinator extension cli)
     add_subdirectory(src/${module})
 endforeach()
+
+add_subdirectory(bench/metadata)

@@ -1,0 +1,46 @@
+// Benchmarks of the storage layer against a running catalog and object store. run.py drives them.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "storage/database.hpp"
+
+namespace splitplan {
+
+using Measurements = nlohmann::ordered_json;
+
+/// Fills an empty database with one table. Its segments have full-size descriptions and one-byte objects.
+Measurements BuildTable(Database& database, uint64_t segment_count, uint64_t commit_count);
+/// Measures the table of BuildTable. `database` must not have been used yet.
+Measurements MeasureTable(Database& database);
+Measurements MeasureMaintenance(Database& database);
+
+/// kWrite is the alternative design in which each pin of the head is a catalog write.
+enum class PinMethod : uint8_t { kRead, kWrite };
+
+/// Each of `thread_count` threads pins the head 20 times a second.
+Measurements MeasurePins(Database& database, PinMethod method, bool is_batched, size_t thread_count);
+
+inline double MeasureMilliseconds(const std::function<void()>& function) {
+    const auto start_time = std::chrono::steady_clock::now();
+    function();
+    return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time).count();
+}
+
+inline double GetPercentile(std::vector<double> samples, size_t percent) {
+    std::ranges::sort(samples);
+    return samples.at(samples.size() * percent / 100);
+}
+
+inline void RunThreads(size_t thread_count, const std::function<void(size_t thread_index)>& function) {
+    std::vector<std::future<void>> threads(thread_count);
+    for (size_t index = 0; index < thread_count; ++index) {
+        threads[index] = std::async(std::launch::async, function, index);
+    }
+    std::ranges::for_each(threads, &std::future<void>::get);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,124 @@
+#include "catalog/catalog.hpp"
+
+#include <gtest/gtest.h>
+
+#include "catalog/leader_election.hpp"
+#include "catalog/membership.hpp"
+#include "unit/catalog/etcd_server.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool WaitUntil(const std::function<bool()>& predicate) {
+    const auto deadline = std::chrono::steady_clock::now() + 60s;
+    while (!predicate()) {
+        if (std::chrono::steady_clock::now() > deadline) {
+            return false;
+        }
+        std::this_thread::sleep_for(10ms);
+    }
+    return true;
+}
+
+proto::CommitRecord MakeRecord(uint64_t snapshot_id, const std::string& batch_id) {
+    proto::CommitRecord record;
+    record.mutable_snapshot()->set_snapshot_id(snapshot_id);
+    record.set_batch_id(batch_id);
+    return record;
+}
+
+struct CatalogTest : testing::Test {
+    LeaseId CreateWriter() {
+        const LeaseId lease_id = client.GrantLease(60s);
+        catalog.RegisterWriter(lease_id, "user:test");
+        return lease_id;
+    }
+
+    EtcdServer server;
+    Catalog catalog{server.GetConfig(), server.GetChannels()};
+    EtcdClient& client = catalog.GetClient();
+};
+
+TEST_F(CatalogTest, SwapRequiresParentAbsentBatchAndLiveWriter) {
+    const auto first = MakeRecord(1, "a");
+    const auto second = MakeRecord(2, "b");
+    catalog.InitializeHead(first, 0);
+    const LeaseId revoked_writer = CreateWriter();
+    client.RevokeLease(revoked_writer);
+    const LeaseId writer = CreateWriter();
+
+    EXPECT_FALSE(catalog.SwapHead(MakeRecord(0, ""), second, writer));
+    EXPECT_FALSE(catalog.SwapHead(first, MakeRecord(2, "a"), writer));
+    EXPECT_FALSE(catalog.SwapHead(first, second, revoked_writer));
+    EXPECT_TRUE(catalog.SwapHead(first, second, writer));
+    EXPECT_FALSE(catalog.SwapHead(second, MakeRecord(3, "c"), writer));
+}
+
+TEST_F(CatalogTest, HorizonAndPinsExcludeEachOther) {
+    catalog.InitializeHead(MakeRecord(20, "a"), 0);
+    const LeaseId lease_id = client.GrantLease(60s);
+    ASSERT_TRUE(catalog.CreatePin({.snapshot_id = 9, .lease_id = lease_id}, "user:test"));
+
+    EXPECT_FALSE(catalog.AdvanceHorizon(10));
+    EXPECT_TRUE(catalog.AdvanceHorizon(9));
+    EXPECT_FALSE(catalog.AdvanceHorizon(8));
+    EXPECT_FALSE(catalog.CreatePin({.snapshot_id = 8, .lease_id = lease_id}, "user:test"));
+    client.RevokeLease(lease_id);
+    EXPECT_FALSE(client.RenewLease(lease_id));
+    EXPECT_TRUE(catalog.AdvanceHorizon(10));
+    EXPECT_EQ(catalog.ReadHorizon(), 10);
+}
+
+TEST_F(CatalogTest, HistoryExceedsTransactionAndPageLimits) {
+    std::vector<proto::CommitRecord> records;
+    for (uint64_t snapshot_id = 1; snapshot_id <= 2500; ++snapshot_id) {
+        records.push_back(MakeRecord(snapshot_id, std::to_string(snapshot_id)));
+    }
+    catalog.InsertRecords(records);
+    catalog.DeleteRecords(std::span(records).first(200));
+    uint64_t expected_id = 201;
+    catalog.ScanHistory(0, [&](const auto& record) { return record.snapshot().snapshot_id() == expected_id++; });
+    EXPECT_EQ(expected_id, 2501);
+    EXPECT_FALSE(catalog.ReadWriteState("200", 0).committed_batch);
+    EXPECT_TRUE(catalog.ReadWriteState("201", 0).committed_batch);
+}
+
+TEST_F(CatalogTest, ClientSkipsUnreachableMember) {
+    const ReservedPort closed_port;
+    proto::CatalogConfig config;
+    config.add_endpoints(closed_port.GetAddress());
+    config.MergeFrom(server.GetConfig());
+    EtcdClient(config, server.GetChannels()).PutValue("key", "value");
+    EXPECT_EQ(client.GetValue("key"), "value");
+}
+
+TEST_F(CatalogTest, LeadershipPassesOnAfterRelease) {
+    auto first = std::make_unique<LeaderElection>(client, "job");
+    LeaderElection second(client, "job");
+    EXPECT_TRUE(first->TryAcquireLeadership());
+    EXPECT_FALSE(second.TryAcquireLeadership());
+    EXPECT_TRUE(first->TryAcquireLeadership());
+    first.reset();
+    EXPECT_TRUE(second.TryAcquireLeadership());
+}
+
+TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
+    const WorkerDirectory directory(server.GetConfig(), server.GetChannels());
+    auto registration = std::make_unique<WorkerRegistration>(server.GetConfig(), server.GetChannels(),
+                                                             WorkerDescription{.name = "worker-0", .thread_count = 3});
+    ASSERT_TRUE(WaitUntil([&] { return !directory.ListWorkers()->empty(); }));
+    EXPECT_EQ(directory.ListWorkers()->front().thread_count, 3);
+
+    client.ScanRange(MakePrefixRange("workers/"), [&](const auto& entry) {
+        client.RevokeLease(entry.lease());
+        return true;
+    });
+    EXPECT_TRUE(WaitUntil([&] { return client.GetValue("workers/worker-0").has_value(); }));
+    registration.reset();
+    EXPECT_TRUE(WaitUntil([&] { return directory.ListWorkers()->empty(); }));
+}
+
+}  // namespace
+}  // namespace splitplan

@@ -1,0 +1,111 @@
+#include <thread>
+
+#include "object_store/object_store.hpp"
+#include "unit/error_matchers.hpp"
+#include "unit/reserved_port.hpp"
+
+namespace splitplan {
+namespace {
+
+using testing::HasSubstr;
+
+std::string MakeResponse(int status, const std::string& body, size_t missing_byte_count = 0) {
+    return std::format("HTTP/1.1 {} Status\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status,
+                       body.size() + missing_byte_count, body);
+}
+
+std::string MakeErrorResponse(int status, const std::string& code) {
+    return MakeResponse(status, "<Error><Code>" + code + "</Code></Error>");
+}
+
+/// An HTTP server that answers successive requests with the given responses.
+class ScriptedServer {
+public:
+    explicit ScriptedServer(std::vector<std::string> responses) {
+        listen(port_.GetDescriptor(), SOMAXCONN);
+        thread_ = std::jthread([this, responses = std::move(responses)] {
+            for (const auto& response : responses) {
+                ServeRequest(response);
+            }
+        });
+    }
+    ~ScriptedServer() { shutdown(port_.GetDescriptor(), SHUT_RDWR); }
+
+    [[nodiscard]] std::unique_ptr<ObjectStore> CreateClient(proto::ObjectStoreConfig config = {}) const {
+        config.add_endpoints("http://" + port_.GetAddress());
+        config.set_bucket("bucket");
+        config.set_access_key_id("id");
+        config.set_secret_access_key("secret");
+        return CreateS3ObjectStore(config);
+    }
+
+    std::vector<std::string> CollectRequests() {
+        shutdown(port_.GetDescriptor(), SHUT_RDWR);
+        thread_.join();
+        return requests_;
+    }
+
+private:
+    void ServeRequest(const std::string& response) {
+        const int connection = accept(port_.GetDescriptor(), nullptr, nullptr);
+        if (connection < 0) {
+            return;
+        }
+        std::string& request = requests_.emplace_back();
+        for (char byte = 0; recv(connection, &byte, 1, 0) == 1;) {
+            request += byte;
+            if (request.ends_with("\r\n\r\n")) {
+                send(connection, response.data(), response.size(), MSG_NOSIGNAL);
+                shutdown(connection, SHUT_WR);
+            }
+        }
+        close(connection);
+    }
+
+    ReservedPort port_;
+    std::vector<std::string> requests_;
+    std::jthread thread_;
+};
+
+TEST(S3ObjectStoreTest, RetriesServerErrorsAndTruncatedReads) {
+    const ScriptedServer server(
+        {MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "con", 4), MakeResponse(200, "content")});
+    EXPECT_EQ(server.CreateClient()->GetObject("key"), "content");
+}
+
+TEST(S3ObjectStoreTest, FailsOverToNextEndpoint) {
+    const ReservedPort closed_port;
+    proto::ObjectStoreConfig config;
+    config.add_endpoints("http://" + closed_port.GetAddress());
+    ScriptedServer server({MakeResponse(206, "abc"), MakeErrorResponse(416, "InvalidRange")});
+    const auto store = server.CreateClient(config);
+    EXPECT_EQ(store->GetObjectRange("key", 10, 3), "abc");
+    EXPECT_EQ(store->GetObjectRange("key", 13, 3), "");
+    EXPECT_THAT(server.CollectRequests().at(0), HasSubstr("bytes=10-12"));
+}
+
+TEST(S3ObjectStoreTest, ReportsMissingObject) {
+    const ScriptedServer server({MakeErrorResponse(404, "NoSuchKey")});
+    EXPECT_THAT([&] { server.CreateClient()->GetObject("key"); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+}
+
+TEST(S3ObjectStoreTest, ListsEveryPage) {
+    ScriptedServer server(
+        {MakeResponse(200,
+                      "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next"
+                      "</NextContinuationToken><Contents><Key>a</Key></Contents></ListBucketResult>"),
+         MakeResponse(200, "<ListBucketResult><Contents><Key>b</Key></Contents></ListBucketResult>")});
+    EXPECT_THAT(server.CreateClient()->ListObjects("", ""), testing::ElementsAre("a", "b"));
+    EXPECT_THAT(server.CollectRequests().at(1), HasSubstr("continuation-token=next"));
+}
+
+TEST(S3ObjectStoreTest, DeletesInBatchesAndRepeatsPartialFailures) {
+    const std::string success = MakeResponse(200, "<DeleteResult></DeleteResult>");
+    ScriptedServer server({MakeResponse(200, "<DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>"),
+                           success, success});
+    server.CreateClient()->DeleteObjects(std::vector<std::string>(1001, "key"));
+    EXPECT_EQ(server.CollectRequests().size(), 3);
+}
+
+}  // namespace
+}  // namespace splitplan

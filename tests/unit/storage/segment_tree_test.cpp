@@ -1,0 +1,171 @@
+#include "storage/segment_tree.hpp"
+
+#include <random>
+
+#include "storage/compaction_planner.hpp"
+#include "storage/table_change.hpp"
+#include "unit/error_matchers.hpp"
+#include "unit/object_store/memory_object_store.hpp"
+
+namespace splitplan {
+namespace {
+
+proto::ColumnRange MakeRange(int64_t minimum, int64_t maximum) {
+    proto::ColumnRange range;
+    range.set_column_id(1);
+    range.mutable_minimum()->set_integer(minimum);
+    range.mutable_maximum()->set_integer(maximum);
+    return range;
+}
+
+std::multiset<std::string> CollectKeys(const SegmentGroup& segments) {
+    std::multiset<std::string> keys;
+    for (const auto& segment : segments) {
+        keys.insert(segment.object_key());
+    }
+    return keys;
+}
+
+struct SegmentTreeTest : testing::Test {
+    proto::Segment MakeSegment(uint64_t partition, uint64_t row_count) {
+        proto::Segment segment;
+        segment.set_segment_id(++last_segment_id);
+        segment.set_object_key(std::to_string(last_segment_id));
+        segment.set_partition_value(std::to_string(partition));
+        segment.set_row_count(row_count);
+        segment.set_byte_count(row_count * 10);
+        *segment.add_column_ranges() = MakeRange(partition * 10, partition * 10 + 9);
+        return segment;
+    }
+
+    void ApplyEdits(const SegmentGroup& added, const SegmentGroup& removed = {}) {
+        std::vector<TreeEdit> edits;
+        for (const auto* segments : {&added, &removed}) {
+            for (const auto& segment : *segments) {
+                edits.push_back({.segment = &segment, .is_removal = segments == &removed});
+            }
+        }
+        ManifestBuilder builder(1);
+        root = UpdateTree(manifests, root, edits, builder);
+        manifests.WriteManifest(builder.GetKey(), builder.FinishManifest({}));
+    }
+
+    void AddPartitions(uint64_t partition_count) {
+        SegmentGroup segments;
+        for (uint64_t partition = 0; partition < partition_count; ++partition) {
+            segments.push_back(MakeSegment(partition, 1));
+        }
+        ApplyEdits(segments);
+    }
+
+    /// Returns the number of rewritten rows.
+    uint64_t CompactSegments(const CompactionPolicy& policy) {
+        uint64_t row_count = 0;
+        for (const auto& group : PlanCompaction(manifests, root, policy)) {
+            EXPECT_EQ(group.front().partition_value(), group.back().partition_value());
+            EXPECT_LE(SumRowCounts(group), policy.max_row_count);
+            ApplyEdits({MakeSegment(std::stoull(group.front().partition_value()), SumRowCounts(group))}, group);
+            row_count += SumRowCounts(group);
+        }
+        return row_count;
+    }
+
+    MemoryObjectStore store;
+    ManifestStore manifests{store, 0};
+    proto::NodeReference root;
+    uint64_t last_segment_id = 0;
+};
+
+TEST_F(SegmentTreeTest, MatchesFlatListUnderRandomEdits) {
+    std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
+    SegmentGroup live;
+    for (int step = 0; step < 200; ++step) {
+        std::ranges::shuffle(live, random);
+        const size_t removed_count = step % 40 == 0 ? live.size() : random() % (live.size() / (1 + step % 7) + 1);
+        const SegmentGroup removed(live.end() - removed_count, live.end());
+        live.resize(live.size() - removed_count);
+        SegmentGroup added(random() % (step % 10 == 1 ? 3000 : 20));
+        for (auto& segment : added) {
+            segment = MakeSegment(random() % 120, 1 + random() % 100);
+            if (random() % 300 == 0) {
+                segment.clear_column_ranges();
+            } else if (random() % 300 == 0) {
+                segment.mutable_column_ranges(0)->clear_maximum();
+            }
+            live.push_back(segment);
+        }
+        ApplyEdits(added, removed);
+
+        ASSERT_EQ(root.segment_count(), live.size());
+        ASSERT_EQ(root.row_count(), SumRowCounts(live));
+        const auto minimum = static_cast<int64_t>(random() % 1200);
+        SegmentGroup expected = live;
+        std::erase_if(expected, [&](const proto::Segment& segment) {
+            return std::ranges::any_of(segment.column_ranges(), [&](const proto::ColumnRange& range) {
+                return range.minimum().integer() > minimum + 30 ||
+                       (range.has_maximum() && range.maximum().integer() < minimum);
+            });
+        });
+        ASSERT_EQ(CollectKeys(SearchTree(manifests, root, {{MakeRange(minimum, minimum + 30)}})),
+                  CollectKeys(expected));
+    }
+}
+
+TEST_F(SegmentTreeTest, SearchAndUpdateReadOnePath) {
+    AddPartitions(20000);
+    EXPECT_EQ(SearchTree(manifests, root, {{MakeRange(5555, 5555)}}).size(), 1);
+    EXPECT_EQ(store.GetReadCount(), 3);
+    ApplyEdits({MakeSegment(777, 1)});
+    EXPECT_EQ(store.GetReadCount(), 6);
+    EXPECT_LT(store.GetObject(root.manifest_key()).size(), 20000);
+}
+
+TEST_F(SegmentTreeTest, TextBoundsCompareAsUnsignedBytes) {
+    proto::Segment segment = MakeSegment(0, 1);
+    segment.mutable_column_ranges(0)->mutable_minimum()->set_text("a");
+    segment.mutable_column_ranges(0)->mutable_maximum()->set_text("\xc3\xa9");
+    ApplyEdits({segment});
+    proto::ColumnRange range;
+    range.set_column_id(1);
+    range.mutable_minimum()->set_text("z");
+    EXPECT_EQ(SearchTree(manifests, root, {{range}}).size(), 1);
+    range.mutable_minimum()->set_text("\xc3\xaa");
+    EXPECT_EQ(SearchTree(manifests, root, {{range}}).size(), 0);
+}
+
+TEST_F(SegmentTreeTest, DamagedNodeIsAnError) {
+    AddPartitions(100);
+    std::string content = store.GetObject(root.manifest_key());
+    content[20] ^= 1;
+    store.PutObject(root.manifest_key(), content);
+    EXPECT_THAT([&] { SearchTree(manifests, root, {}); }, ThrowsErrorCode(ErrorCode::kCorruptObject));
+    store.DeleteObjects({root.manifest_key()});
+    EXPECT_THAT([&] { SearchTree(manifests, root, {}); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+}
+
+TEST_F(SegmentTreeTest, TieredCompactionBoundsSegmentCountAndRewrites) {
+    std::mt19937_64 random(2);  // NOLINT(bugprone-random-generator-seed)
+    uint64_t rewritten_row_count = 0;
+    uint64_t max_segment_count = 0;
+    for (int commit = 0; commit < 8640; ++commit) {
+        ApplyEdits({MakeSegment(0, 1 + random() % (commit % 100 == 0 ? 100000 : 2000))});
+        rewritten_row_count += CompactSegments({});
+        max_segment_count = std::max(max_segment_count, root.segment_count());
+    }
+    RecordProperty("max_segment_count", max_segment_count);
+    RecordProperty("rewrites_per_row", static_cast<double>(rewritten_row_count) / root.row_count());
+    EXPECT_LE(max_segment_count, 48);
+    EXPECT_LE(rewritten_row_count, 6 * root.row_count());
+}
+
+TEST_F(SegmentTreeTest, FullCompactionLeavesFinalSegmentsAndMergesTheRest) {
+    const proto::Segment final_segment = MakeSegment(0, 5'000'000);
+    ApplyEdits({MakeSegment(0, 1), final_segment, MakeSegment(0, 1'000'000), MakeSegment(1, 1), MakeSegment(2, 1),
+                MakeSegment(2, 1)});
+    EXPECT_EQ(CompactSegments({}), 0);
+    EXPECT_EQ(CompactSegments({.is_full = true}), 1'000'003);
+    EXPECT_EQ(root.segment_count(), 4);
+}
+
+}  // namespace
+}  // namespace splitplan
