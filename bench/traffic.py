@@ -74,7 +74,7 @@ class TrafficBenchmark:
         self._warm_caches()
 
     def run_round(self, arrival_rate: float | None = None) -> list[Summary]:
-        """Runs one new list of requests on each system: in a closed loop, or with Poisson arrivals at `arrival_rate`."""
+        """Runs one new list of requests on each system, in a closed loop or as Poisson arrivals at `arrival_rate`."""
         arrivals = self._draw_arrivals(
             self._options.steady_request_count if arrival_rate else self._options.request_count
         )

@@ -1,0 +1,152 @@
+"""Differential fuzzer: compares split execution with plain DuckDB and checks the download bound on the socket.
+
+Each seed determines a cluster size, a schema, its data and a sequence of queries.
+Usage: PYTHONPATH=tests python -m fuzzer.runner --first-seed 100 --seed-count 200 --query-count 500
+"""
+
+import argparse
+import functools
+import multiprocessing
+import os
+import random
+import sys
+import tempfile
+import threading
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import duckdb
+
+from fuzzer.queries import QueryGenerator
+from fuzzer.schema import generate_tables
+from harness.cluster import connect_plain_duckdb, connect_warehouse, quote_literal, run_cluster
+from harness.proxy import CountingProxy
+from harness.results import DOWNLOAD_ALLOWANCE_BYTES, assert_results_equal, compute_download_bound, fetch_result
+
+REFERENCE_TIMEOUT_SECONDS = 2
+CLUSTER_TIMEOUT_SECONDS = 120
+
+
+def fetch_with_timeout(connection, sql, timeout_seconds):
+    timer = threading.Timer(timeout_seconds, connection.interrupt)
+    timer.start()
+    try:
+        return fetch_result(connection, sql)
+    finally:
+        timer.cancel()
+
+
+class FuzzDatabase:
+    """The tables of one seed: in a cluster, as local tables and files of a client, and in plain DuckDB."""
+
+    def __init__(self, generator, cluster, proxy, directory):
+        self.cluster, self.proxy, self.directory = cluster, proxy, directory
+        self.tables = generate_tables(generator)
+        self.time_zone = generator.choice(["UTC", "America/New_York", "Asia/Kolkata"])
+        with connect_plain_duckdb(threads=1) as connection:
+            connection.execute("SET TimeZone = 'UTC'")
+            for table in self.tables:
+                connection.execute(f"COPY ({table.sql}) TO {self.get_file_literal(table)}")
+                for layer_index in range(table.layer_count):
+                    sql = f"FROM {self.get_file_literal(table)} WHERE id % {table.layer_count} = {layer_index}"
+                    cluster.load_query(table.name, sql, *([] if layer_index else ["--create", *table.load_arguments]))
+        self.open_connections()
+
+    def get_file_literal(self, table):
+        return quote_literal(self.directory / f"{table.name}.parquet")
+
+    def open_connections(self):
+        self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, threads=2)
+        self.reference = connect_plain_duckdb(threads=1, memory_limit="2GB", temp_directory="")
+        self.reference.execute("CREATE SCHEMA wh")
+        for table in self.tables:
+            source = self.get_file_literal(table)
+            self.reference.execute(f"CREATE TABLE wh.{table.name} AS FROM {source}")
+            for connection in (self.client, self.reference):
+                connection.execute(f"CREATE TABLE {table.name} AS FROM {source}")
+                connection.execute(f"CREATE VIEW {table.name}_file AS FROM {source}")
+                connection.execute(f"SET TimeZone = '{self.time_zone}'")
+
+    def check_query(self, sql, is_ordered):
+        """Returns the outcome's name. Raises AssertionError or duckdb.Error if split execution is at fault."""
+        try:
+            expected = fetch_with_timeout(self.reference, sql, REFERENCE_TIMEOUT_SECONDS)
+        except (duckdb.Error, OverflowError) as error:
+            if isinstance(error, duckdb.InternalException | duckdb.FatalException):
+                self.open_connections()
+            return "skipped: plain DuckDB failed or timed out"
+        self.proxy.reset_counters()
+        actual = fetch_with_timeout(self.client, sql, CLUSTER_TIMEOUT_SECONDS)
+        if self.proxy.bytes_downloaded > DOWNLOAD_ALLOWANCE_BYTES:
+            bound = compute_download_bound(actual)
+            assert self.proxy.bytes_downloaded <= bound, (
+                f"bytes_downloaded={self.proxy.bytes_downloaded}, bound={bound}"
+            )
+        try:
+            assert_results_equal(actual, expected, is_ordered)
+        except AssertionError:
+            # Where DuckDB's optimizer changes a result, the unoptimized result is the correct one.
+            self.reference.execute("PRAGMA disable_optimizer")
+            try:
+                assert_results_equal(
+                    actual, fetch_with_timeout(self.reference, sql, CLUSTER_TIMEOUT_SECONDS), is_ordered
+                )
+            finally:
+                self.open_connections()
+            return "equal to unoptimized DuckDB only"
+        return "equal"
+
+
+@contextmanager
+def create_fuzz_database(generator):
+    with (
+        tempfile.TemporaryDirectory(prefix="splitplan-fuzz-") as directory,
+        run_cluster(
+            Path(directory) / "cluster", "--workers", generator.randint(1, 5), "--worker-threads", 2
+        ) as cluster,
+        CountingProxy(cluster.endpoint) as proxy,
+    ):
+        yield FuzzDatabase(generator, cluster, proxy, Path(directory))
+
+
+def run_seed(seed, query_indexes):
+    """Returns the count of each outcome and a description of each failure."""
+    outcomes, failures = Counter(), []
+    with create_fuzz_database(random.Random(seed)) as database:
+        for query_index in query_indexes:
+            sql, is_ordered = QueryGenerator(random.Random(f"{seed}/{query_index}"), database.tables).generate_query()
+            try:
+                outcomes[database.check_query(sql, is_ordered)] += 1
+            except (AssertionError, duckdb.Error) as error:
+                outcomes["failed"] += 1
+                failures.append(
+                    f"seed={seed} query_index={query_index} {type(error).__name__}: {str(error)[:300]!r}\n    {sql}"
+                )
+                database.cluster.start_processes()
+                database.open_connections()
+    return outcomes, failures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=100)
+    parser.add_argument("--seed-count", type=int, default=1)
+    parser.add_argument("--query-count", type=int, default=500, help="queries per seed")
+    parser.add_argument("--query-index", type=int, nargs="+", help="run only these queries")
+    parser.add_argument("--process-count", type=int, default=max(1, os.cpu_count() // 2))
+    options = parser.parse_args()
+    run_queries = functools.partial(run_seed, query_indexes=options.query_index or range(options.query_count))
+    total_outcomes = Counter()
+    with ProcessPoolExecutor(options.process_count, multiprocessing.get_context("spawn")) as executor:
+        for outcomes, failures in executor.map(
+            run_queries, range(options.first_seed, options.first_seed + options.seed_count)
+        ):
+            total_outcomes += outcomes
+            print(*failures, dict(total_outcomes), sep="\n", flush=True)
+    sys.exit(total_outcomes["failed"] > 0)
+
+
+if __name__ == "__main__":
+    main()

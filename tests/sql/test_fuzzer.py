@@ -1,0 +1,14 @@
+"""The quick part of the differential fuzzer."""
+
+import pytest
+
+from fuzzer.runner import run_seed
+
+QUERY_COUNT = 250
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_queries_equal_plain_duckdb(seed):
+    outcomes, failures = run_seed(seed, range(QUERY_COUNT))
+    assert not failures, "\n".join(failures)
+    assert outcomes["equal"] > 0.8 * QUERY_COUNT
