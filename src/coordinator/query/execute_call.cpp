@@ -41,10 +41,10 @@ public:
         }
         // A slow upload holds neither an admission slot nor a pin.
         ReceiveUploads(uploads);
-        SetState("queued");
         registration_.WaitForAdmission();
 
-        SetState("planning");
+        registration_.UpdateDescription(
+            [](proto::QueryDescription& description) { description.set_state("planning"); });
         const std::shared_future<SelectedSnapshot> selected = std::async(std::launch::async, [&] {
             return SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
         });
@@ -56,7 +56,14 @@ public:
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.get().pin);
 
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
-        SendSummary(scheduler.RunQuery());
+        try {
+            SendSummary(scheduler.RunQuery());
+        } catch (const Error& error) {
+            if (error.GetCode() == ErrorCode::kObjectNotFound) {
+                scans.CheckSnapshotsRetained();
+            }
+            throw;
+        }
     }
 
     void ReportProgress(const QueryProgress& progress) override {
@@ -83,10 +90,6 @@ private:
         description.set_start_time_microseconds(absl::ToUnixMicros(absl::Now()));
         description.set_coordinator(environment_.config.name());
         return description;
-    }
-
-    void SetState(const char* state) {
-        registration_.UpdateDescription([&](proto::QueryDescription& description) { description.set_state(state); });
     }
 
     void ReceiveUploads(QueryUploads& uploads) {

@@ -43,6 +43,7 @@ void QueryRegistry::Registration::WaitForAdmission() {
     const QueryLimits& limits = registry_.limits_;
     std::unique_lock lock(registry_.mutex_);
     if (registry_.waiting_entries_.size() < limits.max_running_queries) {
+        entry_->description.set_state("queued");
         registry_.waiting_entries_.push_back(&*entry_);
         registry_.AdmitWaitingQueries();
         entry_->state_changed.wait_for(lock, limits.queue_timeout,

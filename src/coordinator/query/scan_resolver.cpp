@@ -52,6 +52,13 @@ const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
     return resolved_scans_.at(serialized_key);
 }
 
+void ScanResolver::CheckSnapshotsRetained() const {
+    database_.CheckRetained(selected_.get().pin.snapshot().snapshot_id());
+    for (const auto& [snapshot_id, snapshot] : past_snapshots_) {
+        database_.CheckRetained(snapshot_id);
+    }
+}
+
 const Snapshot& ScanResolver::GetSnapshot(const proto::StageScan& scan) {
     if (!scan.has_at_snapshot_id()) {
         return *selected_.get().snapshot;

@@ -24,6 +24,8 @@ public:
 
     /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
+    /// Throws SNAPSHOT_EXPIRED if a pin has expired and garbage collection has passed its snapshot.
+    void CheckSnapshotsRetained() const;
 
 private:
     const Snapshot& GetSnapshot(const proto::StageScan& scan);

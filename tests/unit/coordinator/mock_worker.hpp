@@ -1,0 +1,62 @@
+// A worker on a loopback port that runs stages without DuckDB, for scheduler tests.
+#pragma once
+
+#include <grpcpp/server.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "proto/task.grpc.pb.h"
+#include "rpc/channel.hpp"
+
+namespace splitplan {
+
+/// Each batch holds one string. A task outputs "OBJECT_KEY:INDEX" for each of its row groups, and the batches of its
+/// input units. A nondeterministic stage partitions them differently in each attempt.
+class MockWorker final : public proto::WorkerService::Service {
+public:
+    /// The row count that each batch reports. It is high enough to prevent the coalescing of partitions.
+    static constexpr uint64_t kRowsPerBatch = 100'000;
+
+    /// Runs before each task. If it throws, the task fails with that error.
+    using TaskHook = std::function<void(MockWorker& worker, const proto::RunTasksRequest& request)>;
+
+    MockWorker(ChannelPool& channels, TaskHook before_task);
+    ~MockWorker() override;
+
+    [[nodiscard]] const std::string& GetAddress() const { return address_; }
+    size_t CountRetainedUnits();
+    void DiscardUnits();
+
+    grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                          grpc::ServerWriter<proto::TaskResult>* writer) override;
+    grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
+                                proto::ReleaseQueriesResponse* response) override;
+
+    std::atomic<bool> is_paused = false;   ///< Calls block until they are cancelled.
+    std::atomic<bool> is_crashed = false;  ///< Calls end with the status of a broken connection.
+    std::atomic<int> call_count = 0;
+    std::atomic<int> task_count = 0;
+
+private:
+    class Exchange;
+
+    /// Returns false if the call must fail.
+    bool WaitUntilRunnable(const grpc::ServerContext& context) const;
+    void RunTask(const grpc::ServerContext& context, const proto::RunTasksRequest& request, const proto::Task& task,
+                 proto::TaskResult& result);
+    std::vector<std::string> ReadInputRows(const grpc::ServerContext& context, const proto::RunTasksRequest& request,
+                                           const proto::Task& task, proto::TaskResult& result);
+
+    ChannelPool& channels_;
+    TaskHook before_task_;
+    std::string address_;
+    std::mutex mutex_;
+    std::map<std::pair<uint32_t, uint32_t>, std::vector<std::string>> units_;  ///< By attempt_id and partition_index.
+    std::unique_ptr<grpc::Service> exchange_;
+    std::unique_ptr<grpc::Server> server_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,259 @@
+#include "coordinator/scheduler/stage_scheduler.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "unit/coordinator/mock_worker.hpp"
+#include "unit/error_matchers.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr int kWorkerCount = 4;
+constexpr uint32_t kRowGroupRowCount = 1'000'000;
+
+class StageSchedulerTest : public testing::Test, public QueryListener {
+public:
+    void ReportProgress(const QueryProgress& /*progress*/) override {
+        if (is_cancelled) {
+            throw Error(ErrorCode::kCancelled, "cancelled by the test");
+        }
+    }
+    void CheckResultSize(uint64_t /*byte_count*/) override {}
+    void AppendResult(const BatchBuffer& batches) override {
+        before_append();
+        for (uint64_t index = 0; index < batches.GetBatchCount(); ++index) {
+            rows.insert(batches.ReadBatch(index));
+        }
+    }
+    void RestartResult() override {
+        EXPECT_TRUE(rows.empty() || IsResultRestartable(query.plan));
+        rows.clear();
+    }
+
+    void StartWorkers(const MockWorker::TaskHook& before_task = [](auto&, const auto&) {}, int count = kWorkerCount) {
+        auto descriptions = std::make_shared<std::vector<WorkerDescription>>();
+        for (int index = 0; index < count; ++index) {
+            workers.push_back(std::make_unique<MockWorker>(channels, before_task));
+            descriptions->push_back(
+                {.name = std::format("worker-{}", index), .address = workers.back()->GetAddress(), .thread_count = 2});
+        }
+        pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels);
+    }
+
+    proto::Stage& AddStage(proto::Stage::Parallelism parallelism) {
+        proto::Stage& stage = *query.plan.add_stages();
+        stage.set_stage_id(query.stage_segments.size());
+        stage.set_parallelism(parallelism);
+        stage.set_is_deterministic(true);
+        query.stage_segments.emplace_back();
+        return stage;
+    }
+
+    proto::Stage& AddScan(int segment_count) {
+        proto::Stage& stage = AddStage(proto::Stage::SPLITS);
+        for (int segment_index = 0; segment_index < segment_count; ++segment_index) {
+            proto::Segment& segment = query.stage_segments.back().emplace_back();
+            segment.set_object_key(std::format("{}/{}", stage.stage_id(), segment_index));
+            for (int index = 0; index < 4; ++index) {
+                segment.add_row_group_row_counts(kRowGroupRowCount);
+                expected_rows.insert(std::format("{}:{}", segment.object_key(), index));
+            }
+        }
+        return stage;
+    }
+
+    proto::Stage& AddConsumer(proto::Stage::Parallelism parallelism, const std::vector<proto::Stage*>& producers) {
+        proto::Stage& stage = AddStage(parallelism);
+        for (proto::Stage* producer : producers) {
+            proto::StageInput& input = *stage.add_inputs();
+            input.set_producer_stage_id(producer->stage_id());
+            if (parallelism == proto::Stage::PARTITIONS) {
+                input.set_is_partitioned(true);
+                producer->add_partition_column_indexes(0);
+            }
+        }
+        return stage;
+    }
+
+    proto::QuerySummary RunQuery() { return StageScheduler(query, *pool, storage, *this).RunQuery(); }
+
+    void ExpectRecovery() {
+        EXPECT_GT(RunQuery().statistics().retry_count(), 0);
+        EXPECT_EQ(rows, expected_rows);
+    }
+
+    [[nodiscard]] int CountTasks() const {
+        int count = 0;
+        for (const auto& worker : workers) {
+            count += worker->task_count;
+        }
+        return count;
+    }
+
+    static proto::SecurityConfig MakeSecurityConfig() {
+        proto::SecurityConfig security;
+        security.set_cluster_secret("cluster-secret");
+        return security;
+    }
+
+    ExecutableQuery query;
+    std::multiset<std::string> rows;
+    std::multiset<std::string> expected_rows;
+    std::function<void()> before_append = [] {};
+    std::atomic<bool> is_cancelled = false;
+    std::atomic<int> event_count = 0;
+    BatchStorage storage{testing::TempDir(), 1 << 30};
+    ChannelPool channels{MakeSecurityConfig()};
+    std::vector<std::unique_ptr<MockWorker>> workers;
+    std::unique_ptr<WorkerPool> pool;
+};
+
+TEST_F(StageSchedulerTest, CoversEachRowGroupOnceWithOneCallPerWorker) {
+    StartWorkers();
+    AddScan(10);
+    EXPECT_EQ(RunQuery().row_count(), expected_rows.size() * MockWorker::kRowsPerBatch);
+    EXPECT_EQ(rows, expected_rows);
+    for (const auto& worker : workers) {
+        EXPECT_EQ(worker->call_count, 1);
+    }
+}
+
+TEST_F(StageSchedulerTest, RunsOneTaskForAScanOfNoSegments) {
+    StartWorkers();
+    AddConsumer(proto::Stage::PARTITIONS, {&AddScan(0)});
+    EXPECT_EQ(RunQuery().statistics().task_count(), 2);
+}
+
+TEST_F(StageSchedulerTest, RunsIndependentStagesConcurrently) {
+    // The first stage cannot finish until the second has started.
+    StartWorkers([&](MockWorker&, const proto::RunTasksRequest& request) {
+        if (request.stage().stage_id() == 1) {
+            ++event_count;
+            event_count.notify_all();
+        }
+        event_count.wait(0);
+    });
+    AddConsumer(proto::Stage::PARTITIONS, {&AddScan(3), &AddScan(30)});
+    RunQuery();
+    EXPECT_EQ(rows, expected_rows);
+}
+
+TEST_F(StageSchedulerTest, DoesNotRetryAUserError) {
+    StartWorkers([](auto&, const auto&) { throw Error(ErrorCode::kQueryFailed, "overflow"); });
+    AddScan(0);
+    EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kQueryFailed));
+    EXPECT_EQ(CountTasks(), 1);
+}
+
+TEST_F(StageSchedulerTest, StopsAfterATaskCrashesTwoWorkers) {
+    StartWorkers([](MockWorker& worker, const auto&) { worker.is_crashed = true; });
+    for (const auto& worker : workers) {
+        channels.GetChannel(worker->GetAddress())->WaitForConnected(gpr_inf_future(GPR_CLOCK_MONOTONIC));
+    }
+    AddScan(0);
+    EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
+    EXPECT_EQ(CountTasks(), 2);
+}
+
+TEST_F(StageSchedulerTest, SurvivesSimultaneousCrashesOfMostWorkers) {
+    StartWorkers();
+    for (int index = 1; index < kWorkerCount; ++index) {
+        workers[index]->is_crashed = true;
+    }
+    AddScan(10);
+    ExpectRecovery();
+}
+
+TEST_F(StageSchedulerTest, HedgesAScanOnAResponsiveButSlowWorker) {
+    StartWorkers([&](const MockWorker& worker, const auto&) {
+        if (&worker == workers[0].get()) {
+            event_count.wait(0);
+        }
+    });
+    AddScan(10);
+    ExpectRecovery();
+    ++event_count;
+    event_count.notify_all();
+}
+
+TEST_F(StageSchedulerTest, WithdrawsDeliveredRowsWhenANondeterministicStageRunsAgain) {
+    StartWorkers();
+    proto::Stage& scan = AddScan(10);
+    scan.set_is_deterministic(false);
+    AddConsumer(proto::Stage::PARTITIONS, {&scan});
+    before_append = [&] {
+        if (++event_count == 2) {
+            std::ranges::for_each(workers, &MockWorker::DiscardUnits);
+        }
+    };
+    ExpectRecovery();
+}
+
+TEST_F(StageSchedulerTest, RowLimitSkipsMostTasks) {
+    StartWorkers();
+    proto::Stage& scan = AddScan(500);
+    scan.set_row_limit(12 * MockWorker::kRowsPerBatch);
+    AddConsumer(proto::Stage::SINGLE, {&scan});
+    RunQuery();
+    EXPECT_GE(rows.size(), 12);
+    EXPECT_TRUE(std::ranges::includes(expected_rows, rows));
+    EXPECT_LT(CountTasks(), 20);
+}
+
+TEST_F(StageSchedulerTest, RunsAtMostOneWindowAheadOfTheClient) {
+    StartWorkers();
+    AddScan(200);
+    before_append = [&] { EXPECT_LE(CountTasks(), ++event_count + (4 * 2 * kWorkerCount)); };
+    RunQuery();
+    EXPECT_GT(event_count, 100);
+    EXPECT_EQ(rows, expected_rows);
+}
+
+TEST_F(StageSchedulerTest, CancellationReleasesRetainedUnits) {
+    StartWorkers([&](MockWorker& worker, const proto::RunTasksRequest& request) {
+        if (request.stage().stage_id() == 1) {
+            worker.is_paused = true;
+            is_cancelled = true;
+            throw Error(ErrorCode::kCancelled, "no output");
+        }
+    });
+    AddConsumer(proto::Stage::SINGLE, {&AddScan(10)});
+    EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kCancelled));
+    for (const auto& worker : workers) {
+        for (int poll_count = 0; poll_count < 6000 && worker->CountRetainedUnits() > 0; ++poll_count) {
+            std::this_thread::sleep_for(std::chrono::milliseconds(10));
+        }
+        EXPECT_EQ(worker->CountRetainedUnits(), 0);
+    }
+}
+
+class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInterface<int> {};
+
+// One worker crashes, pauses or loses its units when a random task starts.
+TEST_P(SeededFaultTest, DeliversEachRowExactlyOnce) {
+    std::mt19937 generator(GetParam());
+    proto::Stage& join = AddConsumer(proto::Stage::PARTITIONS, {&AddScan(6), &AddScan(12)});
+    AddConsumer(generator() % 2 == 0 ? proto::Stage::SINGLE : proto::Stage::PARTITIONS, {&join});
+    for (proto::Stage& stage : *query.plan.mutable_stages()) {
+        stage.set_is_deterministic(generator() % 2 == 0);
+    }
+    const auto fault_task_number = static_cast<int>(15 + (generator() % 25));
+    const size_t worker_index = generator() % kWorkerCount;
+    StartWorkers([=, this](auto&, const auto&) {
+        if (++event_count == fault_task_number) {
+            workers[worker_index]->is_crashed = GetParam() % 3 == 0;
+            workers[worker_index]->is_paused = GetParam() % 3 == 1;
+            workers[worker_index]->DiscardUnits();
+        }
+    });
+    EXPECT_EQ(RunQuery().row_count(), expected_rows.size() * MockWorker::kRowsPerBatch);
+    EXPECT_EQ(rows, expected_rows);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededFaultTest, testing::Range(0, 36));
+
+}  // namespace
+}  // namespace splitplan

@@ -1,0 +1,105 @@
+#include "coordinator/scheduler/task_sizing.hpp"
+
+#include <gmock/gmock.h>
+
+#include <format>
+#include <set>
+
+#include "base/digest.hpp"
+
+namespace splitplan {
+namespace {
+
+std::vector<proto::Segment> MakeSegments(int segment_count, int row_group_count) {
+    std::vector<proto::Segment> segments(segment_count);
+    for (int index = 0; index < segment_count; ++index) {
+        segments[index].set_object_key(std::format("segment-{}", index));
+        segments[index].set_row_count(row_group_count * 1'000'000ULL);
+        segments[index].mutable_row_group_row_counts()->resize(row_group_count, 1'000'000);
+    }
+    return segments;
+}
+
+std::vector<uint64_t> MakeWorkerHashes(int worker_count) {
+    std::vector<uint64_t> hashes(worker_count);
+    for (int index = 0; index < worker_count; ++index) {
+        hashes[index] = ComputeChecksum(std::format("worker-{}", index));
+    }
+    return hashes;
+}
+
+TEST(SplitPlacementTest, BalancesALargeScan) {
+    const auto segments = MakeSegments(240, 4);
+    size_t total_count = 0;
+    for (const auto& row_groups : PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(40))) {
+        EXPECT_LE(row_groups.size(), 27);  // The mean is 24.
+        total_count += row_groups.size();
+    }
+    EXPECT_EQ(total_count, 960);
+}
+
+TEST(SplitPlacementTest, UsesAtMostTwoWorkersPerRowGroupAcrossScans) {
+    const auto segments = MakeSegments(100, 4);
+    const auto row_groups = ListRowGroups(segments);
+    std::map<uint64_t, std::set<size_t>> workers_by_row_group;
+    for (size_t first_index = 0; first_index < row_groups.size(); first_index += 7) {
+        const auto placement = PlaceRowGroups(std::span(row_groups).subspan(first_index), MakeWorkerHashes(10));
+        for (size_t worker_index = 0; worker_index < placement.size(); ++worker_index) {
+            for (const RowGroupReference& row_group : placement[worker_index]) {
+                workers_by_row_group[row_group.placement_hash].insert(worker_index);
+            }
+        }
+    }
+    EXPECT_THAT(workers_by_row_group, testing::Each(testing::Pair(testing::_, testing::SizeIs(testing::Le(2)))));
+}
+
+TEST(SplitPlacementTest, MergesOnlyAdjacentRowGroupsOfOneSegment) {
+    const auto segments = MakeSegments(2, 4);
+    auto row_groups = ListRowGroups(segments);
+    row_groups.erase(row_groups.begin() + 2);
+    proto::Task task;
+    AddSplits(row_groups, task);
+    std::vector<std::string> splits;
+    for (const proto::Split& split : task.splits()) {
+        splits.push_back(
+            std::format("{} {}+{}", split.segment().object_key(), split.first_row_group(), split.row_group_count()));
+    }
+    EXPECT_THAT(splits, testing::ElementsAre("segment-0 0+2", "segment-0 3+1", "segment-1 0+4"));
+}
+
+TEST(TaskSizingTest, TaskCountFollowsTheWork) {
+    const auto count_tasks = [](int row_group_count) {
+        const ScanTaskLimits limits{.min_weight = 4'000'000, .max_weight = 21'000'000, .max_tasks_per_thread = 5};
+        return DivideRowGroups(ListRowGroups(MakeSegments(1, row_group_count)), 8, limits).size();
+    };
+    EXPECT_EQ(count_tasks(3), 1);
+    EXPECT_EQ(count_tasks(12), 3);
+    EXPECT_EQ(count_tasks(100), 8);
+    EXPECT_EQ(count_tasks(400), 24);
+    EXPECT_EQ(count_tasks(10'000), 40);
+}
+
+TEST(TaskSizingTest, ProducersOfOneConsumerHaveEqualPartitionCounts) {
+    ExecutableQuery query{.stage_segments = {MakeSegments(1, 1), MakeSegments(50, 4), {}}};
+    for (uint32_t stage_id = 0; stage_id < 3; ++stage_id) {
+        query.plan.add_stages()->set_stage_id(stage_id);
+    }
+    for (const int producer_id : {0, 1}) {
+        query.plan.mutable_stages(producer_id)->add_partition_column_indexes(0);
+        proto::StageInput& input = *query.plan.mutable_stages(2)->add_inputs();
+        input.set_producer_stage_id(producer_id);
+        input.set_is_partitioned(true);
+    }
+    EXPECT_THAT(ChoosePartitionCounts(query, 16), testing::ElementsAre(16, 16, 1));
+    query.plan.mutable_stages(1)->set_estimated_row_count(200'000'000);
+    EXPECT_THAT(ChoosePartitionCounts(query, 16), testing::ElementsAre(50, 50, 1));
+}
+
+TEST(TaskSizingTest, CoalescesSmallPartitions) {
+    EXPECT_THAT(CoalescePartitions(std::vector<uint64_t>{10, 0, 10}, 0), testing::ElementsAre(PartitionRange{0, 3}));
+    EXPECT_THAT(CoalescePartitions(std::vector<uint64_t>{900'000, 0, 10, 900'000}, 0),
+                testing::ElementsAre(PartitionRange{0, 2}, PartitionRange{2, 4}));
+}
+
+}  // namespace
+}  // namespace splitplan
