@@ -5,6 +5,7 @@
 #include "extension/catalog/scan_function.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/hybrid_optimizer.hpp"
+#include "extension/query_list_functions.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
 #include "planner/plan_leaves.hpp"
@@ -20,6 +21,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     splitplan::RegisterHybridOptimizer(database);
     splitplan::RegisterRemoteCatalog(database);
     splitplan::RegisterStatusFunctions(loader);
+    splitplan::RegisterQueryListFunctions(loader);
     loader.RegisterFunction(splitplan::MakeRemoteScanFunction());
 }
 }

@@ -50,6 +50,12 @@ ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segme
     return lookup.value;
 }
 
+void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+    if (const std::string key = MakeColumnKey(segment, chunk_id); disk_cache_.ShouldPrefetchImage(key)) {
+        LoadColumn(key, segment, chunk_id);
+    }
+}
+
 void ColumnCache::RunLoader(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     while (load_queued_.wait(lock, stop_token, [&] { return !queued_loads_.empty(); }) &&

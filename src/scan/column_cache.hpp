@@ -31,6 +31,8 @@ public:
 
     /// Returns without waiting. The future throws CORRUPT_OBJECT and the errors of ObjectStore.
     ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// Stores the column in the disk cache, on the calling thread, unless that could evict another.
+    void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }
 
 private:

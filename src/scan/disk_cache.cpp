@@ -81,6 +81,12 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image) {
     }
 }
 
+bool DiskCache::ShouldPrefetchImage(const std::string& key) {
+    const bool is_stored = std::filesystem::exists(directory_ / GetFileName(key));
+    const std::scoped_lock lock(mutex_);
+    return !is_stored && policy_.GetResidentBytes() < policy_.GetCapacityBytes() / 4 * 3;
+}
+
 bool DiskCache::AdmitFile(const std::string& file_name, uint64_t byte_count) {
     bool is_admitted = true;
     for (const auto& evicted_name : policy_.AdmitEntry(file_name, byte_count + kFileOverheadBytes)) {

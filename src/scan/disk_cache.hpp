@@ -19,6 +19,8 @@ public:
 
     std::optional<ColumnImage> ReadImage(const std::string& key);
     void WriteImage(const std::string& key, std::string_view image);
+    /// Returns true if the image is absent and at most three quarters of the capacity is in use.
+    bool ShouldPrefetchImage(const std::string& key);
 
 private:
     /// Deletes the files that the policy evicts. Returns false if that includes `file_name`.

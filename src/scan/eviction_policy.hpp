@@ -22,6 +22,7 @@ public:
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
     [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
     [[nodiscard]] uint64_t GetResidentBytes() const { return resident_bytes_; }
+    [[nodiscard]] uint64_t GetCapacityBytes() const { return capacity_bytes_; }
 
 private:
     struct Entry {

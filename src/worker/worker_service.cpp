@@ -102,6 +102,20 @@ grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const p
     });
 }
 
+grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request, proto::WarmCacheResponse* response) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, worker_.config.security());
+        const std::scoped_lock lock(warming_mutex_);
+        for (const proto::Split& split : request->splits()) {
+            for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
+                for (const proto::ColumnSchema& column : request->columns()) {
+                    worker_.column_cache.PrefetchColumn(split.segment(), {.row_group_index = split.first_row_group() + offset, .column_id = column.column_id(), .type = duckdb::TransformStringToLogicalType(column.type())});
+                }
+            }
+        }
+    });
+}
+
 grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,
                                                  const proto::FetchBatchesRequest* request,
                                                  grpc::ServerWriter<proto::BatchList>* writer) {

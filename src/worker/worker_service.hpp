@@ -15,9 +15,11 @@ public:
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
     grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                 proto::ReleaseQueriesResponse* response) override;
+    grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request, proto::WarmCacheResponse* response) override;
 
 private:
     WorkerResources& worker_;
+    std::mutex warming_mutex_;  ///< Limits cache warming to one core.
 };
 
 /// Serves the worker's retained units and cached uploads. Thread-safe.

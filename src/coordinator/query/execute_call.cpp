@@ -54,6 +54,7 @@ public:
         AnnouncePin(selected.get().pin);
         OpenResult(planned);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.get().pin);
+        environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
 
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
         try {

@@ -4,7 +4,7 @@
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
-#include "coordinator/scheduler/worker_client.hpp"
+#include "coordinator/scheduler/cache_warmer.hpp"
 #include "proto/query.grpc.pb.h"
 
 namespace splitplan {
@@ -19,6 +19,7 @@ struct QueryEnvironment {
     BatchStorage result_storage;
     QueryRegistry registry{limits};
     QueryPlanner planner;
+    CacheWarmer cache_warmer{worker_pool};
 };
 
 using ExecuteStream = grpc::ServerReaderWriter<proto::ExecuteResponse, proto::ExecuteRequest>;

@@ -14,11 +14,6 @@ constexpr uint64_t kRowGroupOpenWeight = 20'000;
 constexpr uint64_t kRelativeMarginDivisor = 16;
 constexpr uint64_t kAbsoluteMargin = 1'000'000;
 
-struct WorkerChoices {
-    size_t first = 0;
-    size_t second = 0;
-};
-
 // The SplitMix64 finalizer. Every coordinator must compute the same score, which rules out a per-process seed.
 uint64_t ComputeScore(uint64_t placement_hash, uint64_t worker_hash) {
     uint64_t score = placement_hash ^ worker_hash;
@@ -26,6 +21,8 @@ uint64_t ComputeScore(uint64_t placement_hash, uint64_t worker_hash) {
     score = (score ^ (score >> 27U)) * 0x94d049bb133111ebULL;
     return score ^ (score >> 31U);
 }
+
+}  // namespace
 
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes) {
     WorkerChoices choices;
@@ -43,8 +40,6 @@ WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const ui
     }
     return choices;
 }
-
-}  // namespace
 
 std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& segments) {
     std::vector<RowGroupReference> row_groups;
@@ -67,14 +62,15 @@ uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups) {
     return std::transform_reduce(row_groups.begin(), row_groups.end(), uint64_t{0}, std::plus(), GetScanWeight);
 }
 
-void AddSplits(std::span<const RowGroupReference> row_groups, proto::Task& task) {
+void AddSplits(std::span<const RowGroupReference> row_groups,
+               google::protobuf::RepeatedPtrField<proto::Split>& splits) {
     const proto::Segment* segment = nullptr;
     proto::Split* split = nullptr;
     for (const RowGroupReference& row_group : row_groups) {
         if (split == nullptr || row_group.segment != segment ||
             row_group.row_group_index != split->first_row_group() + split->row_group_count()) {
             segment = row_group.segment;
-            split = task.add_splits();
+            split = splits.Add();
             *split->mutable_segment() = *segment;
             split->set_first_row_group(row_group.row_group_index);
         }

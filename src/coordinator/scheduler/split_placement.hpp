@@ -23,8 +23,16 @@ std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& 
 uint64_t GetScanWeight(const RowGroupReference& row_group);
 uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups);
 
-/// Appends `row_groups` to `task.splits`, merging adjacent ones.
-void AddSplits(std::span<const RowGroupReference> row_groups, proto::Task& task);
+/// Appends `row_groups` to `splits`, merging adjacent ones.
+void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits);
+
+struct WorkerChoices {
+    size_t first = 0;
+    size_t second = 0;
+};
+
+/// Returns the indexes of the two workers with the highest rendezvous scores.
+WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes);
 
 /// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.
 ///

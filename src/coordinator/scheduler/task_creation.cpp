@@ -9,9 +9,7 @@ namespace {
 
 /// Omits the workers that receive no row group.
 std::vector<PartAssignment> AssignRowGroups(std::span<const RowGroupReference> row_groups, const WorkerList& workers) {
-    std::vector<uint64_t> worker_hashes(workers.size());
-    std::ranges::transform(workers, worker_hashes.begin(), &WorkerClient::GetNameHash);
-    auto placement = PlaceRowGroups(row_groups, worker_hashes);
+    auto placement = PlaceRowGroups(row_groups, ListNameHashes(workers));
     std::vector<PartAssignment> assignments;
     for (size_t index = 0; index < workers.size(); ++index) {
         if (!placement[index].empty()) {

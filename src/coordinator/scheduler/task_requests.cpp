@@ -76,7 +76,7 @@ proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const T
     proto::Task message;
     message.set_task_index(task.task_index);
     message.set_attempt_id(attempt_id);
-    AddSplits(row_groups, message);
+    AddSplits(row_groups, *message.mutable_splits());
     for (const proto::StageInput& stage_input : stage.inputs()) {
         if (stage_input.is_partitioned()) {
             proto::TaskInput& input = *message.add_partitioned_inputs();

@@ -1,5 +1,6 @@
 #include "coordinator/scheduler/worker_client.hpp"
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "base/digest.hpp"
@@ -10,7 +11,9 @@ namespace {
 constexpr std::chrono::milliseconds kProbeInterval{50};
 constexpr std::chrono::milliseconds kProbeOverdueDelay{150};
 // Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
-constexpr std::chrono::seconds kReleaseTimeout{60};
+constexpr std::chrono::minutes kCallTimeout{5};
+
+using CallbackStub = proto::WorkerService::StubInterface::async_interface;
 
 bool IsSameWorker(const WorkerDescription& left, const WorkerDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
@@ -24,6 +27,23 @@ WorkerClient::WorkerClient(WorkerDescription description, ChannelPool& channels)
       channel_(channels.GetChannel(description_.address)),
       stub_(proto::WorkerService::NewStub(channel_)) {
     description_.thread_count = std::max(description_.thread_count, 1U);
+}
+
+template <typename AsyncStub, typename Request, typename Response>
+void WorkerClient::StartCall(void (AsyncStub::*method)(grpc::ClientContext*, const Request*, Response*,
+                                                       std::function<void(grpc::Status)>),
+                             Request request, std::function<void(bool is_ok)> on_done) {
+    struct Call {
+        grpc::ClientContext context;
+        Request request;
+        Response response;
+    };
+    const auto call = std::make_shared<Call>();
+    call->request = std::move(request);
+    call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+    (stub_->async()->*method)(&call->context, &call->request, &call->response,
+                              [call, self = shared_from_this(),
+                               on_done = std::move(on_done)](const grpc::Status& status) { on_done(status.ok()); });
 }
 
 bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
@@ -41,7 +61,7 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
     }
     SetUnresponsiveNoLaterThan(now + kProbeOverdueDelay);
     // A release of no queries needs no CPU slot, so a busy worker answers it at once.
-    StartReleaseCall({}, [this](bool is_ok) {
+    StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this](bool is_ok) {
         if (is_ok) {
             unresponsive_since_ = SchedulerClock::time_point::max();
         } else {
@@ -54,7 +74,11 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
 void WorkerClient::ReleaseQuery(const std::string& query_id) {
     proto::ReleaseQueriesRequest request;
     request.add_query_ids(query_id);
-    StartReleaseCall(std::move(request), [](bool /*is_ok*/) {});  // After a failure, the units expire on the worker.
+    StartCall(&CallbackStub::ReleaseQueries, std::move(request));  // After a failure, the units expire on the worker.
+}
+
+void WorkerClient::WarmCache(proto::WarmCacheRequest request) {
+    StartCall(&CallbackStub::WarmCache, std::move(request));
 }
 
 void WorkerClient::SetUnresponsiveNoLaterThan(SchedulerClock::time_point time) {
@@ -63,26 +87,18 @@ void WorkerClient::SetUnresponsiveNoLaterThan(SchedulerClock::time_point time) {
     }
 }
 
-void WorkerClient::StartReleaseCall(proto::ReleaseQueriesRequest request, std::function<void(bool is_ok)> on_done) {
-    struct Call {
-        grpc::ClientContext context;
-        proto::ReleaseQueriesRequest request;
-        proto::ReleaseQueriesResponse response;
-    };
-    const auto call = std::make_shared<Call>();
-    call->request = std::move(request);
-    call->context.set_deadline(std::chrono::system_clock::now() + kReleaseTimeout);
-    stub_->async()->ReleaseQueries(&call->context, &call->request, &call->response,
-                                   [call, self = shared_from_this(), on_done = std::move(on_done)](
-                                       const grpc::Status& status) { on_done(status.ok()); });
-}
-
 uint32_t CountThreads(const WorkerList& workers) {
     uint32_t thread_count = 0;
     for (const auto& worker : workers) {
         thread_count += worker->GetDescription().thread_count;
     }
     return thread_count;
+}
+
+std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
+    std::vector<uint64_t> hashes(workers.size());
+    std::ranges::transform(workers, hashes.begin(), &WorkerClient::GetNameHash);
+    return hashes;
 }
 
 WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels)

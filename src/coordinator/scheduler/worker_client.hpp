@@ -35,10 +35,16 @@ public:
     void StartProbe(SchedulerClock::time_point now);
     /// Asks the worker to discard the units of `query_id`. Does not block.
     void ReleaseQuery(const std::string& query_id);
+    /// Does not block.
+    void WarmCache(proto::WarmCacheRequest request);
 
 private:
     void SetUnresponsiveNoLaterThan(SchedulerClock::time_point time);
-    void StartReleaseCall(proto::ReleaseQueriesRequest request, std::function<void(bool is_ok)> on_done);
+    /// Keeps this object alive until `on_done` returns.
+    template <typename AsyncStub, typename Request, typename Response>
+    void StartCall(
+        void (AsyncStub::*method)(grpc::ClientContext*, const Request*, Response*, std::function<void(grpc::Status)>),
+        Request request, std::function<void(bool is_ok)> on_done = [](bool) {});
 
     WorkerDescription description_;
     uint64_t name_hash_;
@@ -51,6 +57,7 @@ private:
 using WorkerList = std::vector<std::shared_ptr<WorkerClient>>;
 
 uint32_t CountThreads(const WorkerList& workers);
+std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
 
 /// Maintains one WorkerClient per registered worker. Thread-safe.
 class WorkerPool {

@@ -17,6 +17,7 @@ constexpr uint32_t kMaxSentPlanCount = 8;
 RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
                          std::vector<EncodedUpload> uploads, const InterruptFlag& interrupted)
     : session_(std::move(session)), start_(std::move(start)), uploads_(std::move(uploads)), interrupted_(interrupted) {
+    statistics_.query_id = GenerateRandomId();
     for (const auto& upload : uploads_) {
         *start_.add_uploads() = upload.description;
         statistics_.rows_uploaded += upload.description.row_count();
@@ -66,8 +67,6 @@ void RemoteQuery::ReceiveWithFailover() {
 }
 
 void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
-    // Workers retain units by query id, so the units of different calls must not share one.
-    statistics_.query_id = GenerateRandomId();
     proto::ExecuteRequest request;
     auto& start = *request.mutable_start() = start_;
     start.set_query_id(statistics_.query_id);

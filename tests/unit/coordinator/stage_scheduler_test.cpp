@@ -57,6 +57,7 @@ public:
         for (int segment_index = 0; segment_index < segment_count; ++segment_index) {
             proto::Segment& segment = query.stage_segments.back().emplace_back();
             segment.set_object_key(std::format("{}/{}", stage.stage_id(), segment_index));
+            segment.set_row_count(4ULL * kRowGroupRowCount);
             for (int index = 0; index < 4; ++index) {
                 segment.add_row_group_row_counts(kRowGroupRowCount);
                 expected_rows.insert(std::format("{}:{}", segment.object_key(), index));

@@ -58,7 +58,7 @@ TEST(SplitPlacementTest, MergesOnlyAdjacentRowGroupsOfOneSegment) {
     auto row_groups = ListRowGroups(segments);
     row_groups.erase(row_groups.begin() + 2);
     proto::Task task;
-    AddSplits(row_groups, task);
+    AddSplits(row_groups, *task.mutable_splits());
     std::vector<std::string> splits;
     for (const proto::Split& split : task.splits()) {
         splits.push_back(

@@ -1,0 +1,34 @@
+// Keeps a second copy of frequently scanned columns, so that a retry or a hedge does not start cold.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "coordinator/scheduler/executable_query.hpp"
+#include "coordinator/scheduler/worker_client.hpp"
+
+namespace splitplan {
+
+/// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
+/// sent to both workers that PlaceRowGroups can choose for it. Thread-safe.
+class CacheWarmer {
+public:
+    static constexpr std::chrono::milliseconds kSampleInterval{250};
+    static constexpr uint32_t kHotSampleCount = 12;
+
+    explicit CacheWarmer(WorkerPool& worker_pool) : worker_pool_(worker_pool) {}
+
+    /// Does not block.
+    void RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
+
+private:
+    void CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments);
+
+    WorkerPool& worker_pool_;
+    std::mutex mutex_;
+    SchedulerClock::time_point next_sample_time_;
+    SchedulerClock::time_point next_reset_time_;
+    /// By placement_hash and column_id.
+    absl::flat_hash_map<std::pair<uint64_t, uint32_t>, uint32_t> sample_counts_;
+};
+
+}  // namespace splitplan
