@@ -1,9 +1,13 @@
 // `splitplan catalog`.
+#include <iostream>
+#include <nlohmann/json.hpp>
+
 #include "base/json_file.hpp"
 #include "base/logging.hpp"
 #include "base/shutdown_signal.hpp"
 #include "cli/catalog_member/member_supervisor.hpp"
 #include "cli/commands.hpp"
+#include "storage/catalog_restore.hpp"
 
 namespace splitplan {
 namespace {
@@ -19,11 +23,31 @@ void AddRunCommand(CLI::App& catalog) {
     });
 }
 
+void RunRestore(const proto::NodeConfig& config) {
+    ChannelPool channels(config.security());
+    Catalog catalog(config.catalog(), channels);
+    const RestoreResult result = RestoreCatalog(catalog, *CreateS3ObjectStore(config.object_store()));
+    std::cout << nlohmann::ordered_json{{"snapshot_id", result.head.snapshot_id()},
+                                        {"catalog_epoch", result.head.catalog_epoch()},
+                                        {"horizon_snapshot_id", result.horizon_snapshot_id},
+                                        {"commit_count", result.commit_count},
+                                        {"missing_object_keys", result.missing_object_keys}}
+              << '\n';
+}
+
+void AddRestoreCommand(CLI::App& catalog) {
+    auto* command = catalog.add_subcommand("restore", "Rebuild a lost or outdated catalog from the object store");
+    const auto* path =
+        command->add_option("--config", "A coordinator's configuration file")->type_name("FILE")->required();
+    command->callback([path] { RunRestore(ReadJsonFile<proto::NodeConfig>(path->as<std::string>())); });
+}
+
 }  // namespace
 
 void AddCatalogCommand(CLI::App& app) {
     auto* catalog = app.add_subcommand("catalog", "Operate the catalog")->require_subcommand(1);
     AddRunCommand(*catalog);
+    AddRestoreCommand(*catalog);
 }
 
 }  // namespace splitplan

@@ -1,1 +1,1 @@
-add_module(coordinator MODULES planner storage)
+add_module(coordinator MODULES ingest planner storage)

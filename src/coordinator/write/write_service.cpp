@@ -6,9 +6,11 @@
 #include "coordinator/write/row_replacement.hpp"
 #include "coordinator/write/segment_receiver.hpp"
 #include "coordinator/write/table_compaction.hpp"
+#include "ingest/table_definition.hpp"
 #include "proto/write.grpc.pb.h"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
+#include "storage/schema_validation.hpp"
 
 namespace splitplan {
 namespace {
@@ -18,6 +20,7 @@ using grpc::Status;
 
 /// Several times the interval at which an idle coordinator advances its pin.
 constexpr std::chrono::milliseconds kPinAdvanceTimeout(1500);
+constexpr size_t kMaxTypeBytes = size_t{64} << 10;
 
 proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
     proto::CommitResponse response;
@@ -25,6 +28,24 @@ proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
     response.set_row_count(record.added_row_count());
     response.set_deleted_row_count(record.removed_row_count());
     return response;
+}
+
+/// A type that clients cannot parse would break their view of every table.
+void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
+    IngestSession session({});
+    session.RestrictFileAccess();
+    for (const auto& column : columns) {
+        if (column.type().size() > kMaxTypeBytes) {
+            throw Error(ErrorCode::kLimitExceeded, "the type of column \"{}\" has {} bytes; the limit is {}",
+                        column.name(), column.type().size(), kMaxTypeBytes);
+        }
+        const duckdb::LogicalType type = ParseTypeName(session, column.type());
+        RequireStorableType(column.name(), type);
+        if (type.ToString() != column.type()) {
+            throw Error(ErrorCode::kInvalidArgument, "column \"{}\" has type {}, which must be spelled {}",
+                        column.name(), column.type(), type.ToString());
+        }
+    }
 }
 
 class WriteService final : public proto::WriteService::Service {
@@ -94,6 +115,10 @@ public:
                                       .content_digest = request->content_digest()};
             // An ended lease is no error here: the request can repeat a commit that succeeded.
             CheckLeaseOwner(write.lease_id, AuthorizeTableWrite(*context, request->table().name()));
+            if (const auto& table = request->table(); table.table_id() == 0) {
+                ValidateSchema(table);
+                ValidateColumnTypes({table.columns().begin(), table.columns().end()});
+            }
             const TableChange change{
                 .table = request->table(),
                 .added_segments = {request->added_segments().begin(), request->added_segments().end()},
@@ -189,6 +214,9 @@ private:
     template <typename Request>
     proto::CommitResponse CommitSchemaChange(const ServerContext& context, const Request& request, TableChange change) {
         AuthorizeTableWrite(context, request.table_name());
+        if (change.operation == TableOperation::kAddColumn) {
+            ValidateColumnTypes({change.added_column});
+        }
         change.table.set_name(request.table_name());
         const auto lease = database_.CreateWriter();
         const WriteIdentity write{.lease_id = lease->GetId(),
