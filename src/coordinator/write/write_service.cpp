@@ -33,7 +33,7 @@ proto::CommitResponse MakeCommitResponse(const proto::CommitRecord& record) {
 /// A type that clients cannot parse would break their view of every table.
 void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
     IngestSession session({});
-    session.RestrictFileAccess();
+    session.RunQuery("SET enable_external_access = false");
     for (const auto& column : columns) {
         if (column.type().size() > kMaxTypeBytes) {
             throw Error(ErrorCode::kLimitExceeded, "the type of column \"{}\" has {} bytes; the limit is {}",
