@@ -121,6 +121,9 @@ std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, 
     config.options.use_temporary_directory = !spill_directory.empty();
     config.options.temporary_directory = spill_directory;
     config.options.enable_external_access = false;
+    if (!spill_directory.empty()) {
+        config.options.allowed_directories.insert(spill_directory + "/");
+    }
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;
     config.options.lock_configuration = true;

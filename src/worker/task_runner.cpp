@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/scan_binding.hpp"
@@ -94,10 +95,26 @@ private:
     }
 
     void YieldCpu() {
-        if (scheduled_task_.YieldCpu() && !memory_.UpdateUsage(executor_->GetUsedMemoryBytes())) {
-            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stage_.stop_token); });
+        if (scheduled_task_.YieldCpu()) {
+            EnforceMemoryBudget();
         }
         CheckCancellation();
+    }
+
+    void EnforceMemoryBudget() {
+        const auto heap_bytes = static_cast<uint64_t>(std::max<int64_t>(GetThreadHeapBytes() - initial_heap_bytes_, 0));
+        if (!memory_.UpdateUsage(executor_->GetUsedMemoryBytes() + heap_bytes)) {
+            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stage_.stop_token); });
+        }
+        // The heap is counted twice, because a growing array needs room for its own copy.
+        const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
+        if (heap_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() / 2 &&
+            GetAnonymousResidentBytes() + heap_bytes > limit_bytes) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "a task holds byte_count={} that cannot spill (as for mode, quantile or string_agg) and cannot "
+                        "grow within the worker's memory_limit_bytes={}; use smaller groups or raise that limit",
+                        heap_bytes, limit_bytes);
+        }
     }
 
     void CheckCancellation() const {
@@ -110,6 +127,7 @@ private:
     const proto::Task& task_;
     ScheduledTask& scheduled_task_;
     proto::TaskResult& result_;
+    int64_t initial_heap_bytes_ = GetThreadHeapBytes();
     OperatorMemory::Reservation memory_;
     PlanExecutorPool::Lease executor_;
     ScanTask scan_task_;

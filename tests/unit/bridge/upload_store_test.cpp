@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "base/error.hpp"
 #include "bridge/upload_receiver.hpp"
+#include "unit/error_matchers.hpp"
 
 namespace splitplan {
 namespace {
@@ -40,9 +40,9 @@ TEST_F(UploadStoreTest, SpillsBeyondMemoryCapacityToUnlinkedFile) {
 }
 
 TEST_F(UploadStoreTest, RefusesBatchesThatContradictTheDescription) {
-    EXPECT_THROW(ReceiveUpload({"abc", "defX"}), Error);
-    EXPECT_THROW(ReceiveUpload({"abcdefg"}), Error);
-    EXPECT_THROW(ReceiveUpload({"abc", "defg", "h"}), Error);
+    EXPECT_THAT([&] { ReceiveUpload({"abc", "defX"}); }, ThrowsErrorCode(ErrorCode::kInvalidBatch));
+    EXPECT_THAT([&] { ReceiveUpload({"abcdefg"}); }, ThrowsErrorCode(ErrorCode::kInvalidBatch));
+    EXPECT_THAT([&] { ReceiveUpload({"abc", "defg", "h"}); }, ThrowsErrorCode(ErrorCode::kInvalidBatch));
 }
 
 TEST_F(UploadStoreTest, SeparatesUsersAndEvictsLeastRecentlyUsed) {

@@ -1,0 +1,49 @@
+#include "worker/heap_usage.hpp"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <new>
+#include <sstream>
+
+#include "base/file.hpp"
+
+namespace splitplan {
+namespace {
+
+constinit thread_local int64_t thread_heap_bytes = 0;
+
+}  // namespace
+
+int64_t GetThreadHeapBytes() { return thread_heap_bytes; }
+
+uint64_t GetAnonymousResidentBytes() {
+    uint64_t virtual_pages = 0;
+    uint64_t resident_pages = 0;
+    uint64_t file_pages = 0;
+    std::istringstream(ReadFile("/proc/self/statm")) >> virtual_pages >> resident_pages >> file_pages;
+    return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace splitplan
+
+// The standard library defines the array and nothrow forms in terms of these. Sanitizers replace every form.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+
+void* operator new(size_t byte_count) {
+    void* pointer = malloc(byte_count);
+    if (pointer == nullptr) {
+        throw std::bad_alloc();
+    }
+    splitplan::thread_heap_bytes += static_cast<int64_t>(malloc_usable_size(pointer));
+    return pointer;
+}
+
+void operator delete(void* pointer) noexcept {
+    splitplan::thread_heap_bytes -= static_cast<int64_t>(malloc_usable_size(pointer));
+    free(pointer);
+}
+
+void operator delete(void* pointer, size_t byte_count) noexcept { operator delete(pointer); }
+
+#endif
