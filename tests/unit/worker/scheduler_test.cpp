@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "unit/error_matchers.hpp"
+#include "worker/cpu_scheduler.hpp"
+#include "worker/operator_memory.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using TaskFunctions = std::vector<CpuScheduler::TaskFunction>;
+
+TEST(RunQueueTest, PrefersShortQueriesWithoutStarvingLongOnes) {
+    RunQueue queue({});
+    ScheduledTask long_task;
+    auto& long_group = queue.AddTask("alice", "long", long_task);
+    queue.ChargeService(long_group, 1min);
+    std::vector<ScheduledTask> short_tasks(100);
+    for (size_t index = 0; index < short_tasks.size(); ++index) {
+        queue.AddTask("bob", std::to_string(index), short_tasks[index]);
+    }
+    int long_slice_count = 0;
+    for (int slice_index = 0; slice_index < 100; ++slice_index) {
+        if (queue.PopTask(0) == &long_task) {
+            ++long_slice_count;
+            RunQueue::RequeueTask(long_group, long_task);
+        }
+    }
+    EXPECT_EQ(long_slice_count, 10);
+}
+
+TEST(RunQueueTest, AlternatesBetweenUsers) {
+    RunQueue queue({});
+    std::array<ScheduledTask, 5> tasks;
+    for (size_t index = 0; index < tasks.size(); ++index) {
+        queue.AddTask(index < 3 ? "alice" : "bob", std::to_string(index), tasks[index]);
+    }
+    for (const size_t index : {0, 3, 1, 4, 2}) {
+        EXPECT_EQ(queue.PopTask(0), &tasks[index]);
+    }
+}
+
+TEST(RunQueueTest, ReservesStartedTaskSlotsForShortQueries) {
+    RunQueue queue({.max_started_task_count = 4});
+    ScheduledTask long_task;
+    ScheduledTask short_task;
+    queue.ChargeService(queue.AddTask("alice", "long", long_task), 1min);
+    EXPECT_EQ(queue.PopTask(2), nullptr);
+    queue.AddTask("alice", "short", short_task);
+    EXPECT_EQ(queue.PopTask(4), nullptr);
+    EXPECT_EQ(queue.PopTask(3), &short_task);
+    EXPECT_EQ(queue.PopTask(1), &long_task);
+}
+
+TEST(CpuSchedulerTest, RunsEveryTaskWithinSlotCount) {
+    std::atomic<int> running_count = 0;
+    std::atomic<int> step_count = 0;
+    const auto run_steps = [&](ScheduledTask& task) {
+        for (int step = 0; step < 50; ++step, ++step_count) {
+            EXPECT_LE(++running_count, 3);
+            std::this_thread::yield();
+            --running_count;
+            task.YieldCpu();
+            task.RunBlocking([] { std::this_thread::yield(); });
+        }
+    };
+    {
+        CpuScheduler scheduler({.slot_count = 3, .time_slice = 0ms, .first_level_service = 1us});
+        for (int index = 0; index < 20; ++index) {
+            scheduler.SubmitTasks(std::to_string(index % 3), std::to_string(index), TaskFunctions(5, run_steps), {});
+        }
+    }
+    EXPECT_EQ(step_count, 20 * 5 * 50);
+}
+
+TEST(CpuSchedulerTest, PreemptsRunningTask) {
+    std::latch started(1);
+    std::stop_source stop_source;
+    CpuScheduler scheduler({});
+    const auto run_until_stopped = [&](ScheduledTask& task) {
+        started.count_down();
+        while (!stop_source.stop_requested()) {
+            task.YieldCpu();
+        }
+    };
+    scheduler.SubmitTasks("alice", "long", {run_until_stopped}, stop_source.get_token());
+    started.wait();
+    scheduler.SubmitTasks("alice", "short", {[&](ScheduledTask&) { EXPECT_TRUE(stop_source.request_stop()); }}, {});
+}
+
+TEST(CpuSchedulerTest, RefusesOverloadAndRunsCancelledTasksFirst) {
+    std::latch submitted(1);
+    std::stop_source stop_source;
+    std::vector<std::string> order;
+    {
+        CpuScheduler scheduler({.max_queued_task_count = 3});
+        scheduler.SubmitTasks("alice", "0", {[&](ScheduledTask&) { submitted.wait(); }}, {});
+        scheduler.SubmitTasks("alice", "1", {[&](ScheduledTask&) { order.emplace_back("live"); }}, {});
+        scheduler.SubmitTasks("alice", "2", {[&](ScheduledTask&) { order.emplace_back("cancelled"); }},
+                              stop_source.get_token());
+        EXPECT_THAT([&] { scheduler.SubmitTasks("alice", "3", {[](ScheduledTask&) {}}, {}); },
+                    ThrowsErrorCode(ErrorCode::kOverloaded));
+        stop_source.request_stop();
+        scheduler.PromoteCancelledTasks();
+        submitted.count_down();
+    }
+    EXPECT_THAT(order, testing::ElementsAre("cancelled", "live"));
+}
+
+TEST(OperatorMemoryTest, PausesOnlyLargeTasksWhileTheGrantIsHeld) {
+    OperatorMemory memory(600 << 20, 1);
+    auto holder = std::make_unique<OperatorMemory::Reservation>(memory);
+    OperatorMemory::Reservation large(memory);
+    OperatorMemory::Reservation medium(memory);
+    EXPECT_TRUE(holder->UpdateUsage(300 << 20));
+    EXPECT_FALSE(large.UpdateUsage(60 << 20));
+    EXPECT_TRUE(medium.UpdateUsage(40 << 20));
+    const std::jthread release_grant([&] { holder.reset(); });
+    large.WaitForMemory({});
+    EXPECT_TRUE(large.UpdateUsage(300 << 20));
+}
+
+}  // namespace
+}  // namespace splitplan

@@ -1,0 +1,215 @@
+#include "worker/worker_service.hpp"
+
+#include <gmock/gmock.h>
+#include <grpcpp/grpcpp.h>
+#include <duckdb/main/client_context.hpp>
+
+#include "base/digest.hpp"
+#include "bridge/batch_codec.hpp"
+#include "bridge/unit_reader.hpp"
+#include "planner/plan_leaves.hpp"
+#include "rpc/server.hpp"
+#include "rpc/status.hpp"
+#include "unit/object_store/memory_object_store.hpp"
+
+namespace splitplan {
+namespace {
+
+using testing::StartsWith;
+using Results = std::vector<proto::TaskResult>;
+
+const duckdb::vector<duckdb::LogicalType> kTypes = {duckdb::LogicalType::UBIGINT};
+
+std::string FindFreeAddress() {
+    proto::ExchangeService::Service service;
+    int port = 0;
+    grpc::ServerBuilder()
+        .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+        .RegisterService(&service)
+        .BuildAndStart();
+    return std::format("127.0.0.1:{}", port);
+}
+
+proto::NodeConfig MakeConfig() {
+    proto::NodeConfig config;
+    config.set_data_directory((std::filesystem::temp_directory_path() / GenerateRandomId()).string());
+    config.set_internal_address(FindFreeAddress());
+    config.mutable_security()->set_cluster_secret("secret");
+    config.mutable_worker()->set_thread_count(1);
+    config.mutable_worker()->set_memory_limit_bytes(512 << 20);
+    return config;
+}
+
+struct TestWorker {
+    ~TestWorker() {
+        server->Shutdown();
+        std::filesystem::remove_all(resources.config.data_directory());
+    }
+
+    std::unique_ptr<proto::WorkerService::Stub> CreateStub() {
+        return proto::WorkerService::NewStub(resources.channels.GetChannel(resources.config.internal_address()));
+    }
+
+    Results RunTasks(const proto::RunTasksRequest& request) {
+        grpc::ClientContext context;
+        const auto reader = CreateStub()->RunTasks(&context, request);
+        Results results;
+        for (proto::TaskResult result; reader->Read(&result);) {
+            results.push_back(result);
+        }
+        CheckStatus(reader->Finish(), "worker");
+        return results;
+    }
+
+    MemoryObjectStore object_store;
+    WorkerResources resources{MakeConfig(), object_store};
+    WorkerService worker_service{resources};
+    WorkerExchangeService exchange_service{resources};
+    std::unique_ptr<grpc::Server> server = StartInternalServer(
+        resources.config.internal_address(), resources.config.security(), {&worker_service, &exchange_service});
+};
+
+void ReplaceTableScans(duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+    if (plan->GetName().starts_with("SEQ_SCAN")) {
+        plan = MakeInputForSubtree(*plan, 0);
+    }
+    for (auto& child : plan->children) {
+        ReplaceTableScans(child);
+    }
+}
+
+/// Returns a request for one task that runs `sql`, in which the table input(key) stands for input_id 0.
+proto::RunTasksRequest MakeRequest(uint32_t stage_id, const std::string& sql) {
+    static const auto kDatabase = CreatePlanDatabase(64 << 20, "");
+    duckdb::Connection connection(*kDatabase);
+    connection.Query("CREATE TABLE IF NOT EXISTS input(key UBIGINT)");
+    auto plan = connection.ExtractPlan(sql);
+    ReplaceTableScans(plan);
+    proto::RunTasksRequest request;
+    request.set_query_id("query");
+    request.set_user("alice");
+    request.mutable_stage()->set_stage_id(stage_id);
+    request.mutable_stage()->set_plan(SerializePlan(*plan));
+    request.mutable_stage()->add_inputs()->set_column_types(SerializeTypes(kTypes));
+    request.add_tasks();
+    return request;
+}
+
+class WorkerServiceTest : public testing::Test {
+protected:
+    /// Returns the units of 2 * key_count incompressible rows, in which each key occurs twice.
+    google::protobuf::RepeatedPtrField<proto::Unit> ProduceKeys(int key_count, int partition_count) {
+        auto request = MakeRequest(0, std::format("SELECT hash(range % {}) FROM range({})", key_count, 2 * key_count));
+        request.mutable_stage()->add_partition_column_indexes(0);
+        request.set_output_partition_count(partition_count);
+        return producer_.RunTasks(request).at(0).units();
+    }
+
+    std::vector<uint64_t> ReadValues(const proto::TaskResult& result) {
+        EXPECT_EQ(result.error(), "");
+        proto::FetchBatchesRequest request;
+        request.set_query_id("query");
+        request.set_user("alice");
+        *request.mutable_units() = result.units();
+        UnitReader reader(producer_.resources.channels, request, {});
+        duckdb::DataChunk chunk;
+        chunk.Initialize(duckdb::Allocator::DefaultAllocator(), kTypes);
+        std::vector<uint64_t> values;
+        while (const auto batch = reader.ReadBatch()) {
+            for (BatchDecoder decoder(kTypes, *batch); decoder.ReadChunk(chunk);) {
+                std::copy_n(duckdb::FlatVector::GetData<uint64_t>(chunk.data[0]), chunk.size(),
+                            std::back_inserter(values));
+            }
+        }
+        return values;
+    }
+
+    TestWorker producer_;
+    TestWorker consumer_;
+};
+
+TEST_F(WorkerServiceTest, SendsEqualKeysToOnePartition) {
+    for (const int key_count : {100, 100'000}) {
+        auto request = MakeRequest(1, "SELECT count(DISTINCT key)::UBIGINT FROM input");
+        request.clear_tasks();
+        for (const proto::Unit& unit : ProduceKeys(key_count, 7)) {
+            EXPECT_EQ(unit.worker_address().empty(), key_count == 100);
+            EXPECT_GT(unit.row_count(), key_count / 7 / 2);
+            *request.add_tasks()->add_partitioned_inputs()->add_units() = unit;
+        }
+        for (TestWorker* worker : {&producer_, &consumer_}) {
+            uint64_t distinct_count = 0;
+            for (const auto& result : worker->RunTasks(request)) {
+                distinct_count += ReadValues(result).at(0);
+            }
+            EXPECT_EQ(distinct_count, key_count);
+        }
+    }
+}
+
+TEST_F(WorkerServiceTest, SortsBroadcastThatExceedsEveryMemoryBudget) {
+    auto request = MakeRequest(1, "FROM input ORDER BY key");
+    *request.add_complete_inputs()->mutable_units() = ProduceKeys(8'000'000, 2);
+    EXPECT_GT(producer_.resources.batch_storage.GetSpilledBytes(), 0);
+    const auto values = ReadValues(consumer_.RunTasks(request).at(0));
+    EXPECT_EQ(values.size(), 16'000'000);
+    EXPECT_TRUE(std::ranges::is_sorted(values));
+}
+
+TEST_F(WorkerServiceTest, CachesBroadcastForItsUserOnly) {
+    auto request = MakeRequest(1, "SELECT count(key)::UBIGINT FROM input");
+    *request.add_complete_inputs()->mutable_units() = ProduceKeys(100'000, 2);
+    EXPECT_EQ(ReadValues(consumer_.RunTasks(request).at(0)).at(0), 200'000);
+    producer_.resources.units.ReleaseQuery("query");
+    EXPECT_EQ(ReadValues(consumer_.RunTasks(request).at(0)).at(0), 200'000);
+    request.set_user("bob");
+    const auto result = consumer_.RunTasks(request).at(0);
+    EXPECT_THAT(result.error(), StartsWith("UNIT_LOST"));
+    EXPECT_EQ(result.lost_units_size(), 2);
+    producer_.server->Shutdown();
+    EXPECT_EQ(producer_.resources.batch_storage.GetMemoryBytes(), 0);
+}
+
+TEST_F(WorkerServiceTest, RefusesUnitWithWrongChecksumAttemptOrUser) {
+    auto valid_request = MakeRequest(1, "SELECT max(key) FROM input");
+    *valid_request.mutable_tasks(0)->add_partitioned_inputs()->mutable_units() = ProduceKeys(100'000, 1);
+    std::vector requests(3, valid_request);
+    requests[0].mutable_tasks(0)->mutable_partitioned_inputs(0)->mutable_units(0)->set_checksum(1);
+    requests[1].mutable_tasks(0)->mutable_partitioned_inputs(0)->mutable_units(0)->set_attempt_id(1);
+    requests[2].set_user("bob");
+    for (const auto& request : requests) {
+        const auto result = consumer_.RunTasks(request).at(0);
+        EXPECT_THAT(result.error(), StartsWith("UNIT_LOST"));
+        EXPECT_EQ(result.lost_units_size(), 1);
+    }
+    EXPECT_EQ(consumer_.RunTasks(valid_request).at(0).error(), "");
+}
+
+TEST_F(WorkerServiceTest, ReportsFailuresAndKeepsServing) {
+    auto request = MakeRequest(0, "SELECT error('UNAVAILABLE (retryable): ' || range) FROM range(1)");
+    EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("QUERY_FAILED"));
+    request.mutable_stage()->set_plan("not a plan");
+    EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("INVALID_PLAN"));
+    request.add_complete_inputs()->mutable_upload()->set_batch_count(1);
+    request.mutable_complete_inputs(0)->add_upload_addresses(consumer_.resources.config.internal_address());
+    EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("UNAVAILABLE"));
+    for (const char* aggregate : {"list", "median", "mode"}) {
+        request = MakeRequest(0, std::format("SELECT {}(range) FROM range(100000000)", aggregate));
+        EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("LIMIT_EXCEEDED"));
+    }
+    EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(0, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
+}
+
+TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
+    auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
+    endless_request.add_tasks()->set_task_index(1);
+    grpc::ClientContext context;
+    const auto reader = producer_.CreateStub()->RunTasks(&context, endless_request);
+    EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
+    context.TryCancel();
+    EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::CANCELLED);
+    producer_.server->Shutdown();  // Returns only when the cancelled tasks have ended.
+}
+
+}  // namespace
+}  // namespace splitplan
