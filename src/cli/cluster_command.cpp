@@ -52,6 +52,11 @@ void AddSettingOptions(CLI::App& command, proto::NodeConfig& settings) {
             "--retention", [&](uint64_t seconds) { settings.mutable_maintenance()->set_retention_seconds(seconds); },
             "How long old snapshots stay readable (default: 86400)")
         ->type_name("SECONDS");
+    command
+        .add_option_function<std::string>(
+            "--settings", [&](const std::string& path) { settings.MergeFrom(ReadJsonFile<proto::NodeConfig>(path)); },
+            "Further coordinator and worker settings, as JSON")
+        ->type_name("FILE");
 }
 
 void AddUpCommand(CLI::App& cluster) {
