@@ -2,6 +2,7 @@
 
 #include <duckdb/catalog/catalog_entry/copy_function_catalog_entry.hpp>
 
+#include "base/digest.hpp"
 #include "ingest/table_definition.hpp"
 
 namespace splitplan {
@@ -36,7 +37,10 @@ ParquetEncoder::ParquetEncoder(IngestSession& session, const proto::TableSchema&
     }
     duckdb::CopyFunctionBindInput bind_input(copy_info);
     bind_data_ = function_.copy_to_bind(*connection_.context, bind_input, names, types_);
-    encoding_state_ = OpenFile("/dev/null");  // DuckDB encodes only on behalf of an open file.
+    // DuckDB encodes only on behalf of an open file, which it locks. No row group is written to this one.
+    const auto placeholder_path = session.GetResources().directory / GenerateRandomId();
+    encoding_state_ = OpenFile(placeholder_path);
+    std::filesystem::remove(placeholder_path);
 }
 
 duckdb::unique_ptr<duckdb::GlobalFunctionData> ParquetEncoder::OpenFile(const std::filesystem::path& path) {

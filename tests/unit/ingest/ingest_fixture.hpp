@@ -14,7 +14,7 @@ namespace splitplan {
 
 /// Matches a function that throws an Error with `code` whose message contains each of `values`.
 template <typename... Values>
-auto FailsWith(ErrorCode code, Values... values) {
+auto FailsWith(ErrorCode code, const Values&... values) {
     return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::GetCode, code),
                                                  testing::Property(&Error::what, testing::HasSubstr(values))...));
 }

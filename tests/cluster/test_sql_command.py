@@ -1,0 +1,48 @@
+"""`splitplan sql`."""
+
+import json
+import os
+import pty
+
+import pytest
+
+QUERY = "FROM wh.notes ORDER BY id"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def create_table(cluster):
+    cluster.load_query("notes", "FROM (VALUES (1, 'a,b'), (2, NULL)) source(id, note)", "--create")
+
+
+def test_output_formats(cluster):
+    assert cluster.run_command("sql", "-c", QUERY, "--format", "csv").stdout == 'id,note\n1,"a,b"\n2,\n'
+    rows = json.loads(cluster.run_command("sql", "-c", QUERY, "--format", "json").stdout)
+    assert rows == [{"id": 1, "note": "a,b"}, {"id": 2, "note": None}]
+    assert json.loads(cluster.run_command("sql", "-c", f"{QUERY} LIMIT 0", "--format", "json").stdout) == []
+    assert cluster.run_command("sql", "-c", "FROM wh.notes, range(100)").stdout.count("a,b") == 100
+
+
+def test_script_stops_at_the_first_error(cluster, tmp_path):
+    script = "-- A comment.\nSELECT count(*) AS n FROM wh.notes;\nFROM wh.absent;\nSELECT 3"
+    path = tmp_path / "script.sql"
+    path.write_text(script)
+    for arguments, standard_input in ((("-f", path), ""), (("-c", script), ""), ((), script)):
+        result = cluster.run_command("sql", "--format", "csv", *arguments, input=standard_input, check=False)
+        assert (result.returncode, result.stdout) == (1, "n\n2\n")
+
+
+def test_invalid_token_is_not_retryable(cluster):
+    environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
+    result = cluster.run_command("sql", "-c", QUERY, env=environment, check=False)
+    assert result.returncode == 1
+    assert "UNAUTHENTICATED" in result.stderr
+
+
+def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
+    controller, terminal = pty.openpty()
+    os.write(controller, b"FROM wh.absent;\nSELECT sum(id) * 1111 FROM wh.notes;\n.quit\n")
+    environment = {**cluster.get_environment(), "HOME": str(tmp_path), "TERM": "dumb"}
+    result = cluster.run_command("sql", stdin=terminal, env=environment, check=False, timeout=120)
+    os.close(controller)
+    os.close(terminal)
+    assert "3333" in result.stdout
