@@ -3,3 +3,8 @@ add_module(worker MODULES storage planner scan ingest)
 # -O2 vectorizes only loops with a constant trip count.
 set_source_files_properties(operators/accumulator.cpp operators/dense_aggregate.cpp operators/lookup_join.cpp
     operators/top_n_threshold.cpp PROPERTIES COMPILE_OPTIONS -O3)
+
+add_executable(scan_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/scan/scan_benchmark.cpp
+    ${PROJECT_SOURCE_DIR}/tests/unit/worker/scan_harness.cpp)
+target_include_directories(scan_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(scan_benchmark PRIVATE splitplan_worker CLI11::CLI11)

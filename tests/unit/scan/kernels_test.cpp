@@ -1,0 +1,116 @@
+// Compares each kernel with a scalar definition, for every instruction set that the CPU supports.
+#include "scan/kernels.hpp"
+
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <random>
+
+#include "scan/integer_key_set.hpp"
+
+namespace splitplan {
+namespace {
+
+using testing::ElementsAreArray;
+
+class KernelsTest : public testing::TestWithParam<int64_t> {
+protected:
+    void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+    void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+    std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+    VectorArray<uint32_t> rows{};
+    VectorArray<uint32_t> output{};
+};
+
+TEST_P(KernelsTest, DecodesAndFiltersEveryBitWidth) {
+    for (int iteration = 0; iteration < 256; ++iteration) {
+        const uint64_t mask = ~uint64_t{0} >> (iteration / 4);
+        std::vector<uint64_t> codes(3000);
+        std::ranges::generate(codes, [&] { return random() & mask; });
+        const uint32_t bit_width = PackedArray::GetBitWidth(mask);
+        std::vector<uint8_t> bytes(PackedArray::GetByteCount(codes.size(), bit_width));
+        PackValues(codes, bit_width, duckdb::char_ptr_cast(bytes.data()));
+        const PackedArray array{.bytes = bytes.data(), .bit_width = bit_width};
+
+        const RowSelection selection{
+            .rows = rows.data(), .count = 1 + (random() % kVectorSize), .is_contiguous = iteration % 2 == 0};
+        FillSequence(codes.size() - selection.count, selection.count, rows.data());
+        if (!selection.is_contiguous) {
+            std::ranges::generate(rows, [&] { return random() % codes.size(); });
+        }
+        IntegerVector integers{.has_null_flags = true};
+        DecodeIntegers(array, {.base = -5, .step = 3, .null_code = mask}, selection, integers);
+        std::vector<uint32_t> expected_indexes;
+        for (size_t index = 0; index < selection.count; ++index) {
+            const uint64_t code = codes[rows[index]];
+            ASSERT_EQ(integers.IsNull(index), code == mask);
+            ASSERT_EQ(integers.values[index], static_cast<int64_t>(code == mask ? 0 : (code * 3) - 5));
+            if (code >= mask / 4 && code <= mask / 2) {
+                expected_indexes.push_back(index);
+            }
+        }
+        const size_t count = SelectCodesInRange(array, selection, mask / 4, mask / 2, output.data());
+        ASSERT_THAT(std::span(output).first(count), ElementsAreArray(expected_indexes)) << "bit_width=" << bit_width;
+    }
+}
+
+TEST_P(KernelsTest, FindsKeysInABitmap) {
+    for (int64_t range = 1; range < 200; ++range) {
+        std::vector<int64_t> keys(range);
+        std::ranges::generate(keys, [&] { return static_cast<int64_t>(random() % range) + 50; });
+        const IntegerKeySet key_set(keys);
+        const auto sorted_keys = key_set.GetSortedKeys();
+        FillSequence(0, 301, rows.data());
+        const std::vector<int64_t> probes(rows.data(), rows.data() + 301);
+        key_set.LookUpKeys(probes, output.data());
+        for (const int64_t probe : probes) {
+            const bool is_present = std::ranges::find(keys, probe) != keys.end();
+            ASSERT_EQ(output[probe],
+                      is_present ? std::ranges::lower_bound(sorted_keys, probe) - sorted_keys.begin() : kNoMatch);
+        }
+        const size_t count = SelectCodesInBitmap({rows.data(), probes.size()}, /*null_code=*/sorted_keys.front(),
+                                                 key_set.GetBitmap(), -sorted_keys.front(), output.data());
+        ASSERT_THAT(std::span(output).first(count), ElementsAreArray(sorted_keys.subspan(1)));
+    }
+}
+
+TEST_P(KernelsTest, ExpandsRunsAcrossCalls) {
+    std::vector<RowRun> runs;
+    std::vector<std::pair<uint32_t, uint32_t>> expected_rows;
+    for (uint32_t ordinal = 0; ordinal < 500; ++ordinal) {
+        runs.push_back({.begin = ordinal * 100,
+                        .end = (ordinal * 100) + static_cast<uint32_t>(random() % 70),
+                        .key_ordinal = ordinal});
+        for (uint32_t row = runs.back().begin; row < runs.back().end; ++row) {
+            expected_rows.emplace_back(row, ordinal);
+        }
+    }
+    std::vector<std::pair<uint32_t, uint32_t>> actual_rows;
+    for (std::span<RowRun> remaining_runs = runs; !remaining_runs.empty();) {
+        const size_t count = ExpandRuns(remaining_runs, kVectorSize - (random() % 3), rows.data(), output.data());
+        for (size_t index = 0; index < count; ++index) {
+            actual_rows.emplace_back(rows[index], output[index]);
+        }
+    }
+    EXPECT_EQ(actual_rows, expected_rows);
+}
+
+TEST_P(KernelsTest, AssignsBucketsExactlyAtTheirBoundaries) {
+    const FrameOfReference frame{.base = -864'000'000'000, .step = 86'400'000'000, .null_code = 26'000};
+    IntegerVector integers{.has_null_flags = true};
+    for (size_t index = 0; index < kVectorSize; ++index) {
+        rows[index] = index % 100 == 0 ? frame.null_code : random() % frame.null_code;
+        integers.null_flags[index] = static_cast<uint8_t>(rows[index] == frame.null_code);
+        const int64_t value = index % 2 == 0 ? frame.DecodeValue(rows[index]) : frame.DecodeValue(rows[index] + 1) - 1;
+        integers.values[index] = integers.IsNull(index) ? 0 : value;
+    }
+    AssignBuckets(integers, kVectorSize, frame, output.data());
+    EXPECT_EQ(output, rows);
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, KernelsTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& parameter) { return hwy::TargetName(parameter.param); });
+
+}  // namespace
+}  // namespace splitplan

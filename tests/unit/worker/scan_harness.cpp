@@ -1,0 +1,155 @@
+#include "unit/worker/scan_harness.hpp"
+
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/parser/statement/logical_plan_statement.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/planner/operator/logical_join.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include "bridge/batch_codec.hpp"
+#include "worker/input_source.hpp"
+#include "worker/operators/scan_binding.hpp"
+
+namespace splitplan::test {
+namespace {
+
+using PlanPointer = duckdb::unique_ptr<duckdb::LogicalOperator>;
+
+constexpr uint64_t kMemoryLimitBytes = uint64_t{16} << 30;
+
+void VisitOperators(PlanPointer& plan, const std::function<void(PlanPointer&)>& visit) {
+    for (auto& child : plan->children) {
+        VisitOperators(child, visit);
+    }
+    visit(plan);
+}
+
+std::shared_ptr<const InputRelation> MaterializeInput(duckdb::DatabaseInstance& database, PlanPointer plan) {
+    duckdb::Connection connection(database);
+    RunSql(connection, "PRAGMA disable_optimizer");
+    const auto result = connection.Query(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)));
+    BatchEncoder encoder(result->types, BatchCompression::kFast);
+    std::vector<std::string> batches;
+    while (const auto chunk = result->Fetch()) {
+        encoder.AppendChunk(*chunk);
+        batches.push_back(encoder.FinishBatch());
+    }
+    return std::make_shared<InputRelation>(result->types, batches);
+}
+
+/// Places a filter above `plan` that passes every row and counts it.
+void CountOutputRows(PlanPointer& plan, uint64_t& row_count) {
+    duckdb::ScalarFunction function(
+        "count_rows", {}, duckdb::LogicalType::BOOLEAN,
+        [&row_count](duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
+            row_count += arguments.size();
+            result.Reference(duckdb::Value::BOOLEAN(true));
+        });
+    function.stability = duckdb::FunctionStability::VOLATILE;
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(duckdb::make_uniq<duckdb::BoundFunctionExpression>(
+        function.return_type, function, duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>(), nullptr));
+    filter->children.push_back(std::move(plan));
+    plan = std::move(filter);
+}
+
+}  // namespace
+
+ScanHarness::ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count,
+                         uint32_t row_group_size)
+    : connection_(database),
+      table_(std::move(table)),
+      cache_(segments_, {.memory_capacity_bytes = kMemoryLimitBytes}),
+      executor_(kMemoryLimitBytes, "") {
+    const auto row_count = RunSql(connection_, "SELECT count(*) FROM " + table_)->GetValue<uint64_t>(0, 0);
+    for (uint64_t first_row = 0; first_row < row_count; first_row += segment_row_count) {
+        const auto query =
+            std::format("FROM {} WHERE rowid >= {} AND rowid < {}", table_, first_row, first_row + segment_row_count);
+        proto::Split& split = *splits_.Add();
+        *split.mutable_segment() = segments_.WriteSegment(connection_, query, row_group_size);
+        split.set_row_group_count(split.segment().row_group_row_counts_size());
+    }
+}
+
+bool ScanHarness::IsScannedTable(const duckdb::LogicalOperator& plan) const {
+    const auto* get = dynamic_cast<const duckdb::LogicalGet*>(&plan);
+    return get != nullptr && get->GetTable() && get->GetTable()->name == table_;
+}
+
+void ScanHarness::ReplaceLeaves(PlanPointer& plan, ScanPlan& scan_plan) {
+    bool reads_scanned_table = false;
+    VisitOperators(plan, [&](PlanPointer& node) {
+        reads_scanned_table |= IsScannedTable(*node) || node->type == duckdb::LogicalOperatorType::LOGICAL_DELIM_GET;
+    });
+    const uint32_t input_id = scan_plan.inputs.size();
+    auto input = MakeInputForSubtree(*plan, input_id);
+    if (!reads_scanned_table) {
+        scan_plan.inputs[input_id] = MaterializeInput(*connection_.context->db, std::exchange(plan, std::move(input)));
+    } else if (IsScannedTable(*plan)) {
+        auto scan = duckdb::make_uniq<LogicalRemoteScan>();
+        scan->bindings = input->bindings;
+        scan->column_types = input->column_types;
+        for (const auto& column : plan->Cast<duckdb::LogicalGet>().GetColumnIds()) {
+            scan->column_ids.push_back(column.IsVirtualColumn() ? 0 : column.GetPrimaryIndex() + 1);
+        }
+        plan = std::move(scan);
+    }
+    for (auto& child : plan->children) {
+        ReplaceLeaves(child, scan_plan);
+    }
+}
+
+ScanPlan ScanHarness::PlanQuery(const std::string& sql) {
+    auto statements = connection_.ExtractStatements(sql);
+    ScanPlan scan_plan;
+    connection_.context->RunFunctionInTransaction([&] {
+        duckdb::Planner planner(*connection_.context);
+        planner.CreatePlan(std::move(statements[0]));
+        VisitOperators(planner.plan, [&](PlanPointer& node) {
+            if (node->type == duckdb::LogicalOperatorType::LOGICAL_GET) {  // Limited to what a remote table offers.
+                duckdb::TableFunction& function = node->Cast<duckdb::LogicalGet>().function;
+                function.statistics = nullptr;
+                function.get_partition_stats = nullptr;
+                function.filter_pushdown = function.filter_prune = function.late_materialization = false;
+            }
+        });
+        auto plan = duckdb::Optimizer(*planner.binder, *connection_.context).Optimize(std::move(planner.plan));
+        ReplaceLeaves(plan, scan_plan);
+        scan_plan.bytes = SerializePlan(*plan);
+    });
+    return scan_plan;
+}
+
+ScanExecution ScanHarness::ExecutePlan(const ScanPlan& plan, const ScanOptions& options,
+                                       const std::function<void(duckdb::DataChunk&)>& consume_chunk) {
+    ScanExecution execution;
+    ScanTask task{.column_cache = cache_,
+                  .scan = plan.scan,
+                  .splits = splits_,
+                  .inputs = plan.inputs,
+                  .yield_cpu = [] {},
+                  .run_blocking = [](const std::function<void()>& operation) { operation(); },
+                  .statistics = execution.statistics,
+                  .options = options};
+    const auto create_plan = [&](duckdb::ClientContext& context) {
+        auto bound_plan = BindScan(context, DeserializePlan(context, plan.bytes), task);
+        VisitOperators(bound_plan, [&](PlanPointer& node) {
+            if (dynamic_cast<duckdb::LogicalJoin*>(node.get()) != nullptr) {
+                ++execution.unfused_join_count;
+            } else if (dynamic_cast<LogicalLeaf*>(node.get()) != nullptr &&
+                       dynamic_cast<LogicalInput*>(node.get()) == nullptr) {
+                CountOutputRows(node, execution.scan_output_row_count);
+            }
+        });
+        BindInputs(bound_plan,
+                   [&](uint32_t input_id, const auto&) { return MakeRelationReader(plan.inputs.at(input_id)); });
+        return bound_plan;
+    };
+    executor_.ExecutePlan({},
+                          {.create_plan = create_plan, .consume_chunk = consume_chunk, .yield_cpu = task.yield_cpu});
+    return execution;
+}
+
+}  // namespace splitplan::test

@@ -1,0 +1,287 @@
+// Compares the fused scan with DuckDB, for chosen and for random queries, on several physical layouts.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "unit/worker/scan_harness.hpp"
+
+namespace splitplan::test {
+namespace {
+
+/// Every column has NULLs and duplicates, except `id`. Doubles are multiples of 1/8, so their sums are exact.
+/// `special` has the sign bit set in the inputs only, so equal keys have different bit patterns.
+constexpr auto kCreateTables = R"(
+    CREATE MACRO draw(i, salt, n) AS CASE WHEN hash(i, salt) % 13 > 0 THEN (hash(hash(i) // 3 + salt) % n)::INTEGER END;
+    CREATE MACRO generate_rows(first_id, row_count) AS TABLE
+    SELECT i AS id, draw(i, 1, 400) - 100 AS k, k * 6 AS stepped, k::BIGINT AS long_k,
+           (hash(k) >> 1)::BIGINT * sign(k) AS sparse, draw(i, 2, 5)::UTINYINT AS g, draw(i, 3, 100) - 20 AS v,
+           (draw(i, 4, 100000) / 100)::DECIMAL(9, 2) AS amount, draw(i, 5, 400) / 8 - 10 AS ratio,
+           ['1', '22', 'x', 'a label of over twelve bytes', ''][draw(i, 6, 5) + 1] AS label, 'key-' || k AS code,
+           md5((i % 9000)::VARCHAR) AS token, TIMESTAMP '1969-12-10' + to_minutes(20 * draw(i, 7, 3000)) AS moment,
+           DATE '1969-12-10' + draw(i, 8, 40) AS day, draw(i, 9, 2) = 0 AS flag, k::FLOAT AS real_k,
+           [-9223372036854775808, 9223372036854775807, 0, -1][draw(i, 10, 4) + 1]::BIGINT AS extreme,
+           (if(first_id = 0, '', '-') || ['nan', '0.0', 'inf'][draw(i, 11, 3) + 1])::DOUBLE AS special,
+           v::DECIMAL(30, 2) * CASE WHEN i % 5000 = 7 THEN 100000000000000000000 ELSE 1 END AS wide,
+           CASE i % 9001 WHEN 1 THEN 'infinity' WHEN 5000 THEN '-infinity' ELSE moment END::TIMESTAMP AS deadline,
+           CASE WHEN g > 0 THEN {'items': [label, code], 'size': v} END AS nested
+    FROM range(first_id, first_id + row_count) numbers(i);
+    CREATE TABLE duplicates AS FROM generate_rows(5, 300);
+    CREATE TABLE uniques AS SELECT DISTINCT ON (k) * FROM generate_rows(1000, 60) WHERE k IS NOT NULL ORDER BY id;
+    CREATE TABLE few AS FROM generate_rows(2000, 4);
+    CREATE TABLE nulls AS FROM generate_rows(3000, 40) WHERE k IS NULL;
+    CREATE TABLE nothing AS FROM generate_rows(0, 0);
+    SET threads = 1;)";
+
+using Rows = std::vector<std::string>;
+
+void AppendRows(Rows& rows, duckdb::DataChunk& chunk) {
+    const size_t first_row = rows.size();
+    rows.resize(first_row + chunk.size());
+    for (const duckdb::Vector& column : chunk.data) {
+        const std::string suffix = std::format("::{} ", column.GetType().ToString());
+        for (size_t index = 0; index < chunk.size(); ++index) {
+            rows[first_row + index].append(column.GetValue(index).ToString()).append(suffix);
+        }
+    }
+}
+
+/// The parameter is the sort order of the scanned table `facts`.
+class ScanResultsTest : public testing::TestWithParam<std::string> {
+protected:
+    ScanResultsTest() : reference(database) {
+        RunSql(reference, kCreateTables);
+        RunSql(reference, "CREATE TABLE facts AS FROM generate_rows(0, 12345) ORDER BY id // 12000, " + GetParam());
+        harness = std::make_unique<ScanHarness>(database, "facts", 12000, 6000);
+    }
+
+    ScanExecution ExpectCorrectResult(const std::string& sql, const ScanPlan& plan, const ScanOptions& options) {
+        SCOPED_TRACE(sql);
+        Rows expected_rows;
+        const auto result = RunSql(reference, sql);
+        while (const auto chunk = result->Fetch()) {
+            AppendRows(expected_rows, *chunk);
+        }
+        Rows rows;
+        auto execution = harness->ExecutePlan(plan, options, std::bind_front(AppendRows, std::ref(rows)));
+        std::ranges::sort(rows);
+        std::ranges::sort(expected_rows);
+        EXPECT_EQ(rows, expected_rows);
+        return execution;
+    }
+
+    ScanExecution ExpectCorrectResult(const std::string& sql, const ScanOptions& options = {}) {
+        return ExpectCorrectResult(sql, harness->PlanQuery(sql), options);
+    }
+
+    void ExpectQueryFailure(const std::string& sql) {
+        SCOPED_TRACE(sql);
+        EXPECT_TRUE(reference.Query(sql)->HasError());
+        EXPECT_THAT([&] { harness->ExecutePlan(harness->PlanQuery(sql), {}, [](duckdb::DataChunk&) {}); },
+                    testing::Throws<Error>(testing::Property(&Error::GetCode, ErrorCode::kQueryFailed)));
+    }
+
+    duckdb::DuckDB database;
+    duckdb::Connection reference;
+    std::unique_ptr<ScanHarness> harness;
+};
+
+TEST_P(ScanResultsTest, ReadsAllRows) {
+    EXPECT_EQ(ExpectCorrectResult("FROM facts").statistics.rows_scanned(), 12345);
+    ExpectCorrectResult("SELECT 1 FROM facts");
+}
+
+TEST_P(ScanResultsTest, FusesJoins) {
+    for (const auto* condition :
+         {"f JOIN uniques b USING (k)", "f JOIN duplicates b ON f.k = b.long_k", "f JOIN uniques b ON f.long_k = b.k",
+          "f JOIN duplicates b ON f.stepped = b.k", "f LEFT JOIN duplicates b USING (code)",
+          "f LEFT JOIN uniques b USING (sparse)", "f JOIN duplicates b ON f.k = b.k AND f.moment::DATE = b.day",
+          "f JOIN duplicates b USING (k, label)", "f JOIN duplicates b USING (sparse, extreme)",
+          "f JOIN duplicates b USING (k, special)", "f JOIN duplicates b ON f.k = b.k AND f.v < b.v",
+          "f JOIN duplicates b USING (k) JOIN duplicates c ON c.code = f.code AND c.v = f.v",
+          "f LEFT JOIN nulls b USING (k)", "f LEFT JOIN nothing b USING (code)"}) {
+        const auto sql = std::format("SELECT f.id, b.id, b.label, b.nested, b.wide FROM facts {}", condition);
+        EXPECT_EQ(ExpectCorrectResult(sql).unfused_join_count, 0) << sql;
+    }
+    for (const auto* table : {"uniques", "duplicates", "nulls", "nothing"}) {
+        for (const auto& sql : {std::format("SELECT id FROM facts SEMI JOIN {} USING (k)", table),
+                                std::format("SELECT id FROM facts ANTI JOIN {} USING (code)", table),
+                                std::format("SELECT id, k IN (SELECT k FROM {}) FROM facts", table)}) {
+            EXPECT_EQ(ExpectCorrectResult(sql).unfused_join_count, 0) << sql;
+        }
+    }
+}
+
+TEST_P(ScanResultsTest, ReducesRowsBeforeAggregatesAndTopN) {
+    for (const auto* sql :
+         {"SELECT count(*) FROM facts", "SELECT DISTINCT label, g FROM facts",
+          "SELECT label, sum(amount), sum(ratio), min(day), max(v) FILTER (flag), count(nested) FROM facts GROUP BY 1",
+          "SELECT date_trunc('month', moment), count(*) FROM facts GROUP BY 1",
+          "SELECT coalesce(b.label, '?'), f.g, count(*) FROM facts f LEFT JOIN uniques b USING (k) GROUP BY CUBE (1, "
+          "2)",
+          "FROM facts ORDER BY amount DESC, id LIMIT 5 OFFSET 2", "FROM facts ORDER BY ratio, id LIMIT 5"}) {
+        EXPECT_THAT(ExpectCorrectResult(sql).scan_output_row_count, testing::AllOf(testing::Gt(0), testing::Lt(600)))
+            << sql;
+    }
+}
+
+TEST_P(ScanResultsTest, SumsBeyond64Bits) {
+    ExpectCorrectResult("SELECT g, sum(extreme), sum(sparse), count(v), min(v) FILTER (flag) FROM facts GROUP BY 1");
+    ExpectCorrectResult("SELECT flag, sum(wide), sum(wide) FILTER (g = 1) FROM facts GROUP BY 1");
+    ExpectCorrectResult("SELECT sum((id + 500000000000000)::DECIMAL(18, 0)) FROM facts");
+}
+
+TEST_P(ScanResultsTest, AppliesKeyFiltersBelowUnfusedJoins) {
+    const std::map<std::string, uint32_t> column_ids = {
+        {"f.k = b.long_k", 2}, {"f.code = b.code", 11}, {"f.moment::DATE = b.day", 13}};
+    for (const auto& [condition, column_id] : column_ids) {
+        const std::string sql = "SELECT f.id FROM facts f JOIN (FROM few LIMIT 2) b ON " + condition;
+        ScanPlan plan = harness->PlanQuery(sql);
+        plan.scan.add_key_filters()->set_column_id(column_id);
+        EXPECT_LT(ExpectCorrectResult(sql, plan, {.use_lookup_joins = false}).scan_output_row_count, 10000) << sql;
+    }
+}
+
+TEST_P(ScanResultsTest, FailsOnlyForRowsThatReachAnExpression) {
+    ExpectQueryFailure("SELECT sum(extreme * 2) FROM facts");
+    ExpectQueryFailure("SELECT label::INTEGER, count(*) FROM facts GROUP BY 1");
+    ExpectQueryFailure("SELECT count(*) FROM facts WHERE label::INTEGER > 1");
+    ExpectQueryFailure("SELECT (id // 90)::TINYINT FROM facts ORDER BY id LIMIT 1");
+    ExpectCorrectResult("SELECT count(*) FROM facts WHERE length(label) = 2 AND label::INTEGER > 1");
+}
+
+/// Builds a query from random choices. `f` is the scanned table and `b` the first joined input.
+class QueryGenerator {
+public:
+    explicit QueryGenerator(uint64_t seed) : random_(seed) {}
+
+    std::string GenerateQuery() {
+        has_build_columns_ = false;
+        std::string source = "facts f" + GenerateJoin("b");
+        has_build_columns_ = source.find("INNER") != std::string::npos || source.find("LEFT") != std::string::npos;
+        source += DrawBoolean(4) ? GenerateJoin("c") : "";
+        source += " WHERE true";
+        while (DrawBoolean(2)) {
+            source += std::format(" AND ({})", GeneratePredicate());
+        }
+        switch (random_() % 6) {
+            case 0:
+                return std::format("SELECT f.id, {}, {}.nested FROM {}", GenerateValue(), ChooseTable(), source);
+            case 1:
+                return std::format("SELECT DISTINCT {}, {} FROM {}", GenerateValue(), GenerateValue(), source);
+            case 2:
+                return std::format("SELECT {}, f.id, f.token FROM {} ORDER BY 1 {} NULLS {}, 2 LIMIT {} OFFSET {}",
+                                   DrawBoolean(8) ? "f.special" : GenerateValue(), source, Choose({"ASC", "DESC"}),
+                                   Choose({"FIRST", "LAST"}), Choose({"1", "10", "3000"}), Choose({"0", "7"}));
+            case 3:
+                return std::format("SELECT {}, {} FROM {}", GenerateAggregate(), GenerateAggregate(), source);
+            default:
+                return std::format("SELECT {}, {}, {}, {} FROM {} GROUP BY {}", GenerateValue(), GenerateValue(),
+                                   GenerateAggregate(), GenerateAggregate(), source, Choose({"1, 2", "ROLLUP (1, 2)"}));
+        }
+    }
+
+    ScanOptions GenerateOptions() {
+        return {.use_key_filters = !DrawBoolean(8),
+                .use_run_index = !DrawBoolean(8),
+                .use_encoded_filters = !DrawBoolean(8),
+                .use_lookup_joins = !DrawBoolean(16)};
+    }
+
+private:
+    bool DrawBoolean(uint64_t inverse_probability) { return random_() % inverse_probability == 0; }
+    std::string Choose(const std::vector<std::string>& choices) { return choices[random_() % choices.size()]; }
+    std::string ChooseTable() { return has_build_columns_ && DrawBoolean(3) ? "b" : "f"; }
+    std::string ChooseInput() {
+        return Choose({"uniques", "uniques", "uniques", "duplicates", "duplicates", "few", "nulls", "nothing"});
+    }
+
+    /// Replaces each `#` with one table's name.
+    std::string ChooseExpression(const std::vector<std::string>& choices) {
+        return duckdb::StringUtil::Replace(Choose(choices), "#", ChooseTable() + ".");
+    }
+
+    std::string GenerateJoin(const std::string& alias) {
+        if (DrawBoolean(5)) {
+            return "";
+        }
+        std::string condition = Choose(
+            {"f.k = #k", "f.k = #long_k", "f.long_k = #k", "f.stepped = #k", "f.k = #g", "f.stepped = #stepped",
+             "f.sparse = #sparse", "f.code = #code", "f.token = #token", "f.id = #id", "f.real_k = #real_k",
+             "f.k + 1 = #v", "f.k = #v * 2", "f.k IS NOT DISTINCT FROM #k", "f.wide = #wide", "f.deadline = #moment"});
+        if (DrawBoolean(3)) {
+            condition +=
+                Choose({" AND f.g = #g", " AND f.label = #label", " AND f.moment::DATE = #day", " AND f.v < #v",
+                        " AND f.extreme = #extreme", " AND f.special = #special", " AND f.v + #v > 50"});
+        }
+        return std::format(" {} JOIN {} {} ON {}", Choose({"INNER", "INNER", "LEFT", "SEMI", "ANTI"}), ChooseInput(),
+                           alias, duckdb::StringUtil::Replace(condition, "#", alias + "."));
+    }
+
+    std::string GeneratePredicate() {
+        if (DrawBoolean(2)) {
+            return std::format(
+                "{} {} {}",
+                ChooseExpression({"#k", "#stepped", "#sparse", "#amount", "#extreme", "#id", "#v::BIGINT", "#ratio"}),
+                Choose({"<", "<=", ">", ">=", "=", "<>", "BETWEEN -50 AND"}), static_cast<int>(random_() % 500) - 120);
+        }
+        return ChooseExpression({"#label = 'x'", "#label IS NULL", "#label IN ('', '22') OR #label IS NULL",
+                                 "#code LIKE '%1'", "#token < '8'", "#flag OR #v > 40", "#k IS NOT NULL",
+                                 "#moment >= DATE '1970-01-01'", "#deadline < DATE '1970-01-03'",
+                                 "#k NOT IN (SELECT k FROM " + ChooseInput() + ")",
+                                 "#flag OR #code IN (SELECT code FROM " + ChooseInput() + ")",
+                                 "#extreme IN (SELECT extreme FROM few)", "#k IN (1, 2, 3, 5, 8, 13, 21, 34)"});
+    }
+
+    std::string GenerateValue() {
+        return ChooseExpression({"#g",
+                                 "#label",
+                                 "#k",
+                                 "#code",
+                                 "#flag",
+                                 "#day",
+                                 "#stepped",
+                                 "#sparse",
+                                 "#ratio",
+                                 "#wide",
+                                 "#extreme",
+                                 "#amount",
+                                 "coalesce(#label, 'none')",
+                                 "#v % 3 + #g",
+                                 "#moment::DATE",
+                                 "date_trunc('week', #deadline)",
+                                 "hour(#moment)",
+                                 "date_part('year', #deadline)",
+                                 "date_trunc('hour', #moment)",
+                                 "epoch(#moment)"});
+    }
+
+    std::string GenerateAggregate() {
+        const std::string call =
+            ChooseExpression({"count(*)",       "count(#v)",      "count(#label)",      "sum(#v)",
+                              "sum(#amount)",   "sum(#ratio)",    "sum(#flag)",         "sum(#g)",
+                              "sum(#wide)",     "sum(#extreme)",  "sum(#amount * f.v)", "min(#k)",
+                              "max(#deadline)", "min(#extreme)",  "max(#flag)",         "max(#amount)",
+                              "min(#ratio)",    "max(#label)",    "count(DISTINCT #g)", "count_if(#flag)",
+                              "bool_or(#flag)", "bool_and(#flag)"});
+        return DrawBoolean(4) ? call + ChooseExpression({" FILTER (#flag)", " FILTER (#v > f.k)"}) : call;
+    }
+
+    std::mt19937_64 random_;
+    bool has_build_columns_ = false;
+};
+
+/// For other queries, run with --gtest_shuffle --gtest_random_seed=N --gtest_repeat=M.
+TEST_P(ScanResultsTest, MatchesDuckDbOnRandomQueries) {
+    const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+    QueryGenerator generator(ComputeChecksum(GetParam(), seed));
+    for (int index = 0; index < 150 && !HasFailure(); ++index) {
+        const std::string sql = generator.GenerateQuery();
+        EXPECT_NO_THROW(ExpectCorrectResult(sql, generator.GenerateOptions())) << sql;
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ScanResultsTest, testing::Values("id", "k", "code", "sparse", "deadline"),
+                         [](const auto& parameter) { return "SortedBy_" + parameter.param; });
+
+}  // namespace
+}  // namespace splitplan::test
