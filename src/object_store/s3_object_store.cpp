@@ -1,4 +1,6 @@
 // The ObjectStore implementation on the S3 API.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <aws/core/Aws.h>
 #include <aws/core/auth/AWSCredentials.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
@@ -84,6 +86,18 @@ Failure ReadBody(model::GetObjectResult& result, std::string& content) {
     }
     return std::nullopt;
 }
+
+/// Garage refuses the whitespace that the SDK puts between XML elements.
+class UnindentedDeleteRequest final : public model::DeleteObjectsRequest {
+public:
+    Aws::String SerializePayload() const override {
+        Aws::String payload;
+        for (const std::string_view line : absl::StrSplit(DeleteObjectsRequest::SerializePayload(), '\n')) {
+            payload += absl::StripAsciiWhitespace(line);
+        }
+        return payload;
+    }
+};
 
 class S3ObjectStore final : public ObjectStore {
 public:
@@ -182,7 +196,8 @@ private:
         for (const auto& key : keys) {
             objects.AddObjects(model::ObjectIdentifier().WithKey(key));
         }
-        const auto request = model::DeleteObjectsRequest().WithBucket(config_.bucket()).WithDelete(objects);
+        UnindentedDeleteRequest request;
+        request.WithBucket(config_.bucket()).WithDelete(objects);
         CallWithRetries("DeleteObjects", keys.front(), [&](const S3Client& client) -> Failure {
             const auto outcome = client.DeleteObjects(request);
             if (!outcome.IsSuccess()) {
