@@ -7,9 +7,10 @@
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/catalog/schema_validation.hpp"
+#include "extension/file_cache/file_cache.hpp"
 #include "planner/placement/placement.hpp"
-#include "planner/placement/plan_traversal.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/placement/subexpressions.hpp"
 
 namespace splitplan {
 namespace {
@@ -19,7 +20,7 @@ using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
 /// Makes DuckDB bind `plan` again for each execution, with constants for its parameters. Returns false if it has none.
 bool InvalidateParameters(duckdb::LogicalOperator& plan) {
     bool has_parameters = false;
-    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         ForEachSubexpression(node, [&](duckdb::Expression& expression) {
             if (expression.type == duckdb::ExpressionType::VALUE_PARAMETER) {
                 expression.Cast<duckdb::BoundParameterExpression>().parameter_data->return_type =
@@ -35,7 +36,7 @@ bool InvalidateParameters(duckdb::LogicalOperator& plan) {
 void MarkSharedPins(duckdb::LogicalOperator& plan) {
     std::vector<LogicalBridge*> bridges;
     bool has_recursion = false;
-    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         has_recursion = has_recursion || node.type == duckdb::LogicalOperatorType::LOGICAL_RECURSIVE_CTE;
         if (auto* bridge = dynamic_cast<LogicalBridge*>(&node)) {
             bridges.push_back(bridge);
@@ -64,6 +65,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (InvalidateParameters(*plan)) {
         return;
     }
+    EnableFileCacheRecording(*plan);
     PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });

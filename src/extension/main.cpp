@@ -4,6 +4,7 @@
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/catalog/scan_function.hpp"
 #include "extension/connection_state.hpp"
+#include "extension/file_cache/file_cache.hpp"
 #include "extension/hybrid_optimizer.hpp"
 #include "extension/query_list_functions.hpp"
 #include "extension/settings.hpp"
@@ -20,6 +21,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     splitplan::RegisterPlanLeaves(database);
     splitplan::RegisterHybridOptimizer(database);
     splitplan::RegisterRemoteCatalog(database);
+    splitplan::RegisterFileCache(database);
     splitplan::RegisterStatusFunctions(loader);
     splitplan::RegisterQueryListFunctions(loader);
     loader.RegisterFunction(splitplan::MakeRemoteScanFunction());

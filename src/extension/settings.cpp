@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kUploadPolicyName = "splitplan_upload_policy";
 constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
+constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
 
 UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
     const std::string text = duckdb::StringUtil::Lower(value.ToString());
@@ -41,10 +42,17 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
         [](duckdb::ClientContext&, duckdb::SetScope, duckdb::Value& value) { ParseUploadPolicy(value); });
     config.AddExtensionOption(kMaxDownloadBytesName, "The most bytes that a query can download; 0: the cluster's limit",
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(0), CheckByteCount);
+    config.AddExtensionOption(kLargeUploadBytesName,
+                              "The upload size above which a query tries to download intermediate results instead",
+                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(16 << 20), CheckByteCount);
 }
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
     return ParseUploadPolicy(GetSetting(context, kUploadPolicyName));
+}
+
+uint64_t GetLargeUploadBytes(duckdb::ClientContext& context) {
+    return GetSetting(context, kLargeUploadBytesName).GetValue<uint64_t>();
 }
 
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context) {

@@ -17,4 +17,7 @@ UploadPolicy GetUploadPolicy(duckdb::ClientContext& context);
 /// Returns 0 if only the coordinator's limit applies.
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context);
 
+/// Returns the encoded size above which further remote calls are made to find a smaller upload.
+uint64_t GetLargeUploadBytes(duckdb::ClientContext& context);
+
 }  // namespace splitplan

@@ -17,6 +17,7 @@ duckdb::TableFunction MakeLastQueryFunction() {
     for (const auto& [name, count] : QueryStatistics().ListCounters()) {
         columns.emplace_back(name, LogicalType::BIGINT);
     }
+    columns.emplace_back("upload_strategy", LogicalType::VARCHAR);
     columns.emplace_back("query_id", LogicalType::VARCHAR);
 
     const auto produce_rows = [](duckdb::ClientContext& context, const ValueRow&) -> std::vector<ValueRow> {
@@ -28,6 +29,7 @@ duckdb::TableFunction MakeLastQueryFunction() {
         for (const auto& [name, count] : statistics->ListCounters()) {
             row.push_back(Value::UBIGINT(count));
         }
+        row.emplace_back(statistics->GetUploadStrategy());
         row.emplace_back(statistics->query_id);
         return {row};
     };

@@ -69,6 +69,12 @@ public:
                                               : duckdb::SourceResultType::FINISHED;
     }
 
+    ExplainParameters ExtraSourceParams(duckdb::GlobalSourceState& global_state,
+                                        duckdb::LocalSourceState& local_state) const override {
+        const auto& reader = global_state.Cast<DownloadState>().reader;
+        return reader ? DescribeStatistics(reader->GetStatistics()) : ExplainParameters();
+    }
+
 private:
     std::unique_ptr<FragmentReader> OpenReader(duckdb::ClientContext& context) const {
         if (shares_pin_) {
@@ -78,7 +84,7 @@ private:
         for (const PhysicalOperator& upload : children) {
             inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetRows());
         }
-        return std::make_unique<FragmentReader>(context, *fragment_, EncodeInputs(context, *fragment_, inputs));
+        return std::make_unique<FragmentReader>(context, *fragment_, inputs);
     }
 
     std::shared_ptr<RemoteFragment> fragment_;

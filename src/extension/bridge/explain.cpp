@@ -13,6 +13,8 @@ namespace {
 using duckdb::PhysicalOperator;
 
 constexpr const char* kSiteKey = "Site";
+/// EXPLAIN ANALYZE titles every operator of an extension EXTENSION, so the name is repeated under this key.
+constexpr const char* kNameKey = "Operator";
 
 std::string_view DescribeExposure(ColumnExposure exposure) {
     switch (exposure) {
@@ -27,12 +29,17 @@ std::string_view DescribeExposure(ColumnExposure exposure) {
     }
 }
 
-/// Returns `parameters` preceded by `site`, unless they name a site.
-ExplainParameters AddSite(const std::string& site, const ExplainParameters& parameters) {
+/// Returns `parameters` preceded by `name` unless it is empty, and by `site` unless they name a site.
+ExplainParameters AddHeading(const std::string& name, const std::string& site, const ExplainParameters& parameters) {
     ExplainParameters result;
+    if (!name.empty()) {
+        result[kNameKey] = name;
+    }
     result[kSiteKey] = site;
     for (const auto& [key, value] : parameters) {
-        result[key] = value;
+        if (key != kNameKey) {
+            result[key] = value;
+        }
     }
     return result;
 }
@@ -71,8 +78,8 @@ private:
 };
 
 PhysicalOperator& DescribeLocalPlan(duckdb::PhysicalPlanGenerator& planner, const PhysicalOperator& plan) {
-    auto& description =
-        planner.Make<PhysicalDescription>(plan.GetName(), [&plan] { return AddSite("LOCAL", plan.ParamsToString()); });
+    auto& description = planner.Make<PhysicalDescription>(
+        plan.GetName(), [&plan] { return AddHeading("", "LOCAL", plan.ParamsToString()); });
     for (const PhysicalOperator& child : plan.GetChildren()) {
         description.children.push_back(DescribeLocalPlan(planner, child));
     }
@@ -104,6 +111,7 @@ ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
         }
     }
     ExplainParameters parameters;
+    parameters[kNameKey] = "BRIDGE_UPLOAD";
     parameters[kSiteKey] = "LOCAL to REMOTE";
     parameters["Columns"] = absl::StrJoin(lines, "\n");
     return parameters;
@@ -111,6 +119,7 @@ ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
 
 ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
     ExplainParameters parameters;
+    parameters[kNameKey] = "BRIDGE_DOWNLOAD";
     parameters[kSiteKey] = "REMOTE to LOCAL";
     parameters["Columns"] =
         absl::StrJoin(fragment.downloads, "\n", [](std::string* text, const DownloadColumn& column) {
@@ -122,6 +131,16 @@ ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
     return parameters;
 }
 
+ExplainParameters DescribeStatistics(const QueryStatistics& statistics) {
+    ExplainParameters parameters;
+    parameters["snapshot_id"] = std::to_string(statistics.snapshot_id.value_or(0));
+    parameters["upload_strategy"] = statistics.GetUploadStrategy();
+    for (const auto& [name, count] : statistics.ListCounters()) {
+        parameters[name] = std::to_string(count);
+    }
+    return parameters;
+}
+
 PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& planner, const duckdb::LogicalOperator& remote_plan,
                                      const std::vector<PhysicalOperator*>& uploads) {
     if (const auto* input = dynamic_cast<const LogicalInput*>(&remote_plan)) {
@@ -129,7 +148,8 @@ PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& planner, con
     }
     auto& description = planner.Make<PhysicalDescription>(remote_plan.GetName(), [&remote_plan] {
         const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&remote_plan);
-        return AddSite("REMOTE", scan != nullptr ? DescribeRemoteScan(*scan) : remote_plan.ParamsToString());
+        return AddHeading(remote_plan.GetName(), "REMOTE",
+                          scan != nullptr ? DescribeRemoteScan(*scan) : remote_plan.ParamsToString());
     });
     for (const auto& child : remote_plan.children) {
         description.children.push_back(DescribeRemotePlan(planner, *child, uploads));

@@ -3,6 +3,7 @@
 
 #include <duckdb/execution/physical_plan_generator.hpp>
 
+#include "extension/client/query_statistics.hpp"
 #include "planner/placement/remote_fragment.hpp"
 
 namespace splitplan {
@@ -13,6 +14,8 @@ using ExplainParameters = duckdb::InsertionOrderPreservingMap<std::string>;
 ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns);
 
 ExplainParameters DescribeDownload(const RemoteFragment& fragment);
+
+ExplainParameters DescribeStatistics(const QueryStatistics& statistics);
 
 /// Returns operators that show `remote_plan`, which must outlive their use, and that never run. The elements of
 /// `uploads` stand for its inputs.

@@ -1,45 +1,34 @@
 // Runs a remote fragment on materialized local inputs.
 #pragma once
 
-#include <optional>
-
-#include "bridge/batch_codec.hpp"
-#include "extension/bridge/local_input.hpp"
-#include "extension/connection_state.hpp"
+#include "extension/bridge/fragment_runner.hpp"
 
 namespace splitplan {
 
-/// Encodes the inputs of `fragment`, which are ordered by input_id.
-std::vector<EncodedInput> EncodeInputs(duckdb::ClientContext& context, const RemoteFragment& fragment,
-                                       const std::vector<SharedRows>& inputs);
-
-/// Streams a fragment's result with its opaque ids decoded. Nothing is sent before the first ReadChunk. Destruction
-/// cancels the remote work and adds its statistics to the connection's. Not thread-safe.
+/// Replaces the inputs' private values with opaque ids, and streams the result with the values restored. Not
+/// thread-safe.
 class FragmentReader {
 public:
-    /// `fragment` must outlive the reader.
-    FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment, std::vector<EncodedInput> inputs);
-    FragmentReader(const FragmentReader&) = delete;
-    FragmentReader& operator=(const FragmentReader&) = delete;
-    ~FragmentReader();
+    /// `fragment` must outlive the reader. `inputs` is indexed by input_id.
+    FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
+                   const std::vector<SharedRows>& inputs);
 
     /// Fills the empty `chunk`. Returns false at the end of the result.
     bool ReadChunk(duckdb::DataChunk& chunk);
+    [[nodiscard]] QueryStatistics GetStatistics() const { return runner_.GetStatistics(); }
 
 private:
-    std::optional<std::string> ReadBatch();
+    /// Returns the next output chunk of the fragment's plan, or nullptr at the end.
+    duckdb::DataChunk* ReadPlanChunk();
 
-    duckdb::ClientContext& context_;
     const RemoteFragment& fragment_;
-    duckdb::shared_ptr<ConnectionState> connection_state_;
-    uint64_t query_number_;
-    std::vector<EncodedInput> inputs_;  ///< Their uploads have moved to `query_`.
-    RemoteQuery query_;
-    std::string batch_;
-    std::optional<BatchDecoder> decoder_;
-    duckdb::DataChunk remote_chunk_;
-    uint64_t row_count_ = 0;
-    uint64_t catalog_round_trip_count_;
+    FragmentRunner runner_;
+    std::vector<std::map<size_t, IdDictionary>> dictionaries_;  ///< By input_id and column index.
+    /// Exactly one of the two results is set.
+    RemoteResult* remote_result_ = nullptr;
+    SharedRows local_result_;
+    duckdb::ColumnDataScanState local_scan_;
+    duckdb::DataChunk local_chunk_;
 };
 
 }  // namespace splitplan

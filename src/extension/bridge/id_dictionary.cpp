@@ -29,45 +29,48 @@ std::string_view GetValueBytes(duckdb::Vector& vector, uint64_t row) {
 
 }  // namespace
 
-IdDictionary::IdDictionary(const duckdb::ColumnDataCollection& rows, size_t column_index, bool is_ranked)
+IdDictionary::IdDictionary(const duckdb::ColumnDataCollection& rows, size_t column_index, const UploadColumn& column)
     : values_(duckdb::LogicalType::LIST(rows.Types()[column_index])) {
-    constexpr uint64_t kMaxRowCount = std::numeric_limits<int32_t>::max();
+    constexpr uint64_t kMaxRowCount = std::numeric_limits<int32_t>::max() - 1;
     if (rows.Count() > kMaxRowCount) {
         throw Error(ErrorCode::kLimitExceeded,
                     "a local input has {} rows and the limit is {}; filter it, or load it as a table", rows.Count(),
                     kMaxRowCount);
     }
     ListVector::PushBack(values_, duckdb::Value(rows.Types()[column_index]));
-    AssignIds(rows, column_index);
-    if (is_ranked) {
+    IndexesByValue indexes_by_value;
+    row_indexes_.reserve(rows.Count() + 1);
+    for (auto& chunk : rows.Chunks({column_index})) {
+        AppendRows(chunk.data[0], chunk.size(), indexes_by_value);
+    }
+    duckdb::Vector default_value(column.default_value);
+    AppendRows(default_value, column.default_value.IsNull() ? 0 : 1, indexes_by_value);
+    if (column.exposure == ColumnExposure::kRanked) {
         SortIds();
     }
+    lowest_id_ = column.default_value.IsNull() ? 0 : -row_indexes_.back();
 }
 
-void IdDictionary::AssignIds(const duckdb::ColumnDataCollection& rows, size_t column_index) {
-    const bool is_nested = rows.Types()[column_index].IsNested();
-    absl::flat_hash_map<std::string, int32_t> ids_by_value;
+void IdDictionary::AppendRows(duckdb::Vector& column, uint64_t row_count, IndexesByValue& indexes_by_value) {
+    const bool is_nested = column.GetType().IsNested();
+    column.Flatten(row_count);
+    const auto& validity = FlatVector::Validity(column);
     duckdb::SelectionVector new_rows(STANDARD_VECTOR_SIZE);
-    int32_t next_id = 0;
-    row_ids_.reserve(rows.Count());
-    for (auto& chunk : rows.Chunks({column_index})) {
-        auto& column = chunk.data[0];
-        column.Flatten(chunk.size());
-        const auto& validity = FlatVector::Validity(column);
-        uint64_t new_row_count = 0;
-        for (uint64_t row = 0; row < chunk.size(); ++row) {
-            int32_t id = kNullId;
-            if (validity.RowIsValid(row)) {
-                id = is_nested ? next_id : ids_by_value.try_emplace(GetValueBytes(column, row), next_id).first->second;
-            }
-            if (id == next_id) {
-                new_rows.set_index(new_row_count++, row);
-                ++next_id;
-            }
-            row_ids_.push_back(id);
+    uint64_t new_row_count = 0;
+    auto next_index = static_cast<int32_t>(GetIdCount());
+    for (uint64_t row = 0; row < row_count; ++row) {
+        int32_t index = kNullIndex;
+        if (validity.RowIsValid(row)) {
+            index = is_nested ? next_index
+                              : indexes_by_value.try_emplace(GetValueBytes(column, row), next_index).first->second;
         }
-        ListVector::Append(values_, column, new_rows, new_row_count);
+        if (index == next_index) {
+            new_rows.set_index(new_row_count++, row);
+            ++next_index;
+        }
+        row_indexes_.push_back(index);
     }
+    ListVector::Append(values_, column, new_rows, new_row_count);
 }
 
 void IdDictionary::SortIds() {
@@ -85,8 +88,8 @@ void IdDictionary::SortIds() {
     for (uint64_t index = 0; index < value_count; ++index) {
         ranks[order[index]] = static_cast<int32_t>(index) - 1;
     }
-    for (auto& id : row_ids_) {
-        id = ranks[id + 1];
+    for (auto& index : row_indexes_) {
+        index = ranks[index + 1];
     }
     duckdb::Vector sorted_values(values_.GetType());
     ListVector::Append(sorted_values, unsorted_values, duckdb::SelectionVector(order.data()), value_count);
@@ -96,8 +99,9 @@ void IdDictionary::SortIds() {
 void IdDictionary::ReadIds(uint64_t first_row, uint64_t row_count, duckdb::Vector& ids) const {
     auto* data = FlatVector::GetData<int32_t>(ids);
     for (uint64_t row = 0; row < row_count; ++row) {
-        data[row] = row_ids_[first_row + row];
-        if (data[row] == kNullId) {
+        const int32_t index = row_indexes_[first_row + row];
+        data[row] = lowest_id_ + index;
+        if (index == kNullIndex) {
             FlatVector::SetNull(ids, row, true);
         }
     }
@@ -110,11 +114,12 @@ void IdDictionary::DecodeIds(duckdb::Vector& ids, uint64_t row_count, duckdb::Ve
     duckdb::SelectionVector selection(row_count);
     for (uint64_t row = 0; row < row_count; ++row) {
         const bool is_valid = validity.RowIsValid(row);
-        if (is_valid && (data[row] < 0 || std::cmp_greater_equal(data[row], id_count))) {
+        const auto index = static_cast<uint64_t>(int64_t{data[row]} - lowest_id_);
+        if (is_valid && index >= id_count) {
             throw Error(ErrorCode::kInvalidBatch, "the result has the opaque id {}, but id_count={}", data[row],
                         id_count);
         }
-        selection.set_index(row, is_valid ? data[row] + 1 : 0);
+        selection.set_index(row, is_valid ? index + 1 : 0);
     }
     duckdb::VectorOperations::Copy(ListVector::GetEntry(values_), values, selection, row_count, 0, 0);
 }

@@ -81,6 +81,36 @@ void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<Upl
     }
 }
 
+SharedUpload EncodeUpload(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
+                          const std::vector<UploadColumn>& columns,
+                          const std::map<size_t, IdDictionary>& dictionaries) {
+    auto ranges = DivideIntoRanges(rows);
+    duckdb::TaskExecutor executor(context);
+    for (auto& range : ranges) {
+        executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
+            CheckInterrupt(context.interrupted);
+            EncodeRange(rows, columns, dictionaries, range);
+        }));
+    }
+    executor.WorkOnTasks();
+
+    auto upload = std::make_shared<EncodedUpload>();
+    DigestBuilder digest;
+    auto& description = upload->description;
+    for (auto& range : ranges) {
+        for (auto& batch : range.batches) {
+            digest.AddBytes(batch);
+            description.set_byte_count(description.byte_count() + batch.size());
+            upload->batches.push_back(std::move(batch));
+        }
+    }
+    description.set_input_id(input_id);
+    description.set_digest(digest.FinishDigest());
+    description.set_row_count(rows.Count());
+    description.set_batch_count(upload->batches.size());
+    return upload;
+}
+
 }  // namespace
 
 EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
@@ -89,34 +119,35 @@ EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, cons
     for (size_t index = 0; index < columns.size(); ++index) {
         if (columns[index].IsOpaque() && columns[index].exposure != ColumnExposure::kNone) {
             CheckInterrupt(context.interrupted);
-            input.dictionaries.try_emplace(index, rows, index, columns[index].exposure == ColumnExposure::kRanked);
+            input.dictionaries.try_emplace(index, rows, index, columns[index]);
         }
     }
 
-    auto ranges = DivideIntoRanges(rows);
-    duckdb::TaskExecutor executor(context);
-    for (auto& range : ranges) {
-        executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
-            CheckInterrupt(context.interrupted);
-            EncodeRange(rows, columns, input.dictionaries, range);
-        }));
-    }
-    executor.WorkOnTasks();
-
-    DigestBuilder digest;
-    auto& description = input.upload.description;
-    for (auto& range : ranges) {
-        for (auto& batch : range.batches) {
-            digest.AddBytes(batch);
-            description.set_byte_count(description.byte_count() + batch.size());
-            input.upload.batches.push_back(std::move(batch));
-        }
-    }
-    description.set_input_id(input_id);
-    description.set_digest(digest.FinishDigest());
-    description.set_row_count(rows.Count());
-    description.set_batch_count(input.upload.batches.size());
+    input.upload = EncodeUpload(context, input_id, rows, columns, input.dictionaries);
     return input;
+}
+
+SharedUpload EncodeRows(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows) {
+    std::vector<UploadColumn> columns;
+    for (const auto& type : rows.Types()) {
+        columns.push_back({.type = type, .exposure = ColumnExposure::kComputed});
+    }
+    return EncodeUpload(context, input_id, rows, columns, {});
+}
+
+SharedRows DecodeUpload(duckdb::ClientContext& context, const EncodedUpload& upload,
+                        const duckdb::vector<duckdb::LogicalType>& types) {
+    auto rows = std::make_shared<duckdb::ColumnDataCollection>(context, types);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(context, types);
+    for (const auto& batch : upload.batches) {
+        CheckInterrupt(context.interrupted);
+        BatchDecoder decoder(types, batch);
+        while (decoder.ReadChunk(chunk)) {
+            rows->Append(chunk);
+        }
+    }
+    return rows;
 }
 
 }  // namespace splitplan

@@ -15,7 +15,7 @@ namespace splitplan {
 using SharedRows = std::shared_ptr<duckdb::ColumnDataCollection>;
 
 struct EncodedInput {
-    EncodedUpload upload;
+    SharedUpload upload;
     std::map<size_t, IdDictionary> dictionaries;  ///< By column index.
 };
 
@@ -23,5 +23,12 @@ struct EncodedInput {
 /// give equal digests.
 EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
                          const std::vector<UploadColumn>& columns);
+
+/// Encodes `rows` as they are.
+SharedUpload EncodeRows(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows);
+
+/// Returns the rows of `upload` as the cluster would read them.
+SharedRows DecodeUpload(duckdb::ClientContext& context, const EncodedUpload& upload,
+                        const duckdb::vector<duckdb::LogicalType>& types);
 
 }  // namespace splitplan

@@ -9,8 +9,8 @@
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/connection_state.hpp"
-#include "planner/placement/plan_traversal.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -42,7 +42,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> TryBindRunningStatement(duckdb::Clie
 bool BindsOnlyOldColumns(duckdb::LogicalOperator& plan, const proto::TableSchema& old_schema) {
     bool reads_table = false;
     bool reads_new_column = false;
-    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         const auto* table = FindRemoteTable(node);
         if (table == nullptr || table->description.schema().name() != old_schema.name()) {
             return;
@@ -90,7 +90,7 @@ bool TryRebindScans(duckdb::ClientContext& context, const std::string& catalog_n
     const auto& database = RemoteTransaction::Get(context, catalog_name).GetCurrentSchema(context);
     const auto rebound_statement = TryBindRunningStatement(context);
     std::vector<LogicalRemoteScan*> scans;
-    ForEachOperator(remote_plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(remote_plan, [&](duckdb::LogicalOperator& node) {
         auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
         if (scan != nullptr && !scan->at_snapshot_id) {
             scans.push_back(scan);

@@ -26,6 +26,7 @@ std::vector<const google::protobuf::FieldDescriptor*> ListExecutionCounters() {
 
 void QueryStatistics::AddCall(const QueryStatistics& call) {
     query_id = call.query_id;
+    upload_rewrite = call.upload_rewrite.empty() ? upload_rewrite : call.upload_rewrite;
     snapshot_id = call.snapshot_id ? call.snapshot_id : snapshot_id;
     for (const auto& [name, counter] : kClientCounters) {
         this->*counter += call.*counter;

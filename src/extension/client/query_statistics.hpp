@@ -20,6 +20,9 @@ struct QueryStatistics {
     uint64_t round_trip_count = 0;
     proto::ExecutionStatistics execution;  ///< Its retry_count includes the client's own retries.
 
+    std::string upload_rewrite;  ///< The rewrite that reduced a large upload, if any.
+
+    [[nodiscard]] std::string GetUploadStrategy() const { return upload_rewrite.empty() ? "relation" : upload_rewrite; }
     /// Adds the counters of a later call of the same statement and takes its ids.
     void AddCall(const QueryStatistics& call);
     /// Returns each counter with its name.

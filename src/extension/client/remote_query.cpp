@@ -15,12 +15,12 @@ constexpr uint32_t kMaxSentPlanCount = 8;
 }  // namespace
 
 RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
-                         std::vector<EncodedUpload> uploads, const InterruptFlag& interrupted)
+                         std::vector<SharedUpload> uploads, const InterruptFlag& interrupted)
     : session_(std::move(session)), start_(std::move(start)), uploads_(std::move(uploads)), interrupted_(interrupted) {
     statistics_.query_id = GenerateRandomId();
     for (const auto& upload : uploads_) {
-        *start_.add_uploads() = upload.description;
-        statistics_.rows_uploaded += upload.description.row_count();
+        *start_.add_uploads() = upload->description;
+        statistics_.rows_uploaded += upload->description.row_count();
     }
 }
 
@@ -97,11 +97,11 @@ bool RemoteQuery::SendRequest(const proto::ExecuteRequest& request) {
 void RemoteQuery::SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests) {
     for (const auto& digest : digests) {
         const auto upload =
-            std::ranges::find(uploads_, digest, [](const auto& candidate) { return candidate.description.digest(); });
+            std::ranges::find(uploads_, digest, [](const auto& candidate) { return candidate->description.digest(); });
         if (upload == uploads_.end()) {
             throw Error(ErrorCode::kInternal, "the coordinator requested the unknown upload {}", EncodeHex(digest));
         }
-        for (const auto& batch : upload->batches) {
+        for (const auto& batch : (*upload)->batches) {
             proto::ExecuteRequest request;
             request.mutable_upload()->set_digest(digest);
             request.mutable_upload()->add_batches(batch);

@@ -16,12 +16,14 @@ struct EncodedUpload {
     std::vector<std::string> batches;
 };
 
+using SharedUpload = std::shared_ptr<const EncodedUpload>;
+
 /// Sends a plan and the uploads that the cluster lacks, and receives the result. If the coordinator fails, the query
 /// restarts on another one, or resumes on the same snapshot if chunks have already been received. Not thread-safe.
 class RemoteQuery {
 public:
     /// Fills the session, query id and upload fields of `start`.
-    RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start, std::vector<EncodedUpload> uploads,
+    RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start, std::vector<SharedUpload> uploads,
                 const InterruptFlag& interrupted);
 
     /// Returns nullopt once the result is complete.
@@ -42,7 +44,7 @@ private:
 
     std::shared_ptr<RemoteSession> session_;
     proto::StartQuery start_;
-    std::vector<EncodedUpload> uploads_;
+    std::vector<SharedUpload> uploads_;
     const InterruptFlag& interrupted_;
     std::unique_ptr<ExecuteStream> stream_;
     uint32_t sent_plan_count_ = 0;

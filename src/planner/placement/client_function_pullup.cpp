@@ -1,14 +1,14 @@
 #include "planner/placement/client_function_pullup.hpp"
 
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include <algorithm>
 
+#include "planner/placement/column_references.hpp"
 #include "planner/placement/portability.hpp"
+#include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
 
 namespace splitplan {
@@ -37,40 +37,22 @@ void SplitFilter(duckdb::ClientContext& context, LogicalOperator& filter) {
     }
 }
 
-/// Swaps `parent` with the filter that is its child `child_index`. `projection_map` is the parent's for that child.
-void PullUpFilter(Plan& parent, size_t child_index, duckdb::vector<duckdb::idx_t>& projection_map) {
+/// Swaps `parent` with the filter that is its child `child_index`.
+void PullUpFilter(Plan& parent, size_t child_index) {
     const auto output_bindings = parent->GetColumnBindings();
     Plan filter = std::move(parent->children[child_index]);
     parent->children[child_index] = std::move(filter->children[0]);
-    projection_map.clear();
-
-    const auto bindings = parent->GetColumnBindings();
-    auto& filter_map = filter->Cast<duckdb::LogicalFilter>().projection_map;
-    filter_map.clear();
-    for (const auto& binding : output_bindings) {
-        filter_map.push_back(std::ranges::find(bindings, binding) - bindings.begin());
-    }
+    FindProjectionMap(*parent, child_index)->clear();
+    *FindProjectionMap(*filter, 0) = MakeProjectionMap(parent->GetColumnBindings(), output_bindings);
     filter->children[0] = std::move(parent);
     parent = std::move(filter);
 }
 
 /// Returns true if filtering child `child_index` before the join equals filtering the join's output.
-bool CommutesWithFilter(JoinType join_type, size_t child_index) {
-    switch (join_type) {
-        case JoinType::INNER:
-            return true;
-        case JoinType::SEMI:
-        case JoinType::ANTI:
-        case JoinType::MARK:
-        case JoinType::LEFT:
-            return child_index == 0;
-        case JoinType::RIGHT_SEMI:
-        case JoinType::RIGHT_ANTI:
-        case JoinType::RIGHT:
-            return child_index == 1;
-        default:
-            return false;
-    }
+bool CommutesWithFilter(JoinType type, size_t child_index) {
+    using enum JoinType;
+    return type == INNER || (child_index == 0 ? type == SEMI || type == ANTI || type == MARK || type == LEFT
+                                              : type == RIGHT_SEMI || type == RIGHT_ANTI || type == RIGHT);
 }
 
 void PullUpThroughJoin(duckdb::ClientContext& context, Plan& plan) {
@@ -79,7 +61,7 @@ void PullUpThroughJoin(duckdb::ClientContext& context, Plan& plan) {
         auto& child = *join.children[index];
         if (CommutesWithFilter(join.join_type, index) && IsClientFilter(context, child) &&
             std::ranges::none_of(child.expressions, [](const auto& predicate) { return predicate->IsVolatile(); })) {
-            PullUpFilter(plan, index, index == 0 ? join.left_projection_map : join.right_projection_map);
+            PullUpFilter(plan, index);
             PullUpThroughJoin(context, plan->children[0]);
             return;
         }
@@ -93,7 +75,7 @@ void PullUpThroughFilter(duckdb::ClientContext& context, Plan& plan) {
     if (IsClientFilter(context, *plan)) {
         SplitFilter(context, *plan);
     } else if (IsClientFilter(context, *plan->children[0])) {
-        PullUpFilter(plan, 0, plan->Cast<duckdb::LogicalFilter>().projection_map);
+        PullUpFilter(plan, 0);
     } else {
         return;
     }
@@ -108,10 +90,7 @@ void PullUpThroughTopN(duckdb::ClientContext& context, Plan& plan) {
     duckdb::vector<duckdb::BoundOrderByNode> orders;
     for (const auto& order : plan->Cast<duckdb::LogicalTopN>().orders) {
         auto& key = orders.emplace_back(order.Copy()).expression;
-        duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
-            key, [&](duckdb::BoundColumnRefExpression& reference, duckdb::unique_ptr<duckdb::Expression>& owner) {
-                owner = child.expressions[reference.binding.column_index]->Copy();
-            });
+        key = InlineDefinitions(*key, child.expressions);
         if (key->IsVolatile() || FindClientOnlyFunction(context, *key)) {
             return;
         }

@@ -7,13 +7,9 @@
 
 #include <format>
 
-#include "planner/placement/plan_traversal.hpp"
-
 namespace splitplan {
 
-ColumnNames::ColumnNames(duckdb::LogicalOperator& plan) {
-    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) { AddOperator(node); });
-}
+ColumnNames::ColumnNames(duckdb::LogicalOperator& plan) { AddOperator(plan); }
 
 std::string ColumnNames::GetName(duckdb::ColumnBinding binding) const {
     const auto name = names_.find(binding);
@@ -22,6 +18,9 @@ std::string ColumnNames::GetName(duckdb::ColumnBinding binding) const {
 
 void ColumnNames::AddOperator(duckdb::LogicalOperator& node) {
     using enum duckdb::LogicalOperatorType;
+    for (auto& child : node.children) {
+        AddOperator(*child);
+    }
     switch (node.type) {
         case LOGICAL_GET: {
             const auto& get = node.Cast<duckdb::LogicalGet>();

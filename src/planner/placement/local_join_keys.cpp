@@ -3,21 +3,19 @@
 #include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
-#include <duckdb/planner/operator/logical_projection.hpp>
 
-#include <numeric>
-
-#include "planner/placement/plan_traversal.hpp"
+#include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
 namespace {
 
 void ProjectJoinKeys(duckdb::Binder& binder, duckdb::LogicalOperator& plan, duckdb::LogicalComparisonJoin& join,
                      size_t child_index) {
-    std::vector<duckdb::unique_ptr<duckdb::Expression>*> keys;
+    std::vector<ExpressionPointer*> keys;
     for (auto& condition : join.conditions) {
-        auto& key = child_index == 0 ? condition.left : condition.right;
+        auto& key = staging::GetOperand(condition, child_index);
         if (key->type != duckdb::ExpressionType::BOUND_COLUMN_REF) {
             keys.push_back(&key);
         }
@@ -27,13 +25,12 @@ void ProjectJoinKeys(duckdb::Binder& binder, duckdb::LogicalOperator& plan, duck
     }
 
     auto& child = join.children[child_index];
-    child->ResolveOperatorTypes();
+
     const auto bindings = child->GetColumnBindings();
     const auto table_index = binder.GenerateTableIndex();
     duckdb::ColumnBindingReplacer replacer;
-    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> columns;
+    auto columns = MakeOutputReferences(*child);
     for (size_t index = 0; index < bindings.size(); ++index) {
-        columns.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(child->types[index], bindings[index]));
         replacer.replacement_bindings.emplace_back(bindings[index], duckdb::ColumnBinding(table_index, index));
     }
     for (auto* key : keys) {
@@ -42,15 +39,10 @@ void ProjectJoinKeys(duckdb::Binder& binder, duckdb::LogicalOperator& plan, duck
         columns.push_back(std::exchange(*key, std::move(reference)));
     }
     // The join's output must not gain the new columns.
-    auto& projection_map = child_index == 0 ? join.left_projection_map : join.right_projection_map;
-    if (projection_map.empty()) {
-        projection_map.resize(bindings.size());
-        std::iota(projection_map.begin(), projection_map.end(), 0);
+    if (auto& map = *FindProjectionMap(join, child_index); map.empty()) {
+        map = MakeProjectionMap(bindings, bindings);
     }
-
-    auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(table_index, std::move(columns));
-    projection->AddChild(std::move(child));
-    child = std::move(projection);
+    child = MakeProjection(table_index, std::move(columns), std::move(child));
     replacer.stop_operator = child.get();
     replacer.VisitOperator(plan);
 }
@@ -58,7 +50,7 @@ void ProjectJoinKeys(duckdb::Binder& binder, duckdb::LogicalOperator& plan, duck
 }  // namespace
 
 void ComputeJoinKeysLocally(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
-    ForEachOperator(plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (node.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
             return;
         }

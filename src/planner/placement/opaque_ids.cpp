@@ -1,11 +1,10 @@
 #include "planner/placement/opaque_ids.hpp"
 
-#include <duckdb/catalog/catalog.hpp>
-#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
-#include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -16,7 +15,7 @@
 #include <algorithm>
 #include <map>
 
-#include "planner/placement/plan_traversal.hpp"
+#include "planner/plan_builder.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
@@ -42,7 +41,7 @@ ColumnExposure GetArgumentExposure(const duckdb::BoundAggregateExpression& aggre
 
 /// Returns what `parent` must know about the value of its operand `child`.
 ColumnExposure GetOperandExposure(const Expression& parent, const Expression& child) {
-    if (parent.type == ExpressionType::OPERATOR_IS_NULL || parent.type == ExpressionType::OPERATOR_IS_NOT_NULL) {
+    if (IsNullTest(parent)) {
         return kCarried;
     }
     if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
@@ -95,10 +94,29 @@ private:
         }
     }
 
-    /// `exposure` applies if `expression` is a column reference.
+    /// Returns the uploaded column whose values `expression` yields. A column can have only one default value.
+    std::optional<ColumnBinding> MatchColumn(const Expression& expression) {
+        const auto match = MatchColumnWithDefault(expression);
+        if (!match || !sources_.contains(match->binding)) {
+            return std::nullopt;
+        }
+        if (match->default_value.IsNull()) {
+            return match->binding;
+        }
+        auto& column = GetColumn(sources_[match->binding]);
+        if (!HasBinaryEquality(column.type) ||
+            (!column.default_value.IsNull() && column.default_value != match->default_value)) {
+            return std::nullopt;
+        }
+        column.default_value = match->default_value;
+        return match->binding;
+    }
+
+    /// `exposure` applies if `expression` yields the values of a column.
     void ExposeExpression(const Expression& expression, ColumnExposure exposure) {
-        if (expression.type == ExpressionType::BOUND_COLUMN_REF) {
-            ExposeColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding, exposure);
+        if (const auto binding = MatchColumn(expression)) {
+            ExposeColumn(*binding, exposure);
+            return;
         }
         duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
             ExposeExpression(child, GetOperandExposure(expression, child));
@@ -117,8 +135,8 @@ private:
     }
 
     void ForwardExpression(const Expression& expression, ColumnBinding output) {
-        if (expression.type == ExpressionType::BOUND_COLUMN_REF) {
-            ForwardColumn(expression.Cast<duckdb::BoundColumnRefExpression>().binding, output);
+        if (const auto binding = MatchColumn(expression)) {
+            ForwardColumn(*binding, output);
         }
     }
 
@@ -245,10 +263,7 @@ private:
 
 /// Binds `aggregate` to the overload for its argument, which now is an opaque id.
 void RebindAggregate(duckdb::ClientContext& context, duckdb::BoundAggregateExpression& aggregate) {
-    auto& entry = duckdb::Catalog::GetSystemCatalog(context).GetEntry<duckdb::AggregateFunctionCatalogEntry>(
-        context, DEFAULT_SCHEMA, aggregate.function.name);
-    auto rebound = duckdb::FunctionBinder(context).BindAggregateFunction(
-        entry.functions.GetFunctionByArguments(context, {kOpaqueIdType}), std::move(aggregate.children));
+    auto rebound = BindAggregateCall(context, aggregate.function.name, std::move(aggregate.children));
     aggregate.function = rebound->function;
     aggregate.children = std::move(rebound->children);
     aggregate.bind_info = std::move(rebound->bind_info);
@@ -257,14 +272,18 @@ void RebindAggregate(duckdb::ClientContext& context, duckdb::BoundAggregateExpre
 
 void RetypeOperator(duckdb::ClientContext& context, const ExposureAnalysis& analysis, LogicalOperator& node) {
     const auto retype_reference = [&](Expression& expression) {
-        const bool is_opaque = expression.type == ExpressionType::BOUND_COLUMN_REF &&
-                               analysis.FindOpaqueSource(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
-        if (is_opaque) {
-            expression.return_type = kOpaqueIdType;
+        const auto match = MatchColumnWithDefault(expression);
+        if (!match || !analysis.FindOpaqueSource(match->binding)) {
+            return false;
         }
-        return is_opaque;
+        expression.return_type = kOpaqueIdType;
+        if (!match->default_value.IsNull()) {
+            auto& operands = expression.Cast<duckdb::BoundOperatorExpression>().children;
+            operands[1] = MakeConstant(duckdb::Value::INTEGER(0));
+        }
+        return true;
     };
-    ForEachSubexpression(node, [&](Expression& expression) {
+    VisitExpressions(node, [&](Expression& expression) {
         retype_reference(expression);
         if (expression.type == ExpressionType::BOUND_AGGREGATE) {
             auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
@@ -291,12 +310,32 @@ void RetypeOperator(duckdb::ClientContext& context, const ExposureAnalysis& anal
 
 void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     const ExposureAnalysis analysis(fragment);
-    ForEachOperator(*fragment.plan, [&](LogicalOperator& node) { RetypeOperator(context, analysis, node); });
+    VisitOperators(*fragment.plan, [&](LogicalOperator& node) { RetypeOperator(context, analysis, node); });
     fragment.plan->ResolveOperatorTypes();
     const auto bindings = fragment.plan->GetColumnBindings();
     for (size_t index = 0; index < bindings.size(); ++index) {
         fragment.downloads[index].opaque_source = analysis.FindOpaqueSource(bindings[index]);
     }
+}
+
+std::optional<ColumnWithDefault> MatchColumnWithDefault(const Expression& expression) {
+    const Expression* column = &expression;
+    duckdb::Value default_value;
+    if (expression.type == ExpressionType::OPERATOR_COALESCE) {
+        const auto& operands = expression.Cast<duckdb::BoundOperatorExpression>().children;
+        if (operands.size() == 2 && operands[1]->type == ExpressionType::VALUE_CONSTANT) {
+            default_value = operands[1]->Cast<duckdb::BoundConstantExpression>().value;
+            column = default_value.IsNull() ? column : operands[0].get();
+        }
+    }
+    const auto binding = GetReferencedBinding(*column);
+    return binding ? std::optional<ColumnWithDefault>({.binding = *binding, .default_value = default_value})
+                   : std::nullopt;
+}
+
+bool IsNullTest(const Expression& expression) {
+    return expression.type == ExpressionType::OPERATOR_IS_NULL ||
+           expression.type == ExpressionType::OPERATOR_IS_NOT_NULL;
 }
 
 bool HasBinaryEquality(const duckdb::LogicalType& type) {

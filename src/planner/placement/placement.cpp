@@ -7,12 +7,13 @@
 
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/column_names.hpp"
+#include "planner/placement/local_expressions.hpp"
 #include "planner/placement/local_join_keys.hpp"
 #include "planner/placement/opaque_ids.hpp"
-#include "planner/placement/plan_traversal.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/site_assignment.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -22,8 +23,8 @@ using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
 /// Cuts a plan wherever an operator's site differs from its parent's.
 class PlanCutter {
 public:
-    PlanCutter(duckdb::ClientContext& context, duckdb::LogicalOperator& plan, const BridgeFactory& make_bridge)
-        : context_(context), sites_(context, plan), names_(plan), make_bridge_(make_bridge) {}
+    PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const BridgeFactory& make_bridge)
+        : binder_(binder), sites_(binder.context, plan), names_(plan), make_bridge_(make_bridge) {}
 
     /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root.
     void CutSubtree(Plan& plan, duckdb::LogicalOperator* consumer) {
@@ -49,7 +50,7 @@ private:
             consumer->type == LOGICAL_EXECUTE) {
             return "";
         }
-        return FindLocalReason(context_, *consumer)
+        return FindLocalReason(binder_.context, *consumer)
             .value_or(consumer->GetName() + " shares its rows with a client-only function or another warehouse");
     }
 
@@ -69,7 +70,8 @@ private:
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
         parts.fragment.plan = std::move(plan);
-        AssignOpaqueIds(context_, parts.fragment);
+        ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs);
+        AssignOpaqueIds(binder_.context, parts.fragment);
 
         Plan result = make_bridge_(std::move(parts.fragment), std::move(parts.local_inputs));
         for (auto& cte : std::views::reverse(parts.local_ctes)) {
@@ -101,7 +103,7 @@ private:
         }
     }
 
-    duckdb::ClientContext& context_;
+    duckdb::Binder& binder_;
     SiteAssignment sites_;
     ColumnNames names_;
     const BridgeFactory& make_bridge_;
@@ -110,7 +112,7 @@ private:
 }  // namespace
 
 void HideLocalStatistics(duckdb::LogicalOperator& plan) {
-    ForEachOperator(plan, [](duckdb::LogicalOperator& node) {
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
         if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET) {
             auto& function = node.Cast<duckdb::LogicalGet>().function;
             function.statistics = nullptr;
@@ -123,7 +125,7 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& mak
     PullUpClientFunctions(binder.context, plan);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();
-    ForEachOperator(*plan, [&](duckdb::LogicalOperator& node) {
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         node.estimated_cardinality = node.EstimateCardinality(binder.context);
         // A dynamic filter that crossed a bridge would make an upload depend on the order in which pipelines run.
         auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node);
@@ -131,7 +133,7 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& mak
             join->filter_pushdown.reset();
         }
     });
-    PlanCutter(binder.context, *plan, make_bridge).CutSubtree(plan, nullptr);
+    PlanCutter(binder, *plan, make_bridge).CutSubtree(plan, nullptr);
 }
 
 }  // namespace splitplan

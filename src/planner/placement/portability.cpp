@@ -13,7 +13,7 @@
 #include <array>
 #include <unordered_map>
 
-#include "planner/placement/plan_traversal.hpp"
+#include "planner/placement/subexpressions.hpp"
 #include "planner/plan_codec.hpp"
 
 namespace splitplan {

@@ -3,7 +3,6 @@
 
 #include <duckdb/planner/logical_operator.hpp>
 
-#include <compare>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,13 +19,15 @@ enum class ColumnExposure : uint8_t {
     kComputed,  ///< Operators compute on it. Its values are sent.
 };
 
-/// The type of opaque ids and ranks, which are dense from 0. The id of NULL is NULL.
+/// The type of opaque ids and ranks, which are consecutive. The id of NULL is NULL.
 inline constexpr duckdb::LogicalTypeId kOpaqueIdType = duckdb::LogicalTypeId::INTEGER;
 
 struct UploadColumn {
     std::string name;
     duckdb::LogicalType type;  ///< On the client.
     ColumnExposure exposure = ColumnExposure::kNone;
+    /// If not NULL, the plan applies COALESCE to the column with this constant, whose id must be 0.
+    duckdb::Value default_value = duckdb::Value();
 
     [[nodiscard]] bool IsOpaque() const { return exposure < ColumnExposure::kJoinKey; }
     [[nodiscard]] duckdb::LogicalType GetRemoteType() const { return IsOpaque() ? kOpaqueIdType : type; }

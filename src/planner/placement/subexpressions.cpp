@@ -1,17 +1,10 @@
-#include "planner/placement/plan_traversal.hpp"
+#include "planner/placement/subexpressions.hpp"
 
 #include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
 namespace splitplan {
-
-void ForEachOperator(duckdb::LogicalOperator& plan, const std::function<void(duckdb::LogicalOperator&)>& visit) {
-    for (auto& child : plan.children) {
-        ForEachOperator(*child, visit);
-    }
-    visit(plan);
-}
 
 void ForEachSubexpression(duckdb::Expression& root, const std::function<void(duckdb::Expression&)>& visit) {
     visit(root);

@@ -1,0 +1,96 @@
+#include "extension/bridge/fragment_runner.hpp"
+
+#include <duckdb/main/connection.hpp>
+#include <duckdb/parser/statement/logical_plan_statement.hpp>
+#include <duckdb/planner/operator/logical_column_data_get.hpp>
+
+#include "extension/catalog/remote_transaction.hpp"
+#include "planner/plan_codec.hpp"
+#include "planner/plan_leaves.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Replaces each LogicalInput in the subtree `node` of `plan` with a scan of its rows.
+void BindInputs(duckdb::LogicalOperator& plan, OperatorPointer& node, const std::map<uint32_t, SharedRows>& inputs,
+                TableIndexAllocator& indexes) {
+    for (auto& child : node->children) {
+        BindInputs(plan, child, inputs, indexes);
+    }
+    if (const auto* input = dynamic_cast<LogicalInput*>(node.get())) {
+        auto& rows = *inputs.at(input->input_id);
+        auto scan = duckdb::make_uniq<duckdb::LogicalColumnDataGet>(indexes.AllocateIndex(), input->column_types, rows);
+        scan->SetEstimatedCardinality(rows.Count());
+        VisitOperators(plan, [&](duckdb::LogicalOperator& consumer) {
+            ReplaceBindings(consumer, input->bindings, scan->GetColumnBindings());
+        });
+        node = std::move(scan);
+    }
+}
+
+void CheckResult(const duckdb::BaseQueryResult& result) {
+    if (result.HasError()) {
+        result.ThrowError();
+    }
+}
+
+}  // namespace
+
+FragmentRunner::FragmentRunner(duckdb::ClientContext& context, const RemoteFragment& fragment)
+    : context_(context),
+      fragment_(fragment),
+      connection_state_(ConnectionState::Get(context)),
+      query_number_(context.transaction.GetActiveQuery()) {}
+
+FragmentRunner::~FragmentRunner() { connection_state_->AddStatistics(query_number_, GetStatistics()); }
+
+RemoteResult& FragmentRunner::OpenRemoteResult(duckdb::LogicalOperator& plan,
+                                               const std::vector<SharedUpload>& uploads) {
+    statistics_ = GetStatistics();
+    result_.reset();
+    result_ = std::make_unique<RemoteResult>(context_, fragment_, plan, uploads);
+    return *result_;
+}
+
+SharedRows FragmentRunner::RunRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads) {
+    RemoteTransaction::Get(context_, fragment_.catalog_name).RetainPin(context_);
+    auto& result = OpenRemoteResult(plan, uploads);
+    auto rows = std::make_shared<duckdb::ColumnDataCollection>(context_, plan.types);
+    while (auto* chunk = result.ReadChunk()) {
+        rows->Append(*chunk);
+    }
+    return rows;
+}
+
+SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::map<uint32_t, SharedRows>& inputs) {
+    TableIndexAllocator indexes(*plan);
+    BindInputs(*plan, plan, inputs, indexes);
+    plan->ResolveOperatorTypes();
+
+    duckdb::Connection connection(*context_.db);
+    connection.context->config.enable_optimizer = false;
+    ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));
+    auto pending = connection.PendingQuery(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)));
+    CheckResult(*pending);
+    for (auto state = pending->ExecuteTask(); !duckdb::PendingQueryResult::IsResultReady(state);
+         state = pending->ExecuteTask()) {
+        CheckInterrupt(context_.interrupted);
+        if (state != duckdb::PendingExecutionResult::RESULT_NOT_READY) {
+            pending->WaitForTask();
+        }
+    }
+    CheckResult(*pending);
+    const auto result = pending->Execute();
+    CheckResult(*result);
+    return result->Cast<duckdb::MaterializedQueryResult>().TakeCollection();
+}
+
+QueryStatistics FragmentRunner::GetStatistics() const {
+    QueryStatistics statistics = statistics_;
+    if (result_) {
+        statistics.AddCall(result_->GetStatistics());
+    }
+    return statistics;
+}
+
+}  // namespace splitplan

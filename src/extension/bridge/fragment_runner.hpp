@@ -1,0 +1,42 @@
+// Runs the remote and local plans of one execution of a fragment.
+#pragma once
+
+#include <map>
+
+#include "extension/bridge/local_input.hpp"
+#include "extension/bridge/remote_result.hpp"
+#include "extension/connection_state.hpp"
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+/// Holds the fragment's uploads and at most one open remote result. Destruction adds the statistics of all remote calls
+/// to the connection's. Not thread-safe.
+class FragmentRunner {
+public:
+    /// `fragment` must outlive the runner.
+    FragmentRunner(duckdb::ClientContext& context, const RemoteFragment& fragment);
+    FragmentRunner(const FragmentRunner&) = delete;
+    FragmentRunner& operator=(const FragmentRunner&) = delete;
+    ~FragmentRunner();
+
+    /// The result is valid until the next remote call.
+    RemoteResult& OpenRemoteResult(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads);
+    /// Downloads an intermediate result, under a pin that lasts until the statement ends.
+    SharedRows RunRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads);
+    /// Runs `plan` in the client's DuckDB instance. `inputs` holds the rows of its LogicalInput leaves, by input_id.
+    SharedRows RunLocalPlan(OperatorPointer plan, const std::map<uint32_t, SharedRows>& inputs);
+
+    void RecordUploadRewrite(std::string name) { statistics_.upload_rewrite = std::move(name); }
+    [[nodiscard]] QueryStatistics GetStatistics() const;
+
+private:
+    duckdb::ClientContext& context_;
+    const RemoteFragment& fragment_;
+    duckdb::shared_ptr<ConnectionState> connection_state_;
+    uint64_t query_number_;
+    QueryStatistics statistics_;  ///< Of the calls before `result_`.
+    std::unique_ptr<RemoteResult> result_;
+};
+
+}  // namespace splitplan

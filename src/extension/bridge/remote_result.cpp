@@ -1,0 +1,81 @@
+#include "extension/bridge/remote_result.hpp"
+
+#include "base/error.hpp"
+#include "extension/catalog/remote_transaction.hpp"
+#include "extension/catalog/schema_validation.hpp"
+#include "extension/settings.hpp"
+#include "planner/plan_builder.hpp"
+#include "planner/plan_codec.hpp"
+#include "planner/plan_leaves.hpp"
+
+namespace splitplan {
+namespace {
+
+RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
+                         const std::vector<SharedUpload>& uploads) {
+    std::vector<SharedUpload> used_uploads;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            used_uploads.push_back(uploads.at(input->input_id));
+        }
+    });
+    plan.ResolveOperatorTypes();
+    auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);
+    proto::StartQuery start;
+    *start.mutable_snapshot() = RemoteTransaction::Get(context, catalog).GetSnapshotSelector(context);
+    start.set_plan(SerializePlan(plan));
+    *start.mutable_settings() = CapturePlanSettings(context);
+    start.set_max_download_bytes(GetMaxDownloadBytes(context));
+    start.set_local_consumer(fragment.local_reason);
+    return {catalog.GetSession(), std::move(start), std::move(used_uploads), context.interrupted};
+}
+
+}  // namespace
+
+RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment& fragment,
+                           duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads)
+    : context_(context),
+      catalog_name_(fragment.catalog_name),
+      plan_(plan),
+      query_(PrepareQuery(context, fragment, plan, uploads)),
+      catalog_round_trip_count_(RemoteTransaction::Get(context, catalog_name_).TakeRoundTripCount()) {
+    chunk_.Initialize(context, plan.types);
+}
+
+duckdb::DataChunk* RemoteResult::ReadChunk() {
+    while (!decoder_ || !decoder_->ReadChunk(chunk_)) {
+        decoder_.reset();
+        auto batch = ReadBatch();
+        if (!batch) {
+            query_.CheckRowCount(row_count_);
+            return nullptr;
+        }
+        batch_ = std::move(*batch);
+        decoder_.emplace(plan_.types, batch_);
+    }
+    row_count_ += chunk_.size();
+    return &chunk_;
+}
+
+QueryStatistics RemoteResult::GetStatistics() const {
+    QueryStatistics statistics = query_.GetStatistics();
+    statistics.rows_downloaded = row_count_;
+    statistics.round_trip_count += catalog_round_trip_count_;
+    return statistics;
+}
+
+std::optional<std::string> RemoteResult::ReadBatch() {
+    try {
+        return query_.ReadBatch();
+    } catch (const Error& error) {
+        const bool is_outdated =
+            error.GetCode() == ErrorCode::kSchemaChanged || error.GetCode() == ErrorCode::kTableNotFound;
+        if (!is_outdated || row_count_ > 0 || !TryRebindScans(context_, catalog_name_, plan_)) {
+            throw;
+        }
+    }
+    query_.ReplacePlan(SerializePlan(plan_));
+    return query_.ReadBatch();
+}
+
+}  // namespace splitplan

@@ -1,0 +1,41 @@
+// The rows of one remote plan.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <optional>
+
+#include "bridge/batch_codec.hpp"
+#include "extension/client/remote_query.hpp"
+#include "planner/placement/remote_fragment.hpp"
+
+namespace splitplan {
+
+/// Runs a plan on the snapshot of the client's transaction. Nothing is sent before the first ReadChunk, and destruction
+/// cancels the remote work. Not thread-safe.
+class RemoteResult {
+public:
+    /// `plan` is that of `fragment` or derived from it, and must outlive the result. `uploads` is indexed by input_id;
+    /// only those that `plan` reads are sent.
+    RemoteResult(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
+                 const std::vector<SharedUpload>& uploads);
+
+    /// Returns nullptr at the end of the result. The chunk is valid until the next call.
+    duckdb::DataChunk* ReadChunk();
+    [[nodiscard]] QueryStatistics GetStatistics() const;
+
+private:
+    std::optional<std::string> ReadBatch();
+
+    duckdb::ClientContext& context_;
+    std::string catalog_name_;
+    duckdb::LogicalOperator& plan_;
+    RemoteQuery query_;
+    std::string batch_;
+    std::optional<BatchDecoder> decoder_;
+    duckdb::DataChunk chunk_;
+    uint64_t row_count_ = 0;
+    uint64_t catalog_round_trip_count_;
+};
+
+}  // namespace splitplan

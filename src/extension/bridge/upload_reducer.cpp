@@ -1,0 +1,194 @@
+#include "extension/bridge/upload_reducer.hpp"
+
+#include <duckdb/planner/operator/logical_limit.hpp>
+
+#include <algorithm>
+#include <numeric>
+
+#include "extension/catalog/remote_catalog.hpp"
+#include "extension/settings.hpp"
+#include "planner/placement/eager_aggregation.hpp"
+#include "planner/placement/input_join.hpp"
+#include "planner/placement/input_reduction.hpp"
+
+namespace splitplan {
+namespace {
+
+/// An intermediate result is downloaded only if it is this many times smaller than the upload that it saves, or than
+/// the rows that it aggregates.
+constexpr uint64_t kRequiredReduction = 10;
+
+struct ResultSize {
+    uint64_t row_count = 0;
+    uint64_t byte_count = 0;  ///< Uncompressed.
+    uint64_t aggregated_row_count = 0;
+};
+
+/// Returns the bytes of a row apart from its strings' contents, or nullopt if a column is neither fixed-width nor text.
+std::optional<uint64_t> GetRowWidth(duckdb::LogicalOperator& plan) {
+    plan.ResolveOperatorTypes();
+    uint64_t width = 0;
+    for (const auto& type : plan.types) {
+        const bool is_text = type.id() == duckdb::LogicalTypeId::VARCHAR;
+        if (!is_text && !duckdb::TypeIsConstantSize(type.InternalType())) {
+            return std::nullopt;
+        }
+        width += is_text ? sizeof(uint32_t) : duckdb::GetTypeIdSize(type.InternalType());
+    }
+    return width;
+}
+
+/// Reduces one input.
+class UploadReducer {
+public:
+    UploadReducer(duckdb::ClientContext& context, const RemoteFragment& fragment, FragmentRunner& runner,
+                  std::vector<SharedUpload>& uploads, uint32_t input_id)
+        : context_(context), fragment_(fragment), runner_(runner), uploads_(uploads), input_id_(input_id) {}
+
+    SharedRows ReduceUpload() {
+        if (IsLarge(input_id_)) {
+            RemoveDuplicates();
+        }
+        if (IsLarge(input_id_)) {
+            RemoveUnmatchedRows();
+        }
+        return IsLarge(input_id_) ? AggregateEagerly() : nullptr;
+    }
+
+private:
+    [[nodiscard]] uint64_t GetUploadBytes() const { return uploads_[input_id_]->description.byte_count(); }
+
+    /// An upload that the cluster already has costs nothing.
+    [[nodiscard]] bool IsLarge(uint32_t input_id) const {
+        const auto& description = uploads_[input_id]->description;
+        return description.byte_count() > GetLargeUploadBytes(context_) &&
+               !RemoteCatalog::Get(context_, fragment_.catalog_name).GetSession()->WasUploaded(description.digest());
+    }
+
+    SharedRows DecodeRows() {
+        duckdb::vector<duckdb::LogicalType> types;
+        for (const auto& column : fragment_.uploads[input_id_]) {
+            types.push_back(column.GetRemoteType());
+        }
+        return DecodeUpload(context_, *uploads_[input_id_], types);
+    }
+
+    void ReplaceUploadIfSmaller(const duckdb::ColumnDataCollection& rows, const std::string& rewrite_name) {
+        auto upload = EncodeRows(context_, input_id_, rows);
+        if (upload->description.byte_count() < GetUploadBytes()) {
+            uploads_[input_id_] = std::move(upload);
+            runner_.RecordUploadRewrite(rewrite_name);
+        }
+    }
+
+    /// Measures the result of `plan` in the cluster. `row_weight` is the number of rows that a result row stands for.
+    ResultSize MeasureResult(OperatorPointer plan, uint64_t row_width, ExpressionPointer row_weight,
+                             const std::vector<SharedUpload>& uploads) {
+        auto totals = MakeExpressionList(BindAggregateCall(context_, "count_star", {}),
+                                         BindAggregateCall(context_, "sum", MakeExpressionList(std::move(row_weight))));
+        for (auto& column : MakeOutputReferences(*plan)) {
+            if (column->return_type.id() == duckdb::LogicalTypeId::VARCHAR) {
+                auto length = BindScalarCall(context_, "strlen", MakeExpressionList(std::move(column)));
+                totals.push_back(BindAggregateCall(context_, "sum", MakeExpressionList(std::move(length))));
+            }
+        }
+        TableIndexAllocator indexes(*plan);
+        const auto measurement = MakeDistinct(indexes, {}, std::move(plan));
+        measurement->expressions = std::move(totals);
+
+        const auto result = runner_.RunRemotePlan(*measurement, uploads);
+        const auto rows = result->GetRows();
+        const auto get_total = [&](size_t column_index) {
+            const auto value = rows.GetValue(column_index, 0);
+            return value.IsNull() ? 0 : value.GetValue<uint64_t>();
+        };
+        ResultSize size{
+            .row_count = get_total(0), .byte_count = get_total(0) * row_width, .aggregated_row_count = get_total(1)};
+        for (size_t column_index = 2; column_index < result->ColumnCount(); ++column_index) {
+            size.byte_count += get_total(column_index);
+        }
+        return size;
+    }
+
+    void RemoveDuplicates() {
+        if (auto plan = PlanDeduplication(context_, *fragment_.plan, input_id_)) {
+            ReplaceUploadIfSmaller(*runner_.RunLocalPlan(std::move(plan), {{input_id_, DecodeRows()}}),
+                                   "distinct_keys");
+        }
+    }
+
+    void RemoveUnmatchedRows() {
+        auto plans = PlanReverseReduction(context_, *fragment_.plan, input_id_);
+        const auto row_width = plans ? GetRowWidth(*plans->remote_keys) : std::nullopt;
+        if (!plans || !row_width) {
+            return;
+        }
+        // The limit ends the measurement early if the remote side is too large.
+        const uint64_t max_bytes = GetUploadBytes() / kRequiredReduction;
+        auto limit = duckdb::make_uniq<duckdb::LogicalLimit>(
+            duckdb::BoundLimitNode::ConstantValue(static_cast<int64_t>(max_bytes / *row_width) + 1),
+            duckdb::BoundLimitNode());
+        limit->AddChild(CopyPlan(context_, *plans->remote_keys));
+        if (MeasureResult(std::move(limit), *row_width, MakeConstant(1), uploads_).byte_count >= max_bytes) {
+            return;
+        }
+        const auto keys = runner_.RunRemotePlan(*plans->remote_keys, uploads_);
+        const auto rows = runner_.RunLocalPlan(std::move(plans->matching_rows),
+                                               {{input_id_, DecodeRows()}, {kDownloadedInputId, keys}});
+        ReplaceUploadIfSmaller(*rows, "reverse_reduction");
+    }
+
+    SharedRows AggregateEagerly() {
+        auto plans = PlanEagerAggregation(context_, *fragment_.plan, input_id_);
+        const auto row_width = plans ? GetRowWidth(*plans->partial_aggregates) : std::nullopt;
+        if (!plans || !row_width) {
+            return nullptr;
+        }
+        const auto rows = DecodeRows();
+        auto uploads = uploads_;
+        uploads[input_id_] = EncodeRows(context_, input_id_,
+                                        *runner_.RunLocalPlan(std::move(plans->distinct_keys), {{input_id_, rows}}));
+        // If the measurement rejects the rewrite, the keys were uploaded in vain.
+        const uint64_t key_bytes = uploads[input_id_]->description.byte_count();
+        if (key_bytes + std::max(key_bytes, GetLargeUploadBytes(context_)) >= GetUploadBytes()) {
+            return nullptr;
+        }
+
+        auto& partial = *plans->partial_aggregates;
+        const auto size = MeasureResult(CopyPlan(context_, partial), *row_width,
+                                        std::move(MakeOutputReferences(partial).back()), uploads);
+        const uint64_t saved_bytes = GetUploadBytes() - key_bytes;
+        const bool is_condensed = size.row_count * kRequiredReduction < size.aggregated_row_count;
+        if (size.byte_count * (is_condensed ? 1 : kRequiredReduction) >= saved_bytes) {
+            return nullptr;
+        }
+        runner_.RecordUploadRewrite("eager_aggregation");
+        return runner_.RunLocalPlan(std::move(plans->result),
+                                    {{input_id_, rows}, {kDownloadedInputId, runner_.RunRemotePlan(partial, uploads)}});
+    }
+
+    duckdb::ClientContext& context_;
+    const RemoteFragment& fragment_;
+    FragmentRunner& runner_;
+    std::vector<SharedUpload>& uploads_;
+    uint32_t input_id_;
+};
+
+}  // namespace
+
+SharedRows ReduceLargeUploads(duckdb::ClientContext& context, const RemoteFragment& fragment, FragmentRunner& runner,
+                              std::vector<SharedUpload>& uploads) {
+    // Measuring for one input can upload the others, so the largest goes first.
+    std::vector<uint32_t> input_ids(uploads.size());
+    std::iota(input_ids.begin(), input_ids.end(), 0);
+    std::ranges::sort(input_ids, std::greater(),
+                      [&](uint32_t input_id) { return uploads[input_id]->description.byte_count(); });
+    for (const uint32_t input_id : input_ids) {
+        if (auto result = UploadReducer(context, fragment, runner, uploads, input_id).ReduceUpload()) {
+            return result;
+        }
+    }
+    return nullptr;
+}
+
+}  // namespace splitplan

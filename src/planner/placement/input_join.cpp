@@ -1,0 +1,70 @@
+#include "planner/placement/input_join.hpp"
+
+#include <duckdb/planner/operator/logical_order.hpp>
+
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+
+bool InputJoin::PreservesInputRows() const { return staging::PreservesUnmatchedRows(join->join_type, input_side); }
+
+bool InputJoin::PreservesRemoteRows() const { return staging::PreservesUnmatchedRows(join->join_type, 1 - input_side); }
+
+ExpressionList InputJoin::CopyKeys(size_t side) const {
+    ExpressionList keys;
+    for (auto& condition : join->conditions) {
+        if (condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL) {
+            keys.push_back(staging::GetOperand(condition, side)->Copy());
+        }
+    }
+    return keys;
+}
+
+std::optional<InputJoin> FindInputJoin(duckdb::LogicalOperator& plan, uint32_t input_id) {
+    std::optional<InputJoin> match;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (node.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
+            return;
+        }
+        for (const size_t side : {staging::kLeftSide, staging::kRightSide}) {
+            const auto* input = dynamic_cast<LogicalInput*>(node.children[side].get());
+            if (input != nullptr && input->input_id == input_id) {
+                match = {.join = &node.Cast<duckdb::LogicalComparisonJoin>(), .input_side = side};
+            }
+        }
+    });
+    return match;
+}
+
+OperatorPointer MakeDistinct(TableIndexAllocator& indexes, ExpressionList keys, OperatorPointer child) {
+    const auto group_index = indexes.AllocateIndex();
+    auto grouping = MakeGrouping(group_index, indexes.AllocateIndex(), std::move(keys));
+    grouping->AddChild(std::move(child));
+    return grouping;
+}
+
+OperatorPointer MakeSort(OperatorPointer child) {
+    duckdb::vector<duckdb::BoundOrderByNode> orders;
+    for (auto& column : MakeOutputReferences(*child)) {
+        orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, std::move(column));
+    }
+    auto sort = duckdb::make_uniq<duckdb::LogicalOrder>(std::move(orders));
+    sort->AddChild(std::move(child));
+    return sort;
+}
+
+OperatorPointer MakeKeyJoin(duckdb::JoinType type, duckdb::ExpressionType comparison, OperatorPointer left,
+                            ExpressionList left_keys, OperatorPointer right, ExpressionList right_keys) {
+    auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(type);
+    for (size_t index = 0; index < std::min(left_keys.size(), right_keys.size()); ++index) {
+        auto& condition = join->conditions.emplace_back();
+        condition.left = std::move(left_keys[index]);
+        condition.right = std::move(right_keys[index]);
+        condition.comparison = comparison;
+    }
+    join->AddChild(std::move(left));
+    join->AddChild(std::move(right));
+    return join;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,46 @@
+#include "planner/placement/input_reduction.hpp"
+
+#include "planner/determinism.hpp"
+#include "planner/placement/input_join.hpp"
+
+namespace splitplan {
+
+OperatorPointer PlanDeduplication(duckdb::ClientContext& context, duckdb::LogicalOperator& plan, uint32_t input_id) {
+    using enum duckdb::JoinType;
+    const auto match = FindInputJoin(plan, input_id);
+    if (!match) {
+        return nullptr;
+    }
+    const auto type = match->join->join_type;
+    const bool is_only_tested = match->input_side == 0 ? type == RIGHT_SEMI || type == RIGHT_ANTI
+                                                       : type == SEMI || type == ANTI || type == MARK;
+    if (!is_only_tested) {
+        return nullptr;
+    }
+    TableIndexAllocator indexes(plan);
+    auto& input = match->GetInput();
+    return MakeSort(MakeDistinct(indexes, MakeOutputReferences(input), CopyPlan(context, input)));
+}
+
+std::optional<ReverseReduction> PlanReverseReduction(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
+                                                     uint32_t input_id) {
+    const auto match = FindInputJoin(plan, input_id);
+    // The result of a mark join also depends on whether the input is empty or has a NULL key.
+    if (!match || match->PreservesInputRows() || match->join->join_type == duckdb::JoinType::MARK) {
+        return std::nullopt;
+    }
+    TableIndexAllocator indexes(plan);
+    ReverseReduction reduction;
+    reduction.remote_keys = MakeProjection(indexes.AllocateIndex(), match->CopyKeys(1 - match->input_side),
+                                           CopyPlan(context, match->GetRemoteSide()));
+    if (reduction.remote_keys->expressions.empty() || !IsDeterministic(*reduction.remote_keys)) {
+        return std::nullopt;
+    }
+    reduction.matching_rows = MakeSort(
+        MakeKeyJoin(duckdb::JoinType::SEMI, duckdb::ExpressionType::COMPARE_EQUAL, CopyPlan(context, match->GetInput()),
+                    match->CopyKeys(match->input_side), MakeInputForSubtree(*reduction.remote_keys, kDownloadedInputId),
+                    MakeOutputReferences(*reduction.remote_keys)));
+    return reduction;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,211 @@
+#include "planner/placement/local_expressions.hpp"
+
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_join.hpp>
+
+#include <algorithm>
+#include <map>
+
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/opaque_ids.hpp"
+#include "planner/placement/projection_map.hpp"
+#include "planner/placement/subexpressions.hpp"
+#include "planner/plan_leaves.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ColumnBinding;
+using duckdb::Expression;
+using duckdb::ExpressionType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+bool IsInfallibleCast(const duckdb::BoundCastExpression& cast) {
+    const auto& source = cast.child->return_type;
+    const auto& target = cast.return_type;
+    return cast.try_cast || target == duckdb::LogicalType::VARCHAR ||
+           (source.IsNumeric() && target == duckdb::LogicalType::DOUBLE) ||
+           (source.IsIntegral() && target.IsIntegral() && target.IsSigned() &&
+            duckdb::GetTypeIdSize(target.InternalType()) > duckdb::GetTypeIdSize(source.InternalType()));
+}
+
+bool IsMovable(Expression& expression) {
+    bool can_fail = expression.CanThrow();
+    // Ids suffice for NULL tests and defaults, and a cast reveals as much as its operand.
+    bool hides_operands = false;
+    ForEachSubexpression(expression, [&](Expression& node) {
+        if (node.type == ExpressionType::OPERATOR_CAST) {
+            can_fail = can_fail || !IsInfallibleCast(node.Cast<duckdb::BoundCastExpression>());
+        } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) && !MatchColumnWithDefault(node)) {
+            hides_operands = true;
+            can_fail = can_fail || node.CanThrow();
+        }
+    });
+    return hides_operands && !can_fail && !expression.IsVolatile();
+}
+
+bool PadsWithNulls(LogicalOperator& node, size_t child_index) {
+    const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node);
+    return join != nullptr && staging::PreservesUnmatchedRows(join->join_type, 1 - child_index);
+}
+
+class ExpressionMover {
+public:
+    ExpressionMover(duckdb::Binder& binder, RemoteFragment& fragment, duckdb::vector<OperatorPointer>& local_inputs)
+        : binder_(binder), fragment_(fragment), local_inputs_(local_inputs) {}
+
+    void VisitOperator(LogicalOperator& node) {
+        for (auto& child : node.children) {
+            VisitOperator(*child);
+        }
+        if (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY ||
+            node.type == LOGICAL_FILTER) {
+            duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+                node, [&](ExpressionPointer* expression) { MoveSubexpressions(node, *expression); });
+        }
+    }
+
+private:
+    /// Moves the largest subexpressions that can be moved. The output columns of `node` are unchanged.
+    void MoveSubexpressions(LogicalOperator& node, ExpressionPointer& expression) {
+        if (!expression->IsAggregate() && IsMovable(*expression)) {
+            const auto output_bindings = node.GetColumnBindings();
+            if (const auto binding = AddColumn(*node.children[0], *expression)) {
+                auto reference = MakeColumnReference(expression->return_type, *binding);
+                reference->alias = expression->GetName();
+                expression = std::move(reference);
+                if (auto* map = FindProjectionMap(node, 0)) {
+                    *map = MakeProjectionMap(node.children[0]->GetColumnBindings(), output_bindings);
+                }
+                return;
+            }
+        }
+        duckdb::ExpressionIterator::EnumerateChildren(
+            *expression, [&](ExpressionPointer& child) { MoveSubexpressions(node, child); });
+    }
+
+    /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt,
+    /// and changes nothing, if no local input can compute it.
+    std::optional<ColumnBinding> AddColumn(LogicalOperator& node, const Expression& expression) {
+        switch (node.type) {
+            case LOGICAL_EXTENSION_OPERATOR: {
+                auto* input = dynamic_cast<LogicalInput*>(&node);
+                return input != nullptr ? std::optional(AddInputColumn(*input, expression)) : std::nullopt;
+            }
+            case LOGICAL_PROJECTION:
+                return AddDefinition(node, node.expressions, expression);
+            case LOGICAL_AGGREGATE_AND_GROUP_BY:
+                return AddGroup(node.Cast<duckdb::LogicalAggregate>(), expression);
+            case LOGICAL_ANY_JOIN:
+            case LOGICAL_ASOF_JOIN:
+            case LOGICAL_COMPARISON_JOIN:
+            case LOGICAL_CROSS_PRODUCT:
+            case LOGICAL_DELIM_JOIN:
+            case LOGICAL_FILTER:
+            case LOGICAL_LIMIT:
+            case LOGICAL_ORDER_BY:
+            case LOGICAL_TOP_N:
+            case LOGICAL_UNNEST:
+            case LOGICAL_WINDOW:
+                return AddPassedColumn(node, expression);
+            default:
+                return std::nullopt;
+        }
+    }
+
+    ColumnBinding AddInputColumn(LogicalInput& input, const Expression& expression) {
+        auto& local_input = local_inputs_[input.input_id];
+        if (!projection_indexes_.contains(input.input_id)) {
+            const auto table_index = projection_indexes_[input.input_id] = binder_.GenerateTableIndex();
+            auto columns = MakeOutputReferences(*local_input);
+            local_input = MakeProjection(table_index, std::move(columns), std::move(local_input));
+        }
+        input.bindings.emplace_back(projection_indexes_[input.input_id], local_input->expressions.size());
+        input.column_types.push_back(expression.return_type);
+        local_input->expressions.push_back(expression.Copy());
+        fragment_.uploads[input.input_id].push_back({.name = expression.ToString(), .type = expression.return_type});
+        return input.bindings.back();
+    }
+
+    /// `definitions` are the expressions of the first table index of `node`.
+    std::optional<ColumnBinding> AddDefinition(LogicalOperator& node, ExpressionList& definitions,
+                                               const Expression& expression) {
+        auto inlined = InlineDefinitions(expression, definitions);
+        auto& child = *node.children[0];
+        const auto binding = ReadsOnly(*inlined, child.GetColumnBindings()) && IsMovable(*inlined)
+                                 ? AddColumn(child, *inlined)
+                                 : std::nullopt;
+        if (!binding) {
+            return std::nullopt;
+        }
+        definitions.push_back(MakeColumnReference(expression.return_type, *binding));
+        return ColumnBinding(node.GetTableIndex()[0], definitions.size() - 1);
+    }
+
+    /// A function of the group keys can be a further key, provided that equal keys are identical.
+    std::optional<ColumnBinding> AddGroup(duckdb::LogicalAggregate& aggregate, const Expression& expression) {
+        BindingList keys;
+        for (size_t index = 0; index < aggregate.groups.size(); ++index) {
+            if (HasBinaryEquality(aggregate.groups[index]->return_type)) {
+                keys.emplace_back(aggregate.group_index, index);
+            }
+        }
+        if (aggregate.grouping_sets.size() > 1 || !ReadsOnly(expression, keys)) {
+            return std::nullopt;
+        }
+        const auto binding = AddDefinition(aggregate, aggregate.groups, expression);
+        if (binding && !aggregate.grouping_sets.empty()) {
+            aggregate.grouping_sets[0].insert(binding->column_index);
+        }
+        return binding;
+    }
+
+    std::optional<ColumnBinding> AddPassedColumn(LogicalOperator& node, const Expression& expression) {
+        for (size_t index = 0; index < node.children.size(); ++index) {
+            auto& child = *node.children[index];
+            const auto child_bindings = child.GetColumnBindings();
+            if (!ReadsOnly(expression, child_bindings) || (PadsWithNulls(node, index) && !IsNullForNulls(expression))) {
+                continue;
+            }
+            const auto binding = AddColumn(child, expression);
+            auto* map = FindProjectionMap(node, index);
+            if (binding && map != nullptr && !map->empty()) {
+                auto selected = LogicalOperator::MapBindings(child_bindings, *map);
+                selected.push_back(*binding);
+                *map = MakeProjectionMap(child.GetColumnBindings(), selected);
+            }
+            return binding;
+        }
+        return std::nullopt;
+    }
+
+    [[nodiscard]] bool IsNullForNulls(const Expression& expression) const {
+        const auto constant = ReplaceReferences(expression, [](const duckdb::BoundColumnRefExpression& reference) {
+            return MakeConstant(duckdb::Value(reference.return_type));
+        });
+        duckdb::Value result;
+        return duckdb::ExpressionExecutor::TryEvaluateScalar(binder_.context, *constant, result) && result.IsNull();
+    }
+
+    duckdb::Binder& binder_;
+    RemoteFragment& fragment_;
+    duckdb::vector<OperatorPointer>& local_inputs_;
+    /// The table index of the projection that computes the new columns, by input_id.
+    std::map<uint32_t, duckdb::idx_t> projection_indexes_;
+};
+
+}  // namespace
+
+void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
+                               duckdb::vector<OperatorPointer>& local_inputs) {
+    if (!local_inputs.empty()) {
+        ExpressionMover(binder, fragment, local_inputs).VisitOperator(*fragment.plan);
+    }
+}
+
+}  // namespace splitplan

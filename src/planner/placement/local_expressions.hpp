@@ -1,0 +1,17 @@
+// Evaluates expressions that read only one local input before the upload, so that their operands stay on the client.
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+
+#include "planner/placement/remote_fragment.hpp"
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+/// Moves expressions such as `upper(p.label)` from the projections, aggregates and filters of `fragment` into new
+/// columns of `local_inputs`. An expression that can fail is not moved, because it would also see the rows that a join
+/// drops.
+void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
+                               duckdb::vector<OperatorPointer>& local_inputs);
+
+}  // namespace splitplan
