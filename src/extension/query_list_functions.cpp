@@ -63,8 +63,8 @@ void RegisterQueryListFunctions(duckdb::ExtensionLoader& loader) {
                                              {"bytes_downloaded", LogicalType::BIGINT},
                                              {"coordinator", LogicalType::VARCHAR}},
                                             ListQueries));
-    loader.RegisterFunction(
-        MakeRowFunction("splitplan_cancel", {LogicalType::VARCHAR}, {{"was_running", LogicalType::BOOLEAN}}, CancelQuery));
+    loader.RegisterFunction(MakeRowFunction("splitplan_cancel", {LogicalType::VARCHAR},
+                                            {{"was_running", LogicalType::BOOLEAN}}, CancelQuery));
 }
 
 }  // namespace splitplan

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <duckdb/catalog/catalog.hpp>
+#include <duckdb/planner/logical_operator.hpp>
 
 #include <atomic>
 #include <memory>
@@ -52,6 +53,11 @@ public:
                                          duckdb::LogicalInsert& node,
                                          duckdb::optional_ptr<duckdb::PhysicalOperator> plan) override {
         RefuseWrite(*this, "INSERT");
+    }
+    duckdb::unique_ptr<duckdb::LogicalOperator> BindCreateIndex(
+        duckdb::Binder& binder, duckdb::CreateStatement& statement, duckdb::TableCatalogEntry& table,
+        duckdb::unique_ptr<duckdb::LogicalOperator> plan) override {
+        RefuseWrite(*this, "CREATE INDEX");
     }
     using Catalog::PlanDelete;
     duckdb::PhysicalOperator& PlanDelete(duckdb::ClientContext& context, duckdb::PhysicalPlanGenerator& planner,

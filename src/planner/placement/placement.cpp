@@ -1,5 +1,6 @@
 #include "planner/placement/placement.hpp"
 
+#include <duckdb/planner/operator/logical_column_data_get.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
@@ -19,6 +20,21 @@ namespace splitplan {
 namespace {
 
 using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
+
+/// DuckDB rewrites an IN list into a mark join whose result has the same binding as the list. Gives the list its own.
+void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node);
+        auto* list = join != nullptr && join->join_type == duckdb::JoinType::MARK
+                         ? dynamic_cast<duckdb::LogicalColumnDataGet*>(join->children[1].get())
+                         : nullptr;
+        if (list != nullptr && list->table_index == join->mark_index) {
+            const auto bindings = list->GetColumnBindings();
+            list->table_index = binder.GenerateTableIndex();
+            ReplaceBindings(node, bindings, list->GetColumnBindings());
+        }
+    });
+}
 
 /// Cuts a plan wherever an operator's site differs from its parent's.
 class PlanCutter {
@@ -122,6 +138,7 @@ void HideLocalStatistics(duckdb::LogicalOperator& plan) {
 }
 
 void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& make_bridge) {
+    SeparateInListBindings(binder, *plan);
     PullUpClientFunctions(binder.context, plan);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();

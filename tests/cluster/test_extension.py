@@ -1,0 +1,199 @@
+"""The extension's session behavior: ATTACH, snapshots, schema changes, round trips, cancellation and failover."""
+
+import subprocess
+import threading
+
+import duckdb
+import pytest
+
+from harness.cluster import EXTENSION_PATH, connect_warehouse, get_last_query, wait_until
+from harness.proxy import CountingProxy
+
+ROWS_SQL = "SELECT i AS id, i % 10 AS bucket, 'row-' || i AS name FROM range(100) r(i)"
+
+
+@pytest.fixture
+def table(cluster, request):
+    """A new remote table with 100 rows, created before any client of the test attaches."""
+    name = f"t{abs(hash(request.node.name))}"
+    cluster.load_query(name, ROWS_SQL, "--create")
+    return name
+
+
+@pytest.fixture(scope="module")
+def large_table(cluster):
+    cluster.load_query("large", "SELECT i AS id, md5(i::VARCHAR) AS code FROM range(3000000) r(i)", "--create")
+    return "large"
+
+
+def count_rows(connection, table, at_clause=""):
+    return connection.execute(f"SELECT count(*) FROM wh.{table} {at_clause}").fetchall()[0][0]
+
+
+def test_stock_shell_attaches_through_the_environment(cluster, table):
+    sql = f"""LOAD '{EXTENSION_PATH}'; ATTACH 'splitplan:' AS wh; USE wh;
+              SELECT sum(id) FROM {table} JOIN range(4) r(id) USING (id);
+              SELECT name FROM (SHOW TABLES) WHERE name = '{table}'"""
+    command = ["duckdb", "-unsigned", "-csv", "-noheader", "-c", sql]
+    output = subprocess.check_output(command, env=cluster.get_environment(), text=True)
+    assert output.split() == ["6", table]
+
+
+@pytest.mark.parametrize(
+    ("sql", "code"),
+    [
+        ("ATTACH 'splitplan:{endpoint}' AS other (TOKEN 'wrong')", "UNAUTHENTICATED"),
+        ("ATTACH 'splitplan:{endpoint}' AS other (PASSWORD 'x')", "INVALID_ARGUMENT"),
+        ("FROM splitplan_snapshots('memory')", "INVALID_ARGUMENT"),
+        ("SET splitplan_upload_policy = 'none'", "INVALID_ARGUMENT"),
+        ("SET splitplan_max_download_bytes = NULL", "INVALID_ARGUMENT"),
+        ("FROM wh.{table} AT (VERSION => -1)", "INVALID_ARGUMENT"),
+        ("FROM wh.{table} AT (TIMESTAMP => now())", "INVALID_ARGUMENT"),
+        ("FROM wh.{table} AT (VERSION => 1000000)", "SNAPSHOT_NOT_FOUND"),
+        ("FROM splitplan_scan()", "UNSUPPORTED"),
+        ("PRAGMA disable_optimizer; FROM wh.{table}", "UNSUPPORTED"),
+        ("INSERT INTO wh.{table} FROM wh.{table}", "UNSUPPORTED"),
+        ("UPDATE wh.{table} SET id = 1", "UNSUPPORTED"),
+        ("DELETE FROM wh.{table}", "UNSUPPORTED"),
+        ("DROP TABLE wh.{table}", "UNSUPPORTED"),
+        ("ALTER TABLE wh.{table} ADD COLUMN extra INTEGER", "UNSUPPORTED"),
+        ("CREATE INDEX by_id ON wh.{table} (id)", "UNSUPPORTED"),
+        ("CREATE TABLE wh.other AS SELECT 1", "UNSUPPORTED"),
+        ("CREATE VIEW wh.other AS SELECT 1", "UNSUPPORTED"),
+        ("CREATE SCHEMA wh.other", "UNSUPPORTED"),
+    ],
+)
+def test_refused_statement_leaves_the_session_usable(cluster, large_table, client, sql, code):
+    with pytest.raises(duckdb.Error, match=code):
+        client.execute(sql.format(endpoint=cluster.endpoint, table=large_table)).fetchall()
+    client.execute("PRAGMA enable_optimizer")
+    assert count_rows(client, large_table) == 3000000
+
+
+def test_warm_query_takes_one_round_trip_and_omits_its_upload(table, client, tmp_path):
+    client.execute(f"COPY (SELECT hash(i) % 1000000 AS id FROM range(1000000) r(i)) TO '{tmp_path}/keys.csv'")
+    statistics = []
+    for _ in range(3):
+        client.execute(f"SELECT sum(bucket) FROM wh.{table} JOIN '{tmp_path}/keys.csv' USING (id)").fetchall()
+        statistics.append(get_last_query(client))
+    assert [entry["round_trip_count"] for entry in statistics] == [1, 1, 1]
+    assert [entry["bytes_uploaded"] < 4096 for entry in statistics] == [False, True, True]
+
+
+def test_transaction_reads_one_snapshot(cluster, table, client):
+    client.execute("BEGIN")
+    assert count_rows(client, table) == 100
+    snapshot_id = cluster.load_query(table, ROWS_SQL)["snapshot_id"]
+    cluster.run_command("table", "add-column", table, "extra", "INTEGER")
+    assert len(client.execute(f"FROM wh.{table}").fetchall()) == 100
+    assert len(client.description) == 3
+    assert get_last_query(client)["snapshot_id"] < snapshot_id
+    client.execute("COMMIT")
+    assert count_rows(client, table) == 200
+
+
+def test_prepared_statement_pins_each_execution(cluster, table, client):
+    client.execute(f"PREPARE row_count AS SELECT count(*) FROM wh.{table}")
+    assert client.execute("EXECUTE row_count").fetchall() == [(100,)]
+    cluster.load_query(table, ROWS_SQL)
+    cluster.run_command("table", "add-column", table, "extra", "INTEGER")
+    assert client.execute("EXECUTE row_count").fetchall() == [(200,)]
+
+
+def test_time_travel_to_listed_snapshots(cluster, table, client):
+    cluster.load_query(table, ROWS_SQL, "--batch-id", table)
+    sql = "SELECT snapshot_id, added_row_count FROM splitplan_snapshots('wh') WHERE batch_id = ?"
+    ((snapshot_id, added_row_count),) = client.execute(sql, [table]).fetchall()
+    assert added_row_count == 100
+    assert count_rows(client, table, f"AT (VERSION => {snapshot_id - 1})") == 100
+    difference = f"FROM wh.{table} EXCEPT ALL FROM wh.{table} AT (VERSION => {snapshot_id - 1})"
+    assert len(client.execute(difference).fetchall()) == 100
+
+
+@pytest.mark.parametrize("method", ["execute", "sql"])
+@pytest.mark.parametrize(
+    ("sql", "expected_row"),
+    [
+        ("SELECT * FROM wh.{} WHERE id = 1", (1, 1, "row-1", None)),
+        ("SELECT extra FROM wh.{} WHERE id = 1", (None,)),
+        ("SELECT name FROM wh.{} WHERE id = 1", ("row-1",)),
+        ("SELECT count(*) FROM (DESCRIBE wh.{})", (4,)),
+    ],
+)
+def test_statement_is_rebound_after_add_column(cluster, table, client, method, sql, expected_row):
+    cluster.run_command("table", "add-column", table, "extra", "INTEGER")
+    assert getattr(client, method)(sql.format(table)).fetchall() == [expected_row]
+
+
+def test_plan_is_never_run_on_a_schema_that_changes_its_meaning(cluster, table, client):
+    cluster.run_command("table", "add-column", table, "extra", "INTEGER")
+    sql = f"SELECT * EXCLUDE (name) FROM wh.{table} WHERE id = 1"
+    with pytest.raises(duckdb.Error, match="SCHEMA_CHANGED"):
+        client.execute(sql).fetchall()
+    assert client.execute(sql).fetchall() == [(1, 1, None)]
+
+
+def test_created_replaced_and_dropped_tables(cluster, client):
+    cluster.load_query("replaced", ROWS_SQL, "--create")
+    assert count_rows(client, "REPLACED") == 100
+    cluster.run_command("table", "drop", "replaced")
+    cluster.load_query("replaced", f"{ROWS_SQL} LIMIT 7", "--create")
+    assert count_rows(client, "replaced") == 7
+    cluster.run_command("table", "drop", "replaced")
+    with pytest.raises(duckdb.Error, match="replaced"):
+        count_rows(client, "replaced")
+    with pytest.raises(duckdb.CatalogException):
+        count_rows(client, "replaced")
+
+
+def test_join_of_two_attached_warehouses(cluster, table, client):
+    client.execute(f"ATTACH 'splitplan:{cluster.endpoint}' AS other (TOKEN '{cluster.token}')")
+    sql = f"SELECT count(*), max(b.name) FROM wh.{table} a JOIN other.{table} b USING (bucket)"
+    assert client.execute(sql).fetchall() == [(1000, "row-99")]
+    client.execute("DETACH other")
+
+
+def test_result_streams_with_backpressure(large_table, client):
+    assert len(client.execute(f"SELECT code FROM wh.{large_table}").fetchmany(10)) == 10
+    assert 0 < get_last_query(client)["rows_downloaded"] < 1000000
+
+
+def test_interrupt_cancels_a_running_query(cluster, large_table):
+    with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
+
+        def interrupt_after_upload():
+            wait_until(lambda: proxy.bytes_uploaded > 100000)
+            connection.interrupt()
+
+        thread = threading.Thread(target=interrupt_after_upload)
+        thread.start()
+        with pytest.raises(duckdb.InterruptException):
+            connection.execute(
+                f"SELECT max(hash(id, h)) FROM wh.{large_table}, (SELECT hash(range) h FROM range(99999))"
+            )
+        thread.join()
+        assert count_rows(connection, large_table) == 3000000
+
+
+def test_query_restarts_after_its_connection_fails(cluster, large_table):
+    keys = "SELECT (hash(range) >> 1)::BIGINT * (range > 0)::INTEGER AS id FROM range(1500000)"
+    with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
+
+        def drop_during_upload():
+            while proxy.bytes_uploaded < 100000:
+                pass
+            proxy.drop_connections()
+
+        threading.Thread(target=drop_during_upload, daemon=True).start()
+        assert connection.execute(f"SELECT id FROM wh.{large_table} JOIN ({keys}) USING (id)").fetchall() == [(0,)]
+        assert get_last_query(connection)["retry_count"] >= 1
+
+
+def test_sorted_result_resumes_after_its_connection_fails(cluster, large_table):
+    with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
+        rows = connection.execute(f"SELECT code FROM wh.{large_table} ORDER BY code").fetchmany(10)
+        proxy.drop_connections()
+        rows += connection.fetchall()
+        assert get_last_query(connection)["retry_count"] >= 1
+    assert len(set(rows)) == len(rows) == 3000000
+    assert rows == sorted(rows)
