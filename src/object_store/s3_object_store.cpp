@@ -34,7 +34,8 @@ using Aws::S3::S3Errors;
 
 constexpr auto kRetryTimeout = 15s;
 constexpr auto kMaxBackoff = 1000ms;
-constexpr size_t kMaxKeysPerDelete = 1000;
+/// S3 allows 1,000, but Garage syncs once per key and would exceed the request timeout.
+constexpr size_t kMaxKeysPerDelete = 100;
 
 /// The cause of a failed attempt, or nullopt after a success.
 using Failure = std::optional<std::string>;
@@ -216,7 +217,7 @@ private:
     /// Invokes `attempt` on successive endpoints until it succeeds. Later calls start at the endpoint that succeeded.
     void CallWithRetries(std::string_view operation, std::string_view key,
                          const std::function<Failure(const S3Client&)>& attempt) {
-        const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
+        std::optional<std::chrono::steady_clock::time_point> deadline;  // Counted from the first failure.
         auto backoff = 10ms;
         for (size_t index = current_index_;; index = (index + 1) % clients_.size()) {
             const Failure failure = attempt(*clients_[index]);
@@ -225,7 +226,9 @@ private:
             }
             size_t expected_index = index;
             current_index_.compare_exchange_strong(expected_index, (index + 1) % clients_.size());
-            if (std::chrono::steady_clock::now() + backoff > deadline) {
+            const auto now = std::chrono::steady_clock::now();
+            deadline = deadline.value_or(now + kRetryTimeout);
+            if (now + backoff > *deadline) {
                 throw Error(ErrorCode::kUnavailable, "{} of {} failed at endpoint={}: {}; check the object store",
                             operation, key, config_.endpoints(static_cast<int>(index)), *failure);
             }

@@ -152,7 +152,8 @@ SnapshotPointer Database::ReadHead() {
         } else if (!state.has_pin) {
             node_pin_.ReplaceLostPin(pin_key);
         } else {
-            if (!head_ || is_catalog_stale_ || GetLogPosition(head_->GetRecord()) != GetLogPosition(*state.head)) {
+            if (!head_ || is_catalog_stale_ ||
+                head_->GetReference().manifest_key() != state.head->snapshot().manifest_key()) {
                 head_ = OpenHead(*state.head);
                 is_catalog_stale_ = false;
             }

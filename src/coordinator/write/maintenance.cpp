@@ -43,7 +43,10 @@ Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& comm
                        GetInterval(config.collection_interval_seconds(), kDefaultCollectionInterval),
                        [this] { RunCollection(); }) {}
 
-Maintenance::~Maintenance() { stop_source_.request_stop(); }
+Maintenance::~Maintenance() {
+    stop_source_.request_stop();
+    committer_.GetDatabase().GetCatalog().GetClient().DisableRetries();
+}
 
 void Maintenance::RunCompaction() {
     if (!election_.TryAcquireLeadership()) {

@@ -22,6 +22,7 @@ class Maintenance {
 public:
     Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const WorkerDirectory& workers,
                 ChannelPool& channels);
+    /// For shutdown: also stops the database from retrying catalog calls.
     ~Maintenance();
 
 private:

@@ -103,7 +103,7 @@ TEST(S3ObjectStoreTest, DeletesInBatchesAndRepeatsPartialFailures) {
     const std::string success = MakeResponse(200, "<DeleteResult></DeleteResult>");
     ScriptedServer server({MakeResponse(200, "<DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>"),
                            success, success});
-    server.CreateClient()->DeleteObjects(std::vector<std::string>(1001, "key"));
+    server.CreateClient()->DeleteObjects(std::vector<std::string>(101, "key"));
     EXPECT_EQ(server.CollectRequests().size(), 3);
 }
 
