@@ -11,76 +11,80 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kWorkerPrefix = "workers/";
-constexpr auto kWorkerLeaseTtl = 6s;
+constexpr auto kNodeLeaseTtl = 6s;
 constexpr auto kPollInterval = 200ms;
+
+std::string GetKeyPrefix(NodeRole role) { return role == NodeRole::kWorker ? "workers/" : "coordinators/"; }
 
 }  // namespace
 
-struct WorkerRegistration::State {
-    State(const proto::CatalogConfig& config, ChannelPool& channels, WorkerDescription description)
-        : client(config, channels), worker(std::move(description)) {}
+struct NodeRegistration::State {
+    State(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription description, NodeRole node_role)
+        : client(config, channels), node(std::move(description)), role(node_role) {}
 
     void EnsureRegistration() {
         if (lease && !lease->HasExpired()) {
             return;
         }
-        proto::WorkerRecord record;
-        record.set_name(worker.name);
-        record.set_address(worker.address);
-        record.set_thread_count(worker.thread_count);
-        record.set_memory_limit_bytes(worker.memory_limit_bytes);
-        auto new_lease = std::make_unique<RenewedLease>(client, kWorkerLeaseTtl);
-        client.PutValue(kWorkerPrefix + worker.name, record.SerializeAsString(), new_lease->GetId());
+        proto::NodeRecord record;
+        record.set_name(node.name);
+        record.set_address(node.address);
+        record.set_thread_count(node.thread_count);
+        record.set_memory_limit_bytes(node.memory_limit_bytes);
+        auto new_lease = std::make_unique<RenewedLease>(client, kNodeLeaseTtl);
+        client.PutValue(GetKeyPrefix(role) + node.name, record.SerializeAsString(), new_lease->GetId());
         lease = std::move(new_lease);
     }
 
     EtcdClient client;
-    WorkerDescription worker;
+    NodeDescription node;
+    NodeRole role;
     std::unique_ptr<RenewedLease> lease;
-    PeriodicTask task{"worker registration", kPollInterval, [this] { EnsureRegistration(); }};
+    PeriodicTask task{"node registration", kPollInterval, [this] { EnsureRegistration(); }};
 };
 
-WorkerRegistration::WorkerRegistration(const proto::CatalogConfig& config, ChannelPool& channels,
-                                       WorkerDescription worker)
-    : state_(std::make_unique<State>(config, channels, std::move(worker))) {
+NodeRegistration::NodeRegistration(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription node,
+                                   NodeRole role)
+    : state_(std::make_unique<State>(config, channels, std::move(node), role)) {
     state_->task.RequestRun();
 }
 
-WorkerRegistration::~WorkerRegistration() { state_->client.DisableRetries(); }
+NodeRegistration::~NodeRegistration() { state_->client.DisableRetries(); }
 
-struct WorkerDirectory::State {
-    State(const proto::CatalogConfig& config, ChannelPool& channels) : client(config, channels) {}
+struct NodeDirectory::State {
+    State(const proto::CatalogConfig& config, ChannelPool& channels, NodeRole node_role)
+        : client(config, channels), role(node_role) {}
 
-    void RefreshWorkers() {
-        auto new_workers = std::make_shared<std::vector<WorkerDescription>>();
-        client.ScanRange(MakePrefixRange(kWorkerPrefix), [&](const etcdserverpb::KeyValue& entry) {
-            if (proto::WorkerRecord record; record.ParseFromString(entry.value())) {
-                new_workers->emplace_back(record.name(), record.address(), record.thread_count(),
-                                          record.memory_limit_bytes());
+    void RefreshNodes() {
+        auto new_nodes = std::make_shared<std::vector<NodeDescription>>();
+        client.ScanRange(MakePrefixRange(GetKeyPrefix(role)), [&](const etcdserverpb::KeyValue& entry) {
+            if (proto::NodeRecord record; record.ParseFromString(entry.value())) {
+                new_nodes->emplace_back(record.name(), record.address(), record.thread_count(),
+                                        record.memory_limit_bytes());
             }
             return true;
         });
         const std::scoped_lock lock(mutex);
-        workers = std::move(new_workers);
+        nodes = std::move(new_nodes);
     }
 
     EtcdClient client;
+    NodeRole role;
     std::mutex mutex;
-    std::shared_ptr<const std::vector<WorkerDescription>> workers = std::make_shared<std::vector<WorkerDescription>>();
-    PeriodicTask task{"worker directory refresh", kPollInterval, [this] { RefreshWorkers(); }};
+    std::shared_ptr<const std::vector<NodeDescription>> nodes = std::make_shared<std::vector<NodeDescription>>();
+    PeriodicTask task{"node directory refresh", kPollInterval, [this] { RefreshNodes(); }};
 };
 
-WorkerDirectory::WorkerDirectory(const proto::CatalogConfig& config, ChannelPool& channels)
-    : state_(std::make_unique<State>(config, channels)) {
+NodeDirectory::NodeDirectory(const proto::CatalogConfig& config, ChannelPool& channels, NodeRole role)
+    : state_(std::make_unique<State>(config, channels, role)) {
     state_->task.RequestRun();
 }
 
-WorkerDirectory::~WorkerDirectory() { state_->client.DisableRetries(); }
+NodeDirectory::~NodeDirectory() { state_->client.DisableRetries(); }
 
-std::shared_ptr<const std::vector<WorkerDescription>> WorkerDirectory::ListWorkers() const {
+std::shared_ptr<const std::vector<NodeDescription>> NodeDirectory::ListNodes() const {
     const std::scoped_lock lock(state_->mutex);
-    return state_->workers;
+    return state_->nodes;
 }
 
 }  // namespace splitplan

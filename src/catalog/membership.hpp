@@ -1,4 +1,4 @@
-// Worker membership, recorded in the catalog under short leases.
+// Node membership, recorded in the catalog under short leases.
 #pragma once
 
 #include <memory>
@@ -10,32 +10,35 @@
 
 namespace splitplan {
 
-struct WorkerDescription {
+enum class NodeRole : uint8_t { kWorker, kCoordinator };
+
+struct NodeDescription {
     std::string name;
     std::string address;
     uint32_t thread_count = 0;
     uint64_t memory_limit_bytes = 0;
 };
 
-/// Keeps a worker registered for this object's lifetime, and registers it again if its lease expires.
-class WorkerRegistration {
+/// Keeps a node registered for this object's lifetime, and registers it again if its lease expires.
+class NodeRegistration {
 public:
-    WorkerRegistration(const proto::CatalogConfig& config, ChannelPool& channels, WorkerDescription worker);
-    ~WorkerRegistration();
+    NodeRegistration(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription node,
+                     NodeRole role = NodeRole::kWorker);
+    ~NodeRegistration();
 
 private:
     struct State;
     std::unique_ptr<State> state_;
 };
 
-/// An eventually consistent view of the registered workers. Thread-safe.
-class WorkerDirectory {
+/// An eventually consistent view of the registered nodes of one role. Thread-safe.
+class NodeDirectory {
 public:
-    WorkerDirectory(const proto::CatalogConfig& config, ChannelPool& channels);
-    ~WorkerDirectory();
+    NodeDirectory(const proto::CatalogConfig& config, ChannelPool& channels, NodeRole role = NodeRole::kWorker);
+    ~NodeDirectory();
 
-    /// Returns the workers sorted by name, without I/O.
-    [[nodiscard]] std::shared_ptr<const std::vector<WorkerDescription>> ListWorkers() const;
+    /// Returns the nodes sorted by name, without I/O.
+    [[nodiscard]] std::shared_ptr<const std::vector<NodeDescription>> ListNodes() const;
 
 private:
     struct State;

@@ -19,8 +19,8 @@ void RunCoordinator(const proto::NodeConfig& config) {
     ChannelPool channels(config.security());
     const auto object_store = CreateS3ObjectStore(config.object_store());
     Database database(config.catalog(), channels, *object_store, config.name());
-    WorkerDirectory worker_directory(config.catalog(), channels);
-    WorkerPool worker_pool([&] { return worker_directory.ListWorkers(); }, channels);
+    NodeDirectory worker_directory(config.catalog(), channels);
+    WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels);
 
     const QueryLimits limits = ReadQueryLimits(config.coordinator());
     const auto spill_directory = std::filesystem::path(config.data_directory()) / "spill";
@@ -31,10 +31,12 @@ void RunCoordinator(const proto::NodeConfig& config) {
                                  .worker_pool = worker_pool,
                                  .uploads = upload_service,
                                  .result_storage = {spill_directory, kResultMemoryBytes}};
-    QueryService query_service(environment);
+    QueryRegistryService registry_service(config, environment.registry, channels);
+    QueryService query_service(environment, registry_service);
     const auto write_service = CreateWriteService(config, database, *object_store, worker_directory, channels);
 
-    const auto internal_server = StartInternalServer(config.internal_address(), config.security(), {&upload_service});
+    const auto internal_server =
+        StartInternalServer(config.internal_address(), config.security(), {&upload_service, &registry_service});
     const auto client_server = StartClientServer(config.coordinator().client_address(), config.security(),
                                                  {&query_service, write_service.get()});
     spdlog::info("coordinator is serving: client_address={}", config.coordinator().client_address());

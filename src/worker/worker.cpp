@@ -36,11 +36,11 @@ void RunWorker(const proto::NodeConfig& config) {
     const auto server = StartInternalServer(config.internal_address(), config.security(),
                                             {&worker_service, &exchange_service, &compaction_service});
     {
-        const WorkerRegistration registration(config.catalog(), worker.channels,
-                                              {.name = config.name(),
-                                               .address = config.internal_address(),
-                                               .thread_count = limits.thread_count(),
-                                               .memory_limit_bytes = limits.memory_limit_bytes()});
+        const NodeRegistration registration(config.catalog(), worker.channels,
+                                            {.name = config.name(),
+                                             .address = config.internal_address(),
+                                             .thread_count = limits.thread_count(),
+                                             .memory_limit_bytes = limits.memory_limit_bytes()});
         spdlog::info("worker started address={} thread_count={} memory_limit_bytes={}", config.internal_address(),
                      limits.thread_count(), limits.memory_limit_bytes());
         WaitForShutdownSignal();

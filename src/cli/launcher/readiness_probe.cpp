@@ -72,7 +72,7 @@ void ReadinessProbe::CheckWorker(const proto::Node& node) {
     if (!workers_) {
         workers_.emplace(settings_.catalog(), channels_);
     }
-    if (std::ranges::count(*workers_->ListWorkers(), address, &WorkerDescription::address) == 0) {
+    if (std::ranges::count(*workers_->ListNodes(), address, &NodeDescription::address) == 0) {
         throw Error(ErrorCode::kUnavailable, "it has not registered in the catalog");
     }
 }

@@ -28,7 +28,7 @@ private:
     const proto::Topology& topology_;
     proto::NodeConfig settings_;
     ChannelPool channels_;
-    std::optional<WorkerDirectory> workers_;
+    std::optional<NodeDirectory> workers_;
 };
 
 }  // namespace splitplan

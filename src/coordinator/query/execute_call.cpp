@@ -1,6 +1,5 @@
 #include "coordinator/query/execute_call.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -10,17 +9,6 @@
 
 namespace splitplan {
 namespace {
-
-constexpr size_t kMaxQueryIdLength = 64;
-
-// The id appears in logs and in other users' listings.
-void CheckQueryId(const std::string& query_id) {
-    const auto is_allowed = [](char character) { return absl::ascii_isalnum(character) || character == '-'; };
-    if (query_id.empty() || query_id.size() > kMaxQueryIdLength || !std::ranges::all_of(query_id, is_allowed)) {
-        throw Error(ErrorCode::kInvalidArgument, "query_id must be 1 to {} letters, digits or hyphens",
-                    kMaxQueryIdLength);
-    }
-}
 
 class ExecuteCall final : public QueryListener {
 public:

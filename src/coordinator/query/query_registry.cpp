@@ -1,5 +1,7 @@
 #include "coordinator/query/query_registry.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/error.hpp"
@@ -7,22 +9,34 @@
 namespace splitplan {
 namespace {
 
-constexpr size_t kMaxCancelledQueryCount = 64;
+constexpr size_t kMaxQueryIdLength = 64;
+constexpr size_t kMaxCancellationCount = 64;
 
-bool CanAccessQuery(const Principal& principal, const proto::QueryDescription& query) {
-    return principal.role == Role::kAdmin || principal.user == query.user();
+bool CanAccessQuery(const proto::QueryRegistryRequest& request, const proto::QueryDescription& query) {
+    return request.is_admin() || request.user() == query.user();
+}
+
+bool IsCancelledBy(const proto::QueryRegistryRequest& request, const proto::QueryDescription& query) {
+    return request.query_id() == query.query_id() && CanAccessQuery(request, query);
 }
 
 }  // namespace
+
+void CheckQueryId(const std::string& query_id) {
+    const auto is_allowed = [](char character) { return absl::ascii_isalnum(character) || character == '-'; };
+    if (query_id.empty() || query_id.size() > kMaxQueryIdLength || !std::ranges::all_of(query_id, is_allowed)) {
+        throw Error(ErrorCode::kInvalidArgument, "query_id must be 1 to {} letters, digits or hyphens",
+                    kMaxQueryIdLength);
+    }
+}
 
 QueryRegistry::Registration::Registration(QueryRegistry& registry, proto::QueryDescription description,
                                           std::function<void()> interrupt_query)
     : registry_(registry) {
     const std::scoped_lock lock(registry_.mutex_);
     entry_ = registry_.entries_.emplace(registry_.entries_.end());
-    entry_->is_cancelled = std::ranges::any_of(registry_.cancelled_queries_, [&](const auto& query) {
-        return query.second == description.query_id() && query.first == description.user();
-    });
+    entry_->is_cancelled = std::ranges::any_of(
+        registry_.cancellations_, [&](const auto& request) { return IsCancelledBy(request, description); });
     entry_->description = std::move(description);
     entry_->interrupt_query = std::move(interrupt_query);
 }
@@ -69,28 +83,28 @@ void QueryRegistry::Registration::ThrowIfCancelled() const {
     }
 }
 
-std::vector<proto::QueryDescription> QueryRegistry::ListQueries(const Principal& principal) {
+std::vector<proto::QueryDescription> QueryRegistry::ListQueries(const proto::QueryRegistryRequest& request) {
     const std::scoped_lock lock(mutex_);
     std::vector<proto::QueryDescription> queries;
     for (const Entry& entry : entries_) {
-        if (CanAccessQuery(principal, entry.description)) {
+        if (CanAccessQuery(request, entry.description)) {
             queries.push_back(entry.description);
         }
     }
     return queries;
 }
 
-bool QueryRegistry::CancelQuery(const Principal& principal, const std::string& query_id) {
+bool QueryRegistry::CancelQuery(const proto::QueryRegistryRequest& request) {
     const std::scoped_lock lock(mutex_);
+    cancellations_.push_front(request);
+    cancellations_.resize(std::min(cancellations_.size(), kMaxCancellationCount));
     bool is_found = false;
     for (Entry& entry : entries_) {
-        if (entry.description.query_id() == query_id && CanAccessQuery(principal, entry.description)) {
+        if (IsCancelledBy(request, entry.description)) {
             is_found = true;
             entry.is_cancelled = true;
             entry.state_changed.notify_one();
             entry.interrupt_query();
-            cancelled_queries_.emplace_front(entry.description.user(), query_id);
-            cancelled_queries_.resize(std::min(cancelled_queries_.size(), kMaxCancelledQueryCount));
         }
     }
     return is_found;

@@ -10,9 +10,11 @@
 
 #include "coordinator/query/query_limits.hpp"
 #include "proto/query.pb.h"
-#include "rpc/authentication.hpp"
 
 namespace splitplan {
+
+/// Throws INVALID_ARGUMENT unless `query_id` is short and safe to write to logs and listings.
+void CheckQueryId(const std::string& query_id);
 
 /// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
 /// the fewest running queries. Thread-safe.
@@ -50,10 +52,10 @@ public:
 
     explicit QueryRegistry(const QueryLimits& limits) : limits_(limits) {}
 
-    /// Both apply to the queries of `principal`, or to all if it is an admin.
-    std::vector<proto::QueryDescription> ListQueries(const Principal& principal);
+    /// Both apply to the queries of `request.user`, or to all if it is an admin.
+    std::vector<proto::QueryDescription> ListQueries(const proto::QueryRegistryRequest& request);
     /// Returns false if there is no such query.
-    bool CancelQuery(const Principal& principal, const std::string& query_id);
+    bool CancelQuery(const proto::QueryRegistryRequest& request);
 
 private:
     void AdmitWaitingQueries();
@@ -64,8 +66,8 @@ private:
     std::list<Entry*> waiting_entries_;  ///< Oldest first.
     std::map<std::string, uint32_t> running_counts_by_user_;
     uint32_t running_count_ = 0;
-    /// Recent (user, query_id) pairs. A client repeats a call whose stream was reset, and the repeat must fail too.
-    std::deque<std::pair<std::string, std::string>> cancelled_queries_;
+    /// The most recent ones. A client repeats a call whose stream was reset, and the repeat must fail too.
+    std::deque<proto::QueryRegistryRequest> cancellations_;
 };
 
 }  // namespace splitplan

@@ -61,16 +61,14 @@ grpc::Status QueryService::Execute(grpc::ServerContext* context, ExecuteStream* 
 
 grpc::Status QueryService::ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* /*request*/,
                                        proto::ListQueriesResponse* response) {
-    return HandleUserCall(*context, [&](const Principal& principal) {
-        const auto queries = environment_.registry.ListQueries(principal);
-        response->mutable_queries()->Assign(queries.begin(), queries.end());
-    });
+    return HandleUserCall(*context,
+                          [&](const Principal& principal) { *response = registries_.ListClusterQueries(principal); });
 }
 
 grpc::Status QueryService::CancelQuery(grpc::ServerContext* context, const proto::CancelQueryRequest* request,
                                        proto::CancelQueryResponse* response) {
     return HandleUserCall(*context, [&](const Principal& principal) {
-        response->set_was_running(environment_.registry.CancelQuery(principal, request->query_id()));
+        *response = registries_.CancelClusterQuery(principal, request->query_id());
     });
 }
 

@@ -2,13 +2,15 @@
 #pragma once
 
 #include "coordinator/query/execute_call.hpp"
+#include "coordinator/query/query_registry_service.hpp"
 
 namespace splitplan {
 
 /// Authenticates every call and shows a user only the tables that are granted to it. Thread-safe.
 class QueryService final : public proto::QueryService::Service {
 public:
-    explicit QueryService(QueryEnvironment& environment) : environment_(environment) {}
+    QueryService(QueryEnvironment& environment, QueryRegistryService& registries)
+        : environment_(environment), registries_(registries) {}
 
     grpc::Status DescribeDatabase(grpc::ServerContext* context, const proto::DescribeDatabaseRequest* request,
                                   proto::DescribeDatabaseResponse* response) override;
@@ -27,6 +29,7 @@ private:
                                 const std::function<void(const Principal&)>& handler) const;
 
     QueryEnvironment& environment_;
+    QueryRegistryService& registries_;
 };
 
 }  // namespace splitplan

@@ -186,7 +186,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
 }
 
 void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const TaskOutcome& outcome, const Error& error) {
-    const WorkerDescription& worker = outcome.worker->GetDescription();
+    const NodeDescription& worker = outcome.worker->GetDescription();
     RecordTaskFailure(task, error, outcome.is_connection_lost);
     spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
                  query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,

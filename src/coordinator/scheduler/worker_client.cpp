@@ -15,13 +15,13 @@ constexpr std::chrono::minutes kCallTimeout{5};
 
 using CallbackStub = proto::WorkerService::StubInterface::async_interface;
 
-bool IsSameWorker(const WorkerDescription& left, const WorkerDescription& right) {
+bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
 }
 
 }  // namespace
 
-WorkerClient::WorkerClient(WorkerDescription description, ChannelPool& channels)
+WorkerClient::WorkerClient(NodeDescription description, ChannelPool& channels)
     : description_(std::move(description)),
       name_hash_(ComputeChecksum(description_.name)),
       channel_(channels.GetChannel(description_.address)),
@@ -129,7 +129,7 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
         known_workers[worker->GetDescription().name] = worker;
     }
     WorkerList workers;
-    for (const WorkerDescription& description : *membership) {
+    for (const NodeDescription& description : *membership) {
         const auto& known_worker = known_workers[description.name];
         const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
         workers.push_back(is_unchanged ? known_worker : std::make_shared<WorkerClient>(description, channels_));

@@ -19,9 +19,9 @@ using SchedulerClock = std::chrono::steady_clock;
 /// succeeds. The estimate affects only placement and hedging, never a result. Thread-safe.
 class WorkerClient : public std::enable_shared_from_this<WorkerClient> {
 public:
-    WorkerClient(WorkerDescription description, ChannelPool& channels);
+    WorkerClient(NodeDescription description, ChannelPool& channels);
 
-    [[nodiscard]] const WorkerDescription& GetDescription() const { return description_; }
+    [[nodiscard]] const NodeDescription& GetDescription() const { return description_; }
     [[nodiscard]] uint64_t GetNameHash() const { return name_hash_; }
     [[nodiscard]] proto::WorkerService::Stub& GetStub() const { return *stub_; }
     [[nodiscard]] bool IsConnected() const;
@@ -46,7 +46,7 @@ private:
         void (AsyncStub::*method)(grpc::ClientContext*, const Request*, Response*, std::function<void(grpc::Status)>),
         Request request, std::function<void(bool is_ok)> on_done = [](bool) {});
 
-    WorkerDescription description_;
+    NodeDescription description_;
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
@@ -62,7 +62,7 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
 /// Maintains one WorkerClient per registered worker. Thread-safe.
 class WorkerPool {
 public:
-    using Membership = std::shared_ptr<const std::vector<WorkerDescription>>;
+    using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
 
     WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels);
 

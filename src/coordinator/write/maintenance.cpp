@@ -30,7 +30,7 @@ CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config) {
     return options;
 }
 
-Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const WorkerDirectory& workers,
+Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const NodeDirectory& workers,
                          ChannelPool& channels)
     : committer_(committer),
       collection_options_(GetCollectionOptions(config)),

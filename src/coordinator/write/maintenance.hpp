@@ -20,7 +20,7 @@ CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config);
 /// when they run on several coordinators at once.
 class Maintenance {
 public:
-    Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const WorkerDirectory& workers,
+    Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const NodeDirectory& workers,
                 ChannelPool& channels);
     /// For shutdown: also stops the database from retrying catalog calls.
     ~Maintenance();

@@ -23,7 +23,7 @@ void Rewrite::AddToChange(TableChange& change) const {
     absl::c_copy(output_segments, std::back_inserter(change.rewritten_segments));
 }
 
-RewriteClient::RewriteClient(const WorkerDirectory& workers, ChannelPool& channels,
+RewriteClient::RewriteClient(const NodeDirectory& workers, ChannelPool& channels,
                              const grpc::ServerContext* parent_call, std::stop_token stop_token)
     : workers_(workers), channels_(channels), parent_call_(parent_call), stop_token_(std::move(stop_token)) {}
 
@@ -38,7 +38,7 @@ std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRe
         }
     };
     const size_t first_worker_index = std::random_device()();
-    const size_t thread_count = std::min(groups.size(), std::max<size_t>(workers_.ListWorkers()->size(), 1));
+    const size_t thread_count = std::min(groups.size(), std::max<size_t>(workers_.ListNodes()->size(), 1));
     std::vector<std::jthread> threads(thread_count);
     for (size_t index = 0; index < thread_count; ++index) {
         threads[index] = std::jthread(run_rewrites, first_worker_index + index);
@@ -85,11 +85,11 @@ proto::RewriteSegmentsResponse RewriteClient::CallWithFailover(const proto::Rewr
 proto::RewriteSegmentsResponse RewriteClient::CallWorker(const proto::RewriteSegmentsRequest& request,
                                                          size_t worker_index) const {
     CheckNotCancelled();
-    const auto workers = workers_.ListWorkers();
+    const auto workers = workers_.ListNodes();
     if (workers->empty()) {
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
-    const WorkerDescription& worker = (*workers)[worker_index % workers->size()];
+    const NodeDescription& worker = (*workers)[worker_index % workers->size()];
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();
     const std::stop_callback cancel_call(stop_token_, [&] { context->TryCancel(); });

@@ -27,7 +27,7 @@ struct Rewrite {
 /// Serves one operation, which ends early if `parent_call` is cancelled or `stop_token` is stopped. Thread-safe.
 class RewriteClient {
 public:
-    RewriteClient(const WorkerDirectory& workers, ChannelPool& channels, const grpc::ServerContext* parent_call,
+    RewriteClient(const NodeDirectory& workers, ChannelPool& channels, const grpc::ServerContext* parent_call,
                   std::stop_token stop_token = {});
 
     /// Runs `request` once with each group as its segments, one at a time per worker. A retryable failure moves the
@@ -44,7 +44,7 @@ private:
     [[nodiscard]] proto::RewriteSegmentsResponse CallWorker(const proto::RewriteSegmentsRequest& request,
                                                             size_t worker_index) const;
 
-    const WorkerDirectory& workers_;
+    const NodeDirectory& workers_;
     ChannelPool& channels_;
     const grpc::ServerContext* parent_call_;
     std::stop_token stop_token_;

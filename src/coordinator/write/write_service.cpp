@@ -50,8 +50,8 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 
 class WriteService final : public proto::WriteService::Service {
 public:
-    WriteService(proto::NodeConfig config, Database& database, ObjectStore& object_store,
-                 const WorkerDirectory& workers, ChannelPool& channels)
+    WriteService(proto::NodeConfig config, Database& database, ObjectStore& object_store, const NodeDirectory& workers,
+                 ChannelPool& channels)
         : config_(std::move(config)),
           database_(database),
           catalog_(database.GetCatalog()),
@@ -229,7 +229,7 @@ private:
     Database& database_;
     Catalog& catalog_;
     ObjectStore& object_store_;
-    const WorkerDirectory& workers_;
+    const NodeDirectory& workers_;
     ChannelPool& channels_;
     Committer committer_;
     std::optional<Maintenance> maintenance_;
@@ -238,7 +238,7 @@ private:
 }  // namespace
 
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, Database& database,
-                                                  ObjectStore& object_store, const WorkerDirectory& workers,
+                                                  ObjectStore& object_store, const NodeDirectory& workers,
                                                   ChannelPool& channels) {
     return std::make_unique<WriteService>(config, database, object_store, workers, channels);
 }

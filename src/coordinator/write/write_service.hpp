@@ -16,7 +16,7 @@ namespace splitplan {
 /// Returns the service for the client server. It runs background compaction and garbage collection for its lifetime.
 /// The arguments must outlive it.
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, Database& database,
-                                                  ObjectStore& object_store, const WorkerDirectory& workers,
+                                                  ObjectStore& object_store, const NodeDirectory& workers,
                                                   ChannelPool& channels);
 
 }  // namespace splitplan

@@ -105,11 +105,11 @@ TEST_F(CatalogTest, LeadershipPassesOnAfterRelease) {
 }
 
 TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
-    const WorkerDirectory directory(server.GetConfig(), server.GetChannels());
-    auto registration = std::make_unique<WorkerRegistration>(server.GetConfig(), server.GetChannels(),
-                                                             WorkerDescription{.name = "worker-0", .thread_count = 3});
-    ASSERT_TRUE(WaitUntil([&] { return !directory.ListWorkers()->empty(); }));
-    EXPECT_EQ(directory.ListWorkers()->front().thread_count, 3);
+    const NodeDirectory directory(server.GetConfig(), server.GetChannels());
+    auto registration = std::make_unique<NodeRegistration>(server.GetConfig(), server.GetChannels(),
+                                                           NodeDescription{.name = "worker-0", .thread_count = 3});
+    ASSERT_TRUE(WaitUntil([&] { return !directory.ListNodes()->empty(); }));
+    EXPECT_EQ(directory.ListNodes()->front().thread_count, 3);
 
     client.ScanRange(MakePrefixRange("workers/"), [&](const auto& entry) {
         client.RevokeLease(entry.lease());
@@ -117,7 +117,7 @@ TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
     });
     EXPECT_TRUE(WaitUntil([&] { return client.GetValue("workers/worker-0").has_value(); }));
     registration.reset();
-    EXPECT_TRUE(WaitUntil([&] { return directory.ListWorkers()->empty(); }));
+    EXPECT_TRUE(WaitUntil([&] { return directory.ListNodes()->empty(); }));
 }
 
 }  // namespace

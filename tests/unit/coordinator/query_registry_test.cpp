@@ -17,6 +17,14 @@ std::unique_ptr<QueryRegistry::Registration> RegisterQuery(QueryRegistry& regist
     return std::make_unique<QueryRegistry::Registration>(registry, description, [] {});
 }
 
+proto::QueryRegistryRequest MakeRequest(const std::string& user, const std::string& query_id = "") {
+    proto::QueryRegistryRequest request;
+    request.set_user(user);
+    request.set_is_admin(user == "admin");
+    request.set_query_id(query_id);
+    return request;
+}
+
 TEST(QueryRegistryTest, RefusesAQueryAfterTheQueueTimeout) {
     QueryRegistry registry({.max_running_queries = 1, .queue_timeout = std::chrono::milliseconds(1)});
     auto running = RegisterQuery(registry, "ana", "1");
@@ -34,7 +42,7 @@ TEST(QueryRegistryTest, AdmitsTheUserWithTheFewestRunningQueries) {
     for (const char* user : {"ana", "ana", "ana", "ben"}) {
         queries.push_back(RegisterQuery(registry, user, std::to_string(queries.size())));
         admissions.push_back(std::async(std::launch::async, [&query = *queries.back()] { query.WaitForAdmission(); }));
-        while (registry.ListQueries({.role = Role::kAdmin}).back().state() != "queued") {
+        while (registry.ListQueries(MakeRequest("admin")).back().state() != "queued") {
             std::this_thread::yield();
         }
     }
@@ -48,10 +56,10 @@ TEST(QueryRegistryTest, AdmitsTheUserWithTheFewestRunningQueries) {
 TEST(QueryRegistryTest, OnlyTheOwnerOrAnAdminSeesAndCancelsAQuery) {
     QueryRegistry registry({});
     const auto query = RegisterQuery(registry, "ana", "1");
-    EXPECT_THAT(registry.ListQueries({.user = "ben"}), testing::IsEmpty());
-    EXPECT_FALSE(registry.CancelQuery({.user = "ben"}, "1"));
-    EXPECT_THAT(registry.ListQueries({.user = "ana"}), testing::SizeIs(1));
-    EXPECT_TRUE(registry.CancelQuery({.user = "root", .role = Role::kAdmin}, "1"));
+    EXPECT_THAT(registry.ListQueries(MakeRequest("ben")), testing::IsEmpty());
+    EXPECT_FALSE(registry.CancelQuery(MakeRequest("ben", "1")));
+    EXPECT_THAT(registry.ListQueries(MakeRequest("ana")), testing::SizeIs(1));
+    EXPECT_TRUE(registry.CancelQuery(MakeRequest("admin", "1")));
     EXPECT_THAT([&] { query->WaitForAdmission(); }, ThrowsErrorCode(ErrorCode::kCancelled));
     EXPECT_THAT([&] { RegisterQuery(registry, "ana", "1")->WaitForAdmission(); },
                 ThrowsErrorCode(ErrorCode::kCancelled));

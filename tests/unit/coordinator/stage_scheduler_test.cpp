@@ -34,7 +34,7 @@ public:
     }
 
     void StartWorkers(const MockWorker::TaskHook& before_task = [](auto&, const auto&) {}, int count = kWorkerCount) {
-        auto descriptions = std::make_shared<std::vector<WorkerDescription>>();
+        auto descriptions = std::make_shared<std::vector<NodeDescription>>();
         for (int index = 0; index < count; ++index) {
             workers.push_back(std::make_unique<MockWorker>(channels, before_task));
             descriptions->push_back(
