@@ -22,6 +22,7 @@ struct LoadArguments {
     LoadOptions load;
     std::vector<std::string> column_types;
     uint64_t memory_limit_bytes = 0;
+    uint32_t max_thread_count = UINT32_MAX;
     std::filesystem::path temporary_directory;
 };
 
@@ -58,6 +59,26 @@ void ExitOnShutdownSignal(const std::filesystem::path& directory, const std::str
     std::_Exit(EXIT_FAILURE);
 }
 
+void PrintToTerminal(const std::string& text) {
+    if (isatty(STDERR_FILENO) != 0) {
+        std::cerr << text;
+    }
+}
+
+LoadObserver MakeTerminalObserver() {
+    const auto report_new_table = [](const proto::TableSchema& table) {
+        PrintToTerminal(std::format("Creating table {}:\n", table.name()));
+        for (const auto& column : table.columns()) {
+            PrintToTerminal(std::format("  {} {}\n", column.name(), column.type()));
+        }
+    };
+    const auto report_segment = [byte_count =
+                                     std::make_shared<std::atomic<uint64_t>>()](const proto::Segment& segment) {
+        PrintToTerminal(std::format("{} MiB stored\r", (*byte_count += segment.byte_count()) >> 20));
+    };
+    return {.report_new_table = report_new_table, .report_segment = report_segment};
+}
+
 void RunLoad(LoadArguments arguments) {
     BlockShutdownSignals();
     ParseColumnTypes(arguments.column_types, arguments.load.table);
@@ -70,16 +91,11 @@ void RunLoad(LoadArguments arguments) {
                                                                              : arguments.temporary_directory);
     std::thread(ExitOnShutdownSignal, directory.GetPath(), retry_advice).detach();
 
-    std::atomic<uint64_t> stored_byte_count = 0;
-    const auto report_segment = [&](const proto::Segment& segment) {
-        if (isatty(STDERR_FILENO) != 0) {
-            std::cerr << std::format("{} MiB stored\r", (stored_byte_count += segment.byte_count()) >> 20);
-        }
-    };
     try {
         ClusterConnection connection(arguments.client);
-        const auto resources = ChooseResources(arguments.memory_limit_bytes, directory.GetPath());
-        const auto commit = LoadFiles(connection, arguments.load, resources, report_segment);
+        auto resources = ChooseResources(arguments.memory_limit_bytes, directory.GetPath());
+        resources.thread_count = std::min(resources.thread_count, arguments.max_thread_count);
+        const auto commit = LoadFiles(connection, arguments.load, resources, MakeTerminalObserver());
         std::cout << std::format(R"({{"snapshot_id": {}, "row_count": {}}})", commit.snapshot_id(), commit.row_count())
                   << '\n';
     } catch (const Error& error) {
@@ -132,6 +148,8 @@ void AddLoadCommand(CLI::App& app) {
         .add_option("--memory-limit", arguments->memory_limit_bytes, "Default: a third of the memory, at most 12GiB")
         ->transform(CLI::AsSizeValue(false).description(""))
         ->type_name("SIZE");
+    command.add_option("--threads", arguments->max_thread_count, "Maximum number of threads")
+        ->check(CLI::PositiveNumber);
     command.add_option("--temp-dir", arguments->temporary_directory, "Directory for spill files (default: TMPDIR)");
     AddCsvFlags(command, load.csv);
     AddClientFlags(command, arguments->client);

@@ -1,1 +1,1 @@
-add_module(ingest MODULES bridge)
+add_module(ingest MODULES bridge LIBRARIES ZLIB::ZLIB)

@@ -6,7 +6,8 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kSampleRowCount = 100'000;
+constexpr uint64_t kMaxSampleRowCount = 100'000;
+constexpr uint64_t kMaxSampleValueCount = 2'000'000;
 
 /// A column is ambiguous if every value matches `all_pattern` and some value contains `any_pattern`.
 struct AmbiguousNotation {
@@ -15,13 +16,16 @@ struct AmbiguousNotation {
     std::string_view remedy;
 };
 
-constexpr std::array<AmbiguousNotation, 3> kAmbiguousNotations = {{
+constexpr std::array<AmbiguousNotation, 4> kAmbiguousNotations = {{
     {R"(\s*[-+]?(\d+|\d{1,3}([,. '\x{a0}\x{202f}]\d{3})+)([,.]\d+)?\s*)", R"([,'\x{a0}\x{202f}])",
      "for numbers, pass --decimal-separator or --thousands-separator"},
     {R"((?i)\s*([-+]?\d*\.?\d+|\d{4}-\d\d-\d\d[\d :.]*|NA|#?N/A|NULL|None|\\N|-)\s*)", R"((?i)N|^\s*-\s*$)",
      "if it marks a missing value, pass it as --null-text"},
     {R"((?i)\s*(\d\d?[-/. ](\d\d?|[a-z]{3,9})[-/. ]|[a-z]{3,9} \d\d?, )\d{4}([ T][\d:.]+ ?([AP]M)?)?\s*)", ".",
      "for dates, pass --date-format or --timestamp-format"},
+    {R"(\s*\(?[-+\x{2212}]?\p{Sc}? ?\p{Nd}[\p{Nd},.\x{ff0e}]* ?\p{Sc}?[-)]?\s*)",
+     R"([()\x{2212}\p{Sc}\x{ff10}-\x{ff19}]|\d-)",
+     "for numbers, write only ASCII digits, a leading minus sign and a decimal separator"},
 }};
 
 std::string BuildDialectSql(const CsvOptions& options) {
@@ -57,7 +61,11 @@ std::vector<std::string> ReadColumnNames(duckdb::MaterializedQueryResult& first_
     static const std::regex kDataPattern(R"([-+]?\d[-\d.,:/ ]{0,40})");
     std::vector<std::string> names;
     duckdb::case_insensitive_set_t distinct_names;
-    for (size_t index = 0; index < first_rows.ColumnCount(); ++index) {
+    size_t column_count = first_rows.ColumnCount();
+    while (column_count > 1 && first_rows.GetValue(column_count - 1, 0).IsNull()) {
+        --column_count;
+    }
+    for (size_t index = 0; index < column_count; ++index) {
         const duckdb::Value field = first_rows.GetValue(index, 0);
         std::string name = field.IsNull() ? "" : field.ToString();
         duckdb::StringUtil::Trim(name);
@@ -77,8 +85,12 @@ std::vector<std::string> ReadColumnNames(duckdb::MaterializedQueryResult& first_
     return names;
 }
 
+uint64_t GetSampleRowCount(const InputFile& file) {
+    return std::min(kMaxSampleRowCount, kMaxSampleValueCount / file.column_names.size());
+}
+
 std::string BuildSampleSql(const InputFile& file) {
-    return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}), kSampleRowCount);
+    return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}), GetSampleRowCount(file));
 }
 
 }  // namespace
@@ -104,7 +116,8 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
         RejectUnsplitRows(*first_rows);
     }
     file.column_names = file.has_column_names ? ReadColumnNames(*first_rows, options) : first_rows->names;
-    file.column_types = first_rows->types;
+    file.column_types.assign(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
+    file.unnamed_column_count = first_rows->ColumnCount() - file.column_names.size();
     return file;
 }
 
@@ -119,10 +132,13 @@ std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const In
     }
     // The reader's error for a malformed row names its line, and the sniffer's does not.
     session.RunQuery("SELECT count(COLUMNS(*)) FROM " + BuildSampleSql(file));
-    return session
-        .RunQuery(std::format("FROM read_csv({}, {}, header = {}, hive_partitioning = false, sample_size = {}) LIMIT 0",
-                              QuoteSqlPaths({file.path}), arguments, file.has_column_names, kSampleRowCount))
-        ->types;
+    auto types = session
+                     .RunQuery(std::format(
+                         "FROM read_csv({}, {}, header = {}, hive_partitioning = false, sample_size = {}) LIMIT 0",
+                         QuoteSqlPaths({file.path}), arguments, file.has_column_names, GetSampleRowCount(file)))
+                     ->types;
+    types.resize(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
+    return types;
 }
 
 void RejectAmbiguousText(IngestSession& session, const InputFile& file, const std::vector<size_t>& column_indexes) {

@@ -45,13 +45,22 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     std::string message = text.substr(0, std::min(text.find("\nPossible "), text.find("\nLINE ")));
     duckdb::StringUtil::RTrim(message);
     if (error.Type() == duckdb::ExceptionType::OUT_OF_MEMORY) {
-        return {ErrorCode::kLimitExceeded, "{}; raise the memory limit or free temporary disk space", message};
+        return {ErrorCode::kLimitExceeded, "{}; raise the memory limit, lower --threads or free temporary disk space",
+                message};
     }
     if (error.Type() == duckdb::ExceptionType::INTERRUPT) {
         return {ErrorCode::kCancelled, "the write was cancelled"};
     }
     if (error.Type() == duckdb::ExceptionType::INTERNAL) {
         return {ErrorCode::kInternal, "{}", message};
+    }
+    if (text.starts_with("Error when sniffing file")) {
+        return {ErrorCode::kInvalidInput,
+                "the text is not valid CSV; check that every quote is closed and that all lines end alike (LF or "
+                "CRLF), or describe it with --delimiter, --skip-rows or --encoding"};
+    }
+    if (text.starts_with("The CSV Parser state machine")) {
+        message = "a quote is misplaced, or some lines end with LF and others with CRLF";
     }
     // The CSV reader names the file in a list of its settings after the remedies.
     constexpr std::string_view kFileLabel = "\n  file = ";

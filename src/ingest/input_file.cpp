@@ -24,10 +24,17 @@ std::string InputFile::BuildReaderSql(const std::vector<std::string>& paths) con
         columns.push_back(alias + ": " + (is_csv ? "'VARCHAR'" : QuoteSqlIdentifier(name)));
     }
     if (is_csv) {
+        std::string unnamed_value = "NULL";
+        for (size_t index = 0; index < unnamed_column_count; ++index) {
+            columns.push_back(std::format("unnamed_{}: 'VARCHAR'", index));
+            unnamed_value += std::format(", unnamed_{}", index);
+        }
         return std::format(
-            "read_csv({}, {}, header = {}, columns = {{{}}}, auto_detect = false, hive_partitioning = false, "
-            "filename = 'file_path')",
-            QuoteSqlPaths(paths), dialect_sql, has_column_names, JoinSqlList(columns));
+            "(FROM read_csv({0}, {1}, header = {2}, columns = {{{3}}}, auto_detect = false, hive_partitioning = false, "
+            "filename = 'file_path') WHERE CASE WHEN coalesce({4}) IS NULL THEN true ELSE error(concat('file ''', "
+            "file_path, ''': value ''', coalesce({4}), ''' is in a column without a name; name the column, or skip a "
+            "title with --skip-rows')) END)",
+            QuoteSqlPaths(paths), dialect_sql, has_column_names, JoinSqlList(columns), unnamed_value);
     }
     return std::format(
         "(SELECT {}, file_path: splitplan_file_path FROM read_parquet({}, filename = 'splitplan_file_path'))",

@@ -15,6 +15,7 @@ struct InputFile {
     bool has_column_names = true;  ///< If false, columns are matched by position.
     std::vector<std::string> column_names;
     std::vector<duckdb::LogicalType> column_types;  ///< As read: every CSV column is VARCHAR.
+    size_t unnamed_column_count = 0;                ///< Trailing CSV columns that must be empty and are ignored.
     std::string dialect_sql;                        ///< The arguments of read_csv that say how to split the file.
 
     /// Returns a FROM item that reads `paths`, which must have this file's dialect and columns. Its columns are named

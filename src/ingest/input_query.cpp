@@ -14,7 +14,7 @@ struct FileGroup {
 
 std::vector<FileGroup> GroupFiles(const std::vector<InputFile>& files) {
     const auto get_layout = [](const InputFile& file) {
-        return std::tie(file.dialect_sql, file.column_names, file.column_types);
+        return std::tie(file.dialect_sql, file.column_names, file.column_types, file.unnamed_column_count);
     };
     std::vector<FileGroup> groups;
     for (const auto& file : files) {

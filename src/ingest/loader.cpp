@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "ingest/compressed_input.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
 #include "ingest/segment_writer.hpp"
@@ -24,11 +25,13 @@ std::string ComputeFileDigest(const std::string& path, const std::stop_token& st
 }
 
 /// Covers the bytes of the files, but not their names or order, and the options that change their meaning.
+/// Throws INVALID_INPUT for an incomplete file.
 std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOptions& options,
                                  const std::vector<std::string>& paths) {
     std::vector<std::string> parts;
     parts.reserve(paths.size());
     for (const auto& path : paths) {
+        VerifyCompressedInput(path, stop_token);
         parts.push_back(ComputeFileDigest(path, stop_token));
     }
     std::ranges::sort(parts);
@@ -61,8 +64,7 @@ proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& optio
 }  // namespace
 
 proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
-                                const IngestResources& resources,
-                                const std::function<void(const proto::Segment&)>& report_segment) {
+                                const IngestResources& resources, const LoadObserver& observer) {
     if (options.file_patterns.empty() && !options.replace_where) {
         throw Error(ErrorCode::kInvalidArgument, "no FILE is given; name a file, or delete rows with --replace-where");
     }
@@ -80,6 +82,10 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     const proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
 
+    if (table.table_id() == 0) {
+        observer.report_new_table(table);
+    }
+
     proto::CommitRequest request;
     *request.mutable_table() = table;
     if (options.replace_where) {
@@ -91,7 +97,7 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
         const auto source_sql = BuildInputQuery(session, table, files, options.csv, options.allows_missing_columns);
         const auto segments = WriteSegments(session, table, source_sql, [&](const std::filesystem::path& path) {
             auto segment = transaction.PutSegment(path);
-            report_segment(segment);
+            observer.report_segment(segment);
             return segment;
         });
         request.mutable_added_segments()->Add(segments.begin(), segments.end());

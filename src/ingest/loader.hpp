@@ -19,9 +19,13 @@ struct LoadOptions {
     std::optional<std::string> replace_where;
 };
 
-/// Commits every row of the files or none. Calls `report_segment`, from any thread, for each stored segment.
+struct LoadObserver {
+    std::function<void(const proto::TableSchema&)> report_new_table;
+    std::function<void(const proto::Segment&)> report_segment;  ///< Called from any thread for each stored segment.
+};
+
+/// Commits every row of the files or none.
 proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
-                                const IngestResources& resources,
-                                const std::function<void(const proto::Segment&)>& report_segment);
+                                const IngestResources& resources, const LoadObserver& observer);
 
 }  // namespace splitplan

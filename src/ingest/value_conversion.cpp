@@ -122,7 +122,10 @@ ValueConversion BuildValueConversion(const std::string& input, const LogicalType
         return BuildTemporalConversion(input, output, output_type, options);
     }
     if (is_text && !output_type.IsNested()) {
-        return {.cast_sql = BuildTryCast(input, output_type), .is_exact_sql = "true", .remedy = "correct it"};
+        const bool keeps_spaces = output_type.InternalType() == duckdb::PhysicalType::VARCHAR;
+        return {.cast_sql = BuildTryCast(keeps_spaces ? input : std::format("trim({})", input), output_type),
+                .is_exact_sql = "true",
+                .remedy = "correct it"};
     }
     return {.cast_sql = BuildTryCast(input, output_type),
             .is_exact_sql = std::format("{} IS NOT DISTINCT FROM {}", BuildTryCast(output, input_type), input),

@@ -108,6 +108,15 @@ def test_csv_options_globs_and_gzip(cluster, client, tmp_path):
     assert client.execute("FROM wh.exports ORDER BY ALL").fetchall() == [(1, 2.5), (2, None)]
 
 
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_truncated_compressed_file_is_refused(cluster, plain_duckdb, tmp_path, extension):
+    path = tmp_path / f"ids.csv.{extension}"
+    plain_duckdb.execute(f"COPY (SELECT hash(range) // 2 AS id FROM range(500000)) TO '{path}'")
+    assert cluster.load_files(extension, path, "--create")["row_count"] == 500000
+    path.write_bytes(path.read_bytes()[:-100000])
+    assert_fails(cluster, ("load", extension, path), "INVALID_INPUT", path.name)
+
+
 def test_header_alone_creates_an_empty_table(cluster, client, tmp_path):
     path = write_file(tmp_path / "empty.csv", "id\n")
     assert cluster.load_files("empty", path, "--create", "--column-type", "id=INTEGER")["row_count"] == 0

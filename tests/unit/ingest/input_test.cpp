@@ -8,8 +8,8 @@ using TextPairs = std::vector<std::pair<std::string, std::string>>;
 
 TEST_F(InputTest, CsvDialectsGiveTheSameRows) {
     for (const char* content :
-         {"id,name\n1,a\n2,#b\n", "\xef\xbb\xbfid,name\r\n1,a\r\n2,#b", "id;name\n1;a\n\n2;#b\n\n",
-          "NAME\tId\na\t1\n#b\t2\n", "\"id\",\" name \"\n\"001\",\"a\"\n 2.0 ,#b\n"}) {
+         {"id,name,,\n1,a,,\n2,#b,,\n", "id,name\n1,a\n2,#b\n", "\xef\xbb\xbfid,name\r\n1,a\r\n2,#b",
+          "id;name\n1;a\n\n2;#b\n\n", "NAME\tId\na\t1\n#b\t2\n", "\"id\",\" name \"\n\"001\",\"a\"\n 2.0 ,#b\n"}) {
         EXPECT_EQ(LoadCsv(content), "1|a;2|#b;") << content;
     }
 }
@@ -21,6 +21,7 @@ TEST_F(InputTest, ExactTextIsConverted) {
         {"DOUBLE", "-9007199254740992", "-9007199254740992.0"},
         {"DOUBLE", "nan", "nan"},
         {"FLOAT", "0.1", "0.1"},
+        {"BOOLEAN", " true", "true"},
         {"DATE", "2024/1/2 00:00:00", "2024-01-02"},
         {"DATE", "-infinity", "-infinity"},
         {"TIME", "10:00:00.5", "10:00:00.5"},
@@ -86,6 +87,8 @@ TEST_F(InputTest, AmbiguousOrMalformedCsvNamesTheOption) {
                                                    {"a,b\n1,caf\xe9\n", "--encoding"},
                                                    {"a,caf\xe9\nx,y\n", "--encoding"},
                                                    {"a,b\n1,\"x\n2,y\n", "quote"},
+                                                   {"a,b\n1,(2.5)\n", "--column-type"},
+                                                   {"a,b\r\n1,2\n3,4\r\n", "CRLF"},
                                                    {"", "header"}}) {
         table.Clear();
         EXPECT_THAT([&] { LoadCsv(content); }, FailsWith(ErrorCode::kInvalidInput, "input.csv", option)) << content;
