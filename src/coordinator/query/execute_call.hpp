@@ -18,7 +18,7 @@ struct QueryEnvironment {
     UploadService& uploads;
     BatchStorage result_storage;
     QueryRegistry registry{limits};
-    QueryPlanner planner;
+    QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
 };
 

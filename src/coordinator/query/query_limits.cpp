@@ -3,6 +3,7 @@
 namespace splitplan {
 
 QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
+    constexpr uint32_t kMaxRowCostFactor = 1'000'000;
     const auto override_limit = []<typename Value>(auto& limit, Value value) {
         if (value != Value{}) {
             limit = value;
@@ -16,6 +17,10 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.upload_ttl, std::chrono::seconds(config.upload_ttl_seconds()));
     override_limit(limits.max_running_queries, config.max_running_queries());
     override_limit(limits.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
+    override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));
+    override_limit(limits.planner_options.max_broadcast_bytes, config.max_broadcast_bytes());
+    override_limit(limits.planner_options.max_gather_rows, config.max_gather_rows());
+    override_limit(limits.planner_options.max_in_memory_median_rows, config.max_in_memory_median_rows());
     return limits;
 }
 

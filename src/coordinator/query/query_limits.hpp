@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "bridge/upload_store.hpp"
+#include "planner/stage_planner.hpp"
 #include "proto/config.pb.h"
 
 namespace splitplan {
@@ -17,6 +18,8 @@ struct QueryLimits {
     std::chrono::seconds upload_ttl = kDefaultUploadTtl;
     uint32_t max_running_queries = 512;
     std::chrono::milliseconds queue_timeout = std::chrono::seconds(30);
+    uint32_t row_cost_factor = 1;
+    StagePlannerOptions planner_options;
 };
 
 /// Returns the defaults, overridden by the nonzero fields of `config`.

@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "planner/plan_codec.hpp"
-#include "planner/stage_planner.hpp"
 
 namespace splitplan {
 namespace {
@@ -15,13 +14,13 @@ constexpr uint64_t kPlanningMemoryBytes = 1ULL << 30U;
 
 }  // namespace
 
-QueryPlanner::QueryPlanner() { GetValidInstance(); }
+QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) { GetValidInstance(); }
 
 PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count) {
-    const StagePlannerOptions options{
-        .uploads = {start.uploads().begin(), start.uploads().end()},
-        .count_scan_rows = [&](const proto::StageScan& scan) { return scans.ResolveScan(scan).row_count; },
-        .worker_count = std::max(worker_count, 1U)};
+    StagePlannerOptions options = options_;
+    options.uploads.assign(start.uploads().begin(), start.uploads().end());
+    options.count_scan_rows = [&](const proto::StageScan& scan) { return scans.ResolveScan(scan).row_count; };
+    options.worker_count = std::max(worker_count, 1U);
     try {
         duckdb::Connection connection(*GetValidInstance());
         ApplyPlanSettings(*connection.context, start.settings());

@@ -8,6 +8,7 @@
 #include <duckdb/main/database.hpp>
 
 #include "coordinator/query/scan_resolver.hpp"
+#include "planner/stage_planner.hpp"
 
 namespace splitplan {
 
@@ -19,7 +20,8 @@ struct PlannedQuery {
 /// Plans every query on one shared DuckDB instance, which it replaces if a plan invalidates it. Thread-safe.
 class QueryPlanner {
 public:
-    QueryPlanner();
+    /// Only the size limits of `options` are used.
+    explicit QueryPlanner(StagePlannerOptions options);
 
     /// Throws INVALID_PLAN, or the errors of `scans`.
     PlannedQuery PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count);
@@ -27,6 +29,7 @@ public:
 private:
     std::shared_ptr<duckdb::DuckDB> GetValidInstance();
 
+    StagePlannerOptions options_;
     std::mutex mutex_;
     std::shared_ptr<duckdb::DuckDB> instance_;
 };

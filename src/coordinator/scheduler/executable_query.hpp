@@ -18,6 +18,8 @@ struct ExecutableQuery {
     std::map<std::string, proto::Upload> uploads_by_digest;
     /// The ExchangeService that serves the uploads.
     std::string upload_address;
+    /// Multiplies the cost of a row in task sizing.
+    uint64_t row_cost_factor = 1;
 };
 
 }  // namespace splitplan

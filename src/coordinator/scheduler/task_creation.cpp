@@ -50,7 +50,8 @@ std::vector<TaskState> CreateScanTasks(const std::vector<proto::Segment>& segmen
     return tasks;
 }
 
-std::vector<uint64_t> CountPartitionRows(const TaskGraph& graph, const proto::Stage& stage) {
+std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const TaskGraph& graph,
+                                         const proto::Stage& stage) {
     std::vector<uint64_t> row_counts;
     for (const proto::StageInput& input : stage.inputs()) {
         if (!input.is_partitioned()) {
@@ -61,7 +62,7 @@ std::vector<uint64_t> CountPartitionRows(const TaskGraph& graph, const proto::St
         for (const TaskState& task : producer.tasks) {
             for (const AttemptPart& part : task.output) {
                 for (const proto::Unit& unit : part.units) {
-                    row_counts[unit.unit_id().partition_index()] += unit.row_count();
+                    row_counts[unit.unit_id().partition_index()] += unit.row_count() * query.row_cost_factor;
                 }
             }
         }
@@ -69,24 +70,20 @@ std::vector<uint64_t> CountPartitionRows(const TaskGraph& graph, const proto::St
     return row_counts;
 }
 
-bool IsIncremental(const ExecutableQuery& query, const proto::Stage& stage) {
-    return stage.has_row_limit() || std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size());
-}
-
 }  // namespace
 
 std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
                                    const WorkerList& workers) {
     const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
-    std::vector<TaskState> tasks =
-        CreateScanTasks(query.stage_segments[stage.stage_id()],
-                        ChooseScanTaskLimits(stage.scan(), broadcast_row_count, IsIncremental(query, stage)), workers);
+    std::vector<TaskState> tasks = CreateScanTasks(query.stage_segments[stage.stage_id()],
+                                                   ChooseScanTaskLimits(query, stage, broadcast_row_count), workers);
     if (!tasks.empty()) {
         return tasks;
     }
     // A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
     uint64_t worker_index = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
-    for (const PartitionRange& range : CoalescePartitions(CountPartitionRows(graph, stage), broadcast_row_count)) {
+    for (const PartitionRange& range :
+         CoalescePartitions(CountPartitionRows(query, graph, stage), broadcast_row_count)) {
         tasks.push_back({.partitions = range, .preferred_worker = workers[worker_index++ % workers.size()]});
     }
     return tasks;

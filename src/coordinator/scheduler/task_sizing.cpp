@@ -60,12 +60,16 @@ bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>
 
 }  // namespace
 
-ScanTaskLimits ChooseScanTaskLimits(const proto::StageScan& scan, uint64_t broadcast_row_count, bool is_incremental) {
-    const uint64_t rows_per_millisecond =
-        scan.key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond;
+ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
+                                    uint64_t broadcast_row_count) {
+    const uint64_t rows_per_millisecond = DivideRoundingUp(
+        stage.scan().key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond,
+        query.row_cost_factor);
     const uint64_t min_milliseconds =
         kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond));
     const uint64_t max_milliseconds = std::max(2 * min_milliseconds, kMaxTaskMilliseconds);
+    // Units that stream to the client, or that a LIMIT bounds, do not accumulate on the coordinator.
+    const bool is_incremental = stage.has_row_limit() || std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size());
     return {.min_weight = min_milliseconds * rows_per_millisecond,
             .max_weight = max_milliseconds * rows_per_millisecond,
             .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread};
@@ -96,7 +100,8 @@ std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32
     std::vector<uint32_t> partition_counts;
     for (const proto::Stage& stage : query.plan.stages()) {
         // Parallelism follows the sources, not the estimate: CoalescePartitions corrects a count that is too high.
-        const uint64_t source_count = source_row_counts[stage.stage_id()] / kSourceRowsPerPartition;
+        const uint64_t source_count =
+            source_row_counts[stage.stage_id()] * query.row_cost_factor / kSourceRowsPerPartition;
         const uint64_t memory_count = DivideRoundingUp(stage.estimated_row_count(), kMaxEstimatedRowsPerPartition);
         const uint64_t count = std::min(source_count, std::max<uint64_t>(cluster_thread_count, memory_count));
         partition_counts.push_back(

@@ -14,9 +14,9 @@ struct ScanTaskLimits {
     uint64_t max_tasks_per_thread = 1;
 };
 
-/// `broadcast_row_count` counts the input rows that each task builds hash tables from. `is_incremental` is true if the
-/// stage's output streams to the client or a LIMIT can end it early.
-ScanTaskLimits ChooseScanTaskLimits(const proto::StageScan& scan, uint64_t broadcast_row_count, bool is_incremental);
+/// `broadcast_row_count` counts the input rows that each task builds hash tables from.
+ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
+                                    uint64_t broadcast_row_count);
 
 /// Divides one worker's `row_groups` into consecutive, non-empty tasks of similar weight.
 std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
