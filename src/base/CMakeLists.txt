@@ -1,1 +1,1 @@
-add_module(base LIBRARIES splitplan_proto spdlog::spdlog OpenSSL::Crypto ${XXHASH_LIBRARY})
+add_module(base LIBRARIES splitplan_proto spdlog::spdlog prometheus-cpp::core OpenSSL::Crypto ${XXHASH_LIBRARY})

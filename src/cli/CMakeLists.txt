@@ -1,4 +1,4 @@
-add_module(cli MODULES coordinator worker LIBRARIES absl::crc32c CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_module(cli MODULES coordinator worker LIBRARIES absl::crc32c CLI11::CLI11 nlohmann_json::nlohmann_json prometheus-cpp::pull)
 
 add_executable(splitplan main.cpp)
 target_link_libraries(splitplan PRIVATE splitplan_cli)

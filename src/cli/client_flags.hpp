@@ -2,8 +2,9 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 
-#include "rpc/channel.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 
@@ -11,6 +12,22 @@ namespace splitplan {
 inline void AddClientFlags(CLI::App& command, ClientOptions& options) {
     command.add_option("--endpoint", options.endpoints, "Comma-separated host:port list; the token is SPLITPLAN_TOKEN")
         ->envname("SPLITPLAN_ENDPOINT");
+}
+
+/// Adds a subcommand that sends one request and prints the response. Returns it with the request, for its options.
+template <typename Stub, typename Request, typename Response, typename FormatResponse>
+std::pair<CLI::App*, Request*> AddRequestCommand(CLI::App& app, const std::string& name, const std::string& description,
+                                                 UnaryMethod<Stub, Request, Response> method,
+                                                 FormatResponse format_response) {
+    const auto client = std::make_shared<ClientOptions>();
+    const auto request = std::make_shared<Request>();
+    auto* command = app.add_subcommand(name, description);
+    AddClientFlags(*command, *client);
+    command->callback([=] {
+        ClusterConnection connection(*client);
+        std::cout << format_response(CallCoordinator(connection, method, *request)) << '\n';
+    });
+    return {command, request.get()};
 }
 
 }  // namespace splitplan

@@ -12,6 +12,8 @@ void AddTableCommand(CLI::App& app);
 void AddMaintenanceCommands(CLI::App& app);
 void AddCatalogCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
+void AddDeployCommand(CLI::App& app);
+void AddTokenCommand(CLI::App& app);
 void AddServerCommands(CLI::App& app);
 
 }  // namespace splitplan

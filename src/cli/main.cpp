@@ -19,7 +19,9 @@ int RunCommand(int argument_count, char** arguments) {
     AddSqlCommand(app);
     AddTableCommand(app);
     AddMaintenanceCommands(app);
+    AddTokenCommand(app);
     AddClusterCommand(app);
+    AddDeployCommand(app);
     AddServerCommands(app);
     AddCatalogCommand(app);
     try {

@@ -1,29 +1,11 @@
 #include <nlohmann/json.hpp>
 
-#include <format>
-#include <iostream>
-
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "ingest/write_client.hpp"
 
 namespace splitplan {
 namespace {
-
-/// Adds a subcommand that sends one request and prints the response. Returns it with the request, for its options.
-template <typename Request, typename Method, typename FormatResponse>
-std::pair<CLI::App*, Request*> AddRequestCommand(CLI::App& app, const std::string& name, const std::string& description,
-                                                 Method method, FormatResponse format_response) {
-    const auto client = std::make_shared<ClientOptions>();
-    const auto request = std::make_shared<Request>();
-    auto* command = app.add_subcommand(name, description);
-    AddClientFlags(*command, *client);
-    command->callback([=] {
-        ClusterConnection connection(*client);
-        std::cout << format_response(CallWriteService(connection, method, *request)) << '\n';
-    });
-    return {command, request.get()};
-}
 
 nlohmann::ordered_json FormatCompaction(const proto::CompactResponse& response) {
     return {{"snapshot_id", response.snapshot_id()},
@@ -47,21 +29,20 @@ nlohmann::ordered_json FormatPins(const proto::ListPinsResponse& response) {
 }  // namespace
 
 void AddMaintenanceCommands(CLI::App& app) {
-    const auto [compact, compaction] = AddRequestCommand<proto::CompactRequest>(
-        app, "compact", "Merge the small segments of a table now", &WriteStub::Compact, FormatCompaction);
+    const auto [compact, compaction] = AddRequestCommand(app, "compact", "Merge the small segments of a table now",
+                                                         &WriteStub::Compact, FormatCompaction);
     compact->add_option("TABLE", *compaction->mutable_table_name(), "Table name")->required();
 
-    const auto [collect, collection] = AddRequestCommand<proto::CollectGarbageRequest>(
-        app, "gc", "Expire old snapshots and delete unreferenced objects now", &WriteStub::CollectGarbage,
-        FormatCollection);
+    const auto [collect, collection] =
+        AddRequestCommand(app, "gc", "Expire old snapshots and delete unreferenced objects now",
+                          &WriteStub::CollectGarbage, FormatCollection);
     collect
         ->add_option_function<uint32_t>(
             "--retention", [collection](uint32_t seconds) { collection->set_retention_seconds(seconds); },
             "Seconds of history to keep (default: the coordinator's setting)")
         ->type_name("SECONDS");
 
-    AddRequestCommand<proto::ListPinsRequest>(app, "pins", "List the pinned snapshots and their holders",
-                                              &WriteStub::ListPins, FormatPins);
+    AddRequestCommand(app, "pins", "List the pinned snapshots and their holders", &WriteStub::ListPins, FormatPins);
 }
 
 }  // namespace splitplan

@@ -3,7 +3,10 @@
 #include "base/logging.hpp"
 #include "base/shutdown_signal.hpp"
 #include "cli/commands.hpp"
+#include "cli/metrics_server.hpp"
+#include "cli/process.hpp"
 #include "coordinator/coordinator.hpp"
+#include "rpc/address.hpp"
 #include "worker/worker.hpp"
 
 namespace splitplan {
@@ -15,6 +18,12 @@ void RunServer(const std::string& config_path, ServerFunction server_function) {
     BlockShutdownSignals();
     const auto config = ReadJsonFile<proto::NodeConfig>(config_path);
     ConfigureServerLogging(config.name());
+    RaiseOpenFileLimit();
+    std::ranges::for_each(config.object_store().endpoints(), RequireSecureUrl);
+    std::optional<MetricsServer> metrics_server;
+    if (!config.metrics_address().empty()) {
+        metrics_server.emplace(config.metrics_address());
+    }
     server_function(config);
 }
 

@@ -21,7 +21,7 @@ void CommitTableChange(const TableArguments& arguments, Method method, Request r
     request.set_table_name(arguments.table_name);
     request.set_batch_id(GenerateRandomId());
     ClusterConnection connection(arguments.client);
-    std::cout << std::format(R"({{"snapshot_id": {}}})", CallWriteService(connection, method, request).snapshot_id())
+    std::cout << std::format(R"({{"snapshot_id": {}}})", CallCoordinator(connection, method, request).snapshot_id())
               << '\n';
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/shutdown_signal.hpp"
+#include "coordinator/admin/admin_service.hpp"
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/write/write_service.hpp"
 #include "rpc/server.hpp"
@@ -19,6 +20,8 @@ void RunCoordinator(const proto::NodeConfig& config) {
     ChannelPool channels(config.security());
     const auto object_store = CreateS3ObjectStore(config.object_store());
     Database database(config.catalog(), channels, *object_store, config.name());
+    TokenRegistry tokens(config, channels);
+    AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);
     WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels);
 
@@ -27,18 +30,19 @@ void RunCoordinator(const proto::NodeConfig& config) {
     UploadService upload_service(config.security(), spill_directory, limits);
     QueryEnvironment environment{.config = config,
                                  .limits = limits,
+                                 .tokens = tokens,
                                  .database = database,
                                  .worker_pool = worker_pool,
                                  .uploads = upload_service,
                                  .result_storage = {spill_directory, kResultMemoryBytes}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
-    const auto write_service = CreateWriteService(config, database, *object_store, worker_directory, channels);
+    const auto write_service = CreateWriteService(config, tokens, database, *object_store, worker_directory, channels);
 
     const auto internal_server =
         StartInternalServer(config.internal_address(), config.security(), {&upload_service, &registry_service});
     const auto client_server = StartClientServer(config.coordinator().client_address(), config.security(),
-                                                 {&query_service, write_service.get()});
+                                                 {&query_service, write_service.get(), &admin_service});
     spdlog::info("coordinator is serving: client_address={}", config.coordinator().client_address());
     WaitForShutdownSignal();
 

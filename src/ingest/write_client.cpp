@@ -12,7 +12,7 @@ constexpr int kRenewalsPerLease = 5;
 proto::BeginWriteResponse BeginWrite(ClusterConnection& connection, const std::string& table_name) {
     proto::BeginWriteRequest request;
     request.set_table_name(table_name);
-    return CallWriteService(connection, &WriteStub::BeginWrite, request, std::chrono::seconds(20));
+    return CallCoordinator(connection, &WriteStub::BeginWrite, request, std::chrono::seconds(20));
 }
 
 }  // namespace
@@ -23,7 +23,7 @@ WriteTransaction::WriteTransaction(ClusterConnection& connection, const std::str
       renewal_interval_(std::chrono::milliseconds(std::chrono::seconds(write_.lease().lease_ttl_seconds())) /
                         kRenewalsPerLease),
       lease_renewal_("lease renewal", renewal_interval_, [this] {
-          CallWriteService(connection_, &WriteStub::RenewWrite, write_.lease(), renewal_interval_);
+          CallCoordinator(connection_, &WriteStub::RenewWrite, write_.lease(), renewal_interval_);
       }) {}
 
 const proto::TableSchema* WriteTransaction::FindTable() const { return write_.has_table() ? &write_.table() : nullptr; }
@@ -61,7 +61,7 @@ proto::Segment WriteTransaction::PutSegment(const std::filesystem::path& path) {
 
 proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request) {
     *request.mutable_lease() = write_.lease();
-    return CallWriteService(connection_, &WriteStub::Commit, request);
+    return CallCoordinator(connection_, &WriteStub::Commit, request);
 }
 
 }  // namespace splitplan

@@ -6,27 +6,11 @@
 
 #include "base/periodic_task.hpp"
 #include "proto/write.grpc.pb.h"
-#include "rpc/channel.hpp"
-#include "rpc/status.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 
 using WriteStub = proto::WriteService::Stub;
-
-/// Calls a unary method, on another coordinator if necessary. `timeout` applies to each attempt.
-template <typename Request, typename Response>
-Response CallWriteService(ClusterConnection& connection,
-                          grpc::Status (WriteStub::*method)(grpc::ClientContext*, const Request&, Response*),
-                          const Request& request, std::chrono::milliseconds timeout = std::chrono::hours(24)) {
-    Response response;
-    connection.CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
-        WriteStub stub(channel);
-        grpc::ClientContext context;
-        context.set_deadline(std::chrono::system_clock::now() + timeout);
-        CheckStatus((stub.*method)(&context, request, &response), endpoint);
-    });
-    return response;
-}
 
 /// One write to a table. It renews its lease until destruction; without a commit, its segments become garbage.
 class WriteTransaction {

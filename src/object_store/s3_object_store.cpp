@@ -57,6 +57,8 @@ std::unique_ptr<S3Client> CreateClient(const proto::ObjectStoreConfig& config, c
     Aws::S3::S3ClientConfiguration options(Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = true});
     options.endpointOverride = endpoint;
     options.region = config.region().empty() ? "us-east-1" : config.region();
+    // libcurl's built-in default is a path in the build environment, which an installed package does not have.
+    options.caFile = config.ca_file().empty() ? "/etc/ssl/certs/ca-certificates.crt" : config.ca_file();
     options.useVirtualAddressing = false;
     options.maxConnections = 256;
     options.connectTimeoutMs = 2000;

@@ -49,4 +49,13 @@ void RequireLoopbackAddress(const std::string& address) {
     }
 }
 
+void RequireSecureUrl(const std::string& url) {
+    std::string_view address = absl::StripSuffix(url, "/");
+    if (!url.starts_with("https://") &&
+        !(absl::ConsumePrefix(&address, "http://") && IsLoopbackHost(ParseAddress(std::string(address)).host))) {
+        throw Error(ErrorCode::kInvalidArgument, "URL \"{}\" is not on loopback, so it requires TLS; use https://",
+                    url);
+    }
+}
+
 }  // namespace splitplan

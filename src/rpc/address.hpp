@@ -26,4 +26,7 @@ bool IsLoopbackHost(const std::string& host);
 /// Throws INVALID_ARGUMENT if `address` is not on loopback, the only interface that can be used without TLS.
 void RequireLoopbackAddress(const std::string& address);
 
+/// Throws INVALID_ARGUMENT unless `url` is https, or http on loopback.
+void RequireSecureUrl(const std::string& url);
+
 }  // namespace splitplan

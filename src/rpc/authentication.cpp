@@ -63,22 +63,16 @@ void Principal::RequireTableGrant(std::string_view table_name) const {
     }
 }
 
-std::string CreateToken(const Principal& principal, const proto::SecurityConfig& security) {
-    return jwt::create()
-        .set_subject(principal.user)
-        .set_payload_claim("role", nlohmann::json(GetRoleName(principal.role)))
-        .set_payload_claim("tables", nlohmann::json(principal.granted_tables))
-        .sign(GetSigningAlgorithm(security));
+std::string SignToken(const std::string& token_id, const proto::SecurityConfig& security) {
+    return jwt::create().set_id(token_id).sign(GetSigningAlgorithm(security));
 }
 
-Principal AuthenticateUser(const grpc::ServerContextBase& context, const proto::SecurityConfig& security) {
+std::string VerifyBearerToken(const grpc::ServerContextBase& context, const proto::SecurityConfig& security) {
     try {
         const auto token =
             jwt::decode(std::string(absl::StripPrefix(GetHeader(context, kAuthorizationHeader), kBearerPrefix)));
         jwt::verify().allow_algorithm(GetSigningAlgorithm(security)).verify(token);
-        return {.user = token.get_subject(),
-                .role = ParseRole(token.get_payload_claim("role").as_string()),
-                .granted_tables = token.get_payload_claim("tables").to_json().get<std::vector<std::string>>()};
+        return token.get_id();
     } catch (const std::exception&) {
         throw Error(ErrorCode::kUnauthenticated,
                     "the token is malformed or was not issued by this cluster; check SPLITPLAN_TOKEN");

@@ -15,6 +15,8 @@ inline constexpr std::string_view kAuthorizationHeader = "authorization";
 inline constexpr std::string_view kBearerPrefix = "Bearer ";
 /// Nodes do not use the authorization header, which etcd would read as one of its own tokens.
 inline constexpr std::string_view kClusterSecretHeader = "splitplan-cluster-secret";
+/// The token that the launcher issues. It has every right and no catalog record.
+inline constexpr const char* kRootTokenId = "root";
 
 /// Each role includes the preceding ones.
 enum class Role : uint8_t { kReader, kWriter, kAdmin };
@@ -34,11 +36,11 @@ struct Principal {
     void RequireTableGrant(std::string_view table_name) const;
 };
 
-/// Returns a signed bearer token that authenticates as `principal`.
-std::string CreateToken(const Principal& principal, const proto::SecurityConfig& security);
+/// Returns the bearer token for `token_id`. The token's rights are in the catalog, so they can change.
+std::string SignToken(const std::string& token_id, const proto::SecurityConfig& security);
 
-/// Verifies the call's bearer token. Throws UNAUTHENTICATED.
-Principal AuthenticateUser(const grpc::ServerContextBase& context, const proto::SecurityConfig& security);
+/// Returns the id of the call's bearer token. Throws UNAUTHENTICATED if its signature is invalid.
+std::string VerifyBearerToken(const grpc::ServerContextBase& context, const proto::SecurityConfig& security);
 
 /// Verifies that the caller is a node of this cluster. Throws UNAUTHENTICATED.
 void AuthenticateNode(const grpc::ServerContextBase& context, const proto::SecurityConfig& security);

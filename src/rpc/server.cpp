@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "rpc/address.hpp"
+#include "rpc/call_metrics.hpp"
 #include "rpc/transport.hpp"
 
 namespace splitplan {
@@ -41,6 +42,9 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
     }
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kMaxIdleThreadCount);
+    std::vector<std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface>> interceptors;
+    interceptors.push_back(CreateMetricsInterceptorFactory());
+    builder.experimental().SetInterceptorCreators(std::move(interceptors));
     builder.AddListeningPort(GetListenAddress(address), credentials);
     for (auto* service : services) {
         builder.RegisterService(service);

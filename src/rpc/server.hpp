@@ -11,7 +11,7 @@
 
 namespace splitplan {
 
-/// Starts a server for clients. Each method must call AuthenticateUser.
+/// Starts a server for clients. Each method must authenticate the bearer token.
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
                                                 const std::vector<grpc::Service*>& services);
 

@@ -15,9 +15,7 @@ std::string GetListenUrl(const std::string& url) {
     if (scheme == "unix") {
         return url;
     }
-    if (scheme != "https") {
-        RequireLoopbackAddress(address);
-    }
+    RequireSecureUrl(url);
     return std::format("{}://{}", scheme, GetListenAddress(address));
 }
 

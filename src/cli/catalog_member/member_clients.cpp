@@ -5,7 +5,7 @@
 #include "proto/catalog_member.grpc.pb.h"
 #include "proto/etcd.grpc.pb.h"
 #include "proto/etcd_cluster.grpc.pb.h"
-#include "rpc/status.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 namespace {
@@ -15,15 +15,9 @@ using ClusterStub = etcdserverpb::Cluster::Stub;
 constexpr std::chrono::seconds kCallTimeout{2};
 
 template <typename Stub, typename Request, typename Response>
-Response CallMember(ChannelPool& channels, const std::string& address,
-                    grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+Response CallMember(ChannelPool& channels, const std::string& address, UnaryMethod<Stub, Request, Response> method,
                     const Request& request = {}) {
-    Stub stub(channels.GetChannel(address));
-    grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-    Response response;
-    CheckStatus((stub.*method)(&context, request, &response), address);
-    return response;
+    return CallUnaryMethod(channels.GetChannel(address), address, method, request, kCallTimeout);
 }
 
 etcdserverpb::MemberRequest CreateMemberRequest(uint64_t member_id) {

@@ -45,6 +45,8 @@ bool ContainsId(const json& items, const std::string& id) {
 
 }  // namespace
 
+size_t GetReplicationFactor(size_t store_count) { return std::min(store_count, kMaxReplicationFactor); }
+
 GarageNode::GarageNode(const proto::Topology& topology, const proto::Node& node, std::filesystem::path node_directory)
     : topology_(topology),
       node_(node),
@@ -61,7 +63,7 @@ Command GarageNode::PrepareServer() const {
     // JSON strings and arrays are valid TOML.
     WriteFileAtomically(directory_ / "garage.toml",
                         std::format(kConfigTemplate, json(metadata_directory).dump(), json(directory_ / "data").dump(),
-                                    std::min(stores_.size(), kMaxReplicationFactor), GetListenAddress(peer_address),
+                                    GetReplicationFactor(stores_.size()), GetListenAddress(peer_address),
                                     peer_address, topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
                                     topology_.settings().object_store().region(), GetPlaintextS3Address(node_)));
     return CreateCommand({"server"});

@@ -11,6 +11,8 @@
 
 namespace splitplan {
 
+size_t GetReplicationFactor(size_t store_count);
+
 /// Node keys are derived from the RPC secret, so every host knows its peers' ids before they start.
 class GarageNode {
 public:

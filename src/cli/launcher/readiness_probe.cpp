@@ -9,14 +9,12 @@
 #include "cli/launcher/topology.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/query.grpc.pb.h"
-#include "rpc/status.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 namespace {
 
-std::chrono::system_clock::time_point GetCallDeadline() {
-    return std::chrono::system_clock::now() + std::chrono::seconds(5);
-}
+constexpr std::chrono::seconds kCallTimeout{5};
 
 void CheckBucket(const proto::ObjectStoreConfig& config) { CreateS3ObjectStore(config)->ListObjects("readiness", ""); }
 
@@ -66,7 +64,7 @@ void ReadinessProbe::CheckCatalogMember(const proto::Node& node) {
 void ReadinessProbe::CheckWorker(const proto::Node& node) {
     // The registration of a worker that was killed remains for a few seconds, so it alone proves nothing.
     const std::string address = GetAddress(node, PortKind::kInternal);
-    if (!channels_.GetChannel(address)->WaitForConnected(GetCallDeadline())) {
+    if (!channels_.GetChannel(address)->WaitForConnected(std::chrono::system_clock::now() + kCallTimeout)) {
         throw Error(ErrorCode::kUnavailable, "address {} accepts no connection", address);
     }
     if (!workers_) {
@@ -87,12 +85,7 @@ void ReadinessProbe::CheckClientEndpoint(const proto::Node& node) const {
     request.mutable_session()->set_protocol_version(kProtocolVersion);
     request.mutable_session()->set_duckdb_version(duckdb::DuckDB::LibraryVersion());
     try {
-        connection.CallWithFailover([&](const auto& channel, const std::string& endpoint) {
-            grpc::ClientContext context;
-            context.set_deadline(GetCallDeadline());
-            proto::DescribeDatabaseResponse response;
-            CheckStatus(proto::QueryService::Stub(channel).DescribeDatabase(&context, request, &response), endpoint);
-        });
+        CallCoordinator(connection, &proto::QueryService::Stub::DescribeDatabase, request, kCallTimeout);
     } catch (const Error& error) {
         if (has_token || error.GetCode() != ErrorCode::kUnauthenticated) {
             throw;

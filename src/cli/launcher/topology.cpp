@@ -86,8 +86,7 @@ proto::Topology GenerateSecrets() {
 }
 
 std::string CreateRootToken(const proto::Topology& topology) {
-    return CreateToken({.user = "admin", .role = Role::kAdmin, .granted_tables = {"*"}},
-                       topology.settings().security());
+    return SignToken(kRootTokenId, topology.settings().security());
 }
 
 }  // namespace splitplan

@@ -35,7 +35,6 @@ proto::NodeConfig GetHostSettings(const proto::Topology& topology, const std::st
 /// Returns a topology without nodes that holds new secrets and the credentials for a bundled object store.
 proto::Topology GenerateSecrets();
 
-/// Returns the token of the user "admin", which has no catalog record and therefore cannot be revoked.
 std::string CreateRootToken(const proto::Topology& topology);
 
 }  // namespace splitplan

@@ -1,6 +1,7 @@
 // One QueryService.Execute call, from its first message to the summary.
 #pragma once
 
+#include "coordinator/admin/token_registry.hpp"
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
@@ -13,6 +14,7 @@ namespace splitplan {
 struct QueryEnvironment {
     const proto::NodeConfig& config;
     QueryLimits limits;
+    TokenRegistry& tokens;
     Database& database;
     WorkerPool& worker_pool;
     UploadService& uploads;

@@ -74,7 +74,7 @@ grpc::Status QueryService::CancelQuery(grpc::ServerContext* context, const proto
 
 grpc::Status QueryService::HandleUserCall(const grpc::ServerContext& context,
                                           const std::function<void(const Principal&)>& handler) const {
-    return HandleCall([&] { handler(AuthenticateUser(context, environment_.config.security())); });
+    return HandleCall([&] { handler(environment_.tokens.AuthenticateUser(context)); });
 }
 
 }  // namespace splitplan

@@ -50,9 +50,10 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 
 class WriteService final : public proto::WriteService::Service {
 public:
-    WriteService(proto::NodeConfig config, Database& database, ObjectStore& object_store, const NodeDirectory& workers,
-                 ChannelPool& channels)
+    WriteService(proto::NodeConfig config, TokenRegistry& tokens, Database& database, ObjectStore& object_store,
+                 const NodeDirectory& workers, ChannelPool& channels)
         : config_(std::move(config)),
+          tokens_(tokens),
           database_(database),
           catalog_(database.GetCatalog()),
           object_store_(object_store),
@@ -183,7 +184,7 @@ public:
 
 private:
     Principal Authorize(const ServerContext& context, Role role) {
-        Principal principal = AuthenticateUser(context, config_.security());
+        Principal principal = tokens_.AuthenticateUser(context);
         principal.RequireRole(role);
         return principal;
     }
@@ -226,6 +227,7 @@ private:
     }
 
     proto::NodeConfig config_;
+    TokenRegistry& tokens_;
     Database& database_;
     Catalog& catalog_;
     ObjectStore& object_store_;
@@ -237,10 +239,10 @@ private:
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, Database& database,
-                                                  ObjectStore& object_store, const NodeDirectory& workers,
-                                                  ChannelPool& channels) {
-    return std::make_unique<WriteService>(config, database, object_store, workers, channels);
+std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
+                                                  Database& database, ObjectStore& object_store,
+                                                  const NodeDirectory& workers, ChannelPool& channels) {
+    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels);
 }
 
 }  // namespace splitplan

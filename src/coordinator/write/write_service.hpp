@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "catalog/membership.hpp"
+#include "coordinator/admin/token_registry.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/config.pb.h"
 #include "rpc/channel.hpp"
@@ -15,8 +16,8 @@ namespace splitplan {
 
 /// Returns the service for the client server. It runs background compaction and garbage collection for its lifetime.
 /// The arguments must outlive it.
-std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, Database& database,
-                                                  ObjectStore& object_store, const NodeDirectory& workers,
-                                                  ChannelPool& channels);
+std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
+                                                  Database& database, ObjectStore& object_store,
+                                                  const NodeDirectory& workers, ChannelPool& channels);
 
 }  // namespace splitplan

@@ -1,0 +1,123 @@
+#include "coordinator/admin/admin_service.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.hpp"
+#include "rpc/status.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kMaxNameBytes = 128;
+constexpr size_t kMaxRecordBytes = 64 << 10;
+
+void CheckName(std::string_view field_name, const std::string& name) {
+    if (name.empty() || name.size() > kMaxNameBytes || std::ranges::any_of(name, absl::ascii_iscntrl)) {
+        throw Error(ErrorCode::kInvalidArgument, "{} \"{}\" must have 1 to {} bytes and no control characters",
+                    field_name, name, kMaxNameBytes);
+    }
+}
+
+void CheckTokenId(const std::string& token_id) {
+    CheckName("token_id", token_id);
+    if (token_id == kRootTokenId) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "token_id={} cannot be changed; replace security.token_secret to invalidate it", token_id);
+    }
+}
+
+void SetTtl(proto::TokenRecord& record, uint32_t ttl_seconds) {
+    record.set_expiry_time_seconds(absl::ToUnixSeconds(absl::Now()) + ttl_seconds);
+}
+
+void UpdateGrants(proto::TokenRecord& record, const google::protobuf::RepeatedPtrField<std::string>& added_tables,
+                  const google::protobuf::RepeatedPtrField<std::string>& removed_tables) {
+    std::set<std::string> tables(record.tables().begin(), record.tables().end());
+    for (const auto& table : added_tables) {
+        tables.insert(absl::AsciiStrToLower(table));
+    }
+    for (const auto& table : removed_tables) {
+        tables.erase(absl::AsciiStrToLower(table));
+    }
+    if (!removed_tables.empty() && tables.contains("*")) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    R"(token_id={} would still reach table "{}" through "*"; ungrant "*" and grant tables by name)",
+                    record.token_id(), removed_tables[0]);
+    }
+    record.mutable_tables()->Assign(tables.begin(), tables.end());
+    if (record.ByteSizeLong() > kMaxRecordBytes && !added_tables.empty()) {
+        throw Error(ErrorCode::kLimitExceeded,
+                    "the token's record has {} bytes, above the limit of {}; grant fewer tables or \"*\"",
+                    record.ByteSizeLong(), kMaxRecordBytes);
+    }
+}
+
+void LogChange(const Principal& admin, const proto::TokenRecord& record) {
+    spdlog::info("token changed: admin={} token_id={} user={} role={} table_count={} expiry_time={} is_revoked={}",
+                 admin.user, record.token_id(), record.user(), record.role(), record.tables_size(),
+                 record.expiry_time_seconds(), record.is_revoked());
+}
+
+}  // namespace
+
+grpc::Status AdminService::CreateToken(grpc::ServerContext* context, const proto::CreateTokenRequest* request,
+                                       proto::CreateTokenResponse* response) {
+    return HandleAdminCall(*context, [&](const Principal& admin) {
+        CheckTokenId(request->token_id());
+        CheckName("user", request->user());
+        *response->mutable_record() = tokens_.UpdateRecord(request->token_id(), [&](proto::TokenRecord& record) {
+            if (record.token_id().empty()) {
+                record.set_token_id(request->token_id());
+                record.set_user(request->user());
+                record.set_role(GetRoleName(ParseRole(request->role())));
+                SetTtl(record, request->ttl_seconds());
+                UpdateGrants(record, request->tables(), {});
+            }
+        });
+        response->set_token(SignToken(request->token_id(), security_));
+        LogChange(admin, response->record());
+    });
+}
+
+grpc::Status AdminService::UpdateToken(grpc::ServerContext* context, const proto::UpdateTokenRequest* request,
+                                       proto::TokenRecord* response) {
+    return HandleAdminCall(*context, [&](const Principal& admin) {
+        CheckTokenId(request->token_id());
+        *response = tokens_.UpdateRecord(request->token_id(), [&](proto::TokenRecord& record) {
+            if (record.token_id().empty()) {
+                throw Error(ErrorCode::kInvalidArgument, "token_id={} does not exist; see `splitplan token list`",
+                            request->token_id());
+            }
+            UpdateGrants(record, request->added_tables(), request->removed_tables());
+            if (request->has_ttl_seconds()) {
+                SetTtl(record, request->ttl_seconds());
+            }
+            record.set_is_revoked(record.is_revoked() || request->revoke());
+        });
+        LogChange(admin, *response);
+    });
+}
+
+grpc::Status AdminService::ListTokens(grpc::ServerContext* context, const proto::ListTokensRequest* /*request*/,
+                                      proto::ListTokensResponse* response) {
+    return HandleAdminCall(*context, [&](const Principal& /*admin*/) {
+        const auto records = tokens_.ListRecords();
+        response->mutable_records()->Assign(records.begin(), records.end());
+    });
+}
+
+grpc::Status AdminService::HandleAdminCall(const grpc::ServerContext& context,
+                                           const std::function<void(const Principal&)>& handler) {
+    return HandleCall([&] {
+        const Principal principal = tokens_.AuthenticateUser(context);
+        principal.RequireRole(Role::kAdmin);
+        handler(principal);
+    });
+}
+
+}  // namespace splitplan

@@ -1,0 +1,29 @@
+// The coordinator's AdminService.
+#pragma once
+
+#include "coordinator/admin/token_registry.hpp"
+#include "proto/admin.grpc.pb.h"
+
+namespace splitplan {
+
+/// Thread-safe.
+class AdminService final : public proto::AdminService::Service {
+public:
+    AdminService(const proto::SecurityConfig& security, TokenRegistry& tokens) : security_(security), tokens_(tokens) {}
+
+    grpc::Status CreateToken(grpc::ServerContext* context, const proto::CreateTokenRequest* request,
+                             proto::CreateTokenResponse* response) override;
+    grpc::Status UpdateToken(grpc::ServerContext* context, const proto::UpdateTokenRequest* request,
+                             proto::TokenRecord* response) override;
+    grpc::Status ListTokens(grpc::ServerContext* context, const proto::ListTokensRequest* request,
+                            proto::ListTokensResponse* response) override;
+
+private:
+    grpc::Status HandleAdminCall(const grpc::ServerContext& context,
+                                 const std::function<void(const Principal&)>& handler);
+
+    const proto::SecurityConfig& security_;
+    TokenRegistry& tokens_;
+};
+
+}  // namespace splitplan
