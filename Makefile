@@ -6,6 +6,8 @@ DUCKDB_VERSION := $(shell sed -n 's/.*libduckdb=//p' environment.yml)
 DUCKDB_SOURCE_SHA256 := 502bcc065fabfd50fece0549300d2710063ea540e74a2c57e6c7d36342227186
 DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
 ENVIRONMENT_STAMP := $(SPLITPLAN_ENVIRONMENT)/.created-$(firstword $(shell cksum environment.yml))
+PREFIX ?= /usr/local
+INSTALL_ROOT := $(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))
 JOB_COUNT ?= $(shell nproc)
 
 export PATH := $(SPLITPLAN_ENVIRONMENT)/bin:$(PATH)
@@ -16,7 +18,7 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
 	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
 
-.PHONY: build test lint demo bench environment
+.PHONY: build test lint demo bench package install environment
 
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
@@ -34,6 +36,17 @@ demo: build
 bench: build
 	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@2.0.1-r.2
 	env PYTHONPATH=tests python -m bench.single_query $(BENCH_ARGUMENTS)
+
+package: build
+	scripts/package.sh build/package/splitplan
+	tar -czf build/package/splitplan-$$(build/bin/splitplan --version)-linux-x86_64.tar.gz -C build/package splitplan
+
+# The bundled libraries stay in a private directory, where they cannot shadow the system's.
+install: build
+	scripts/package.sh "$(INSTALL_ROOT)/lib/splitplan"
+	mkdir -p "$(INSTALL_ROOT)/bin"
+	ln -sf ../lib/splitplan/bin/splitplan "$(INSTALL_ROOT)/bin/"
+	ln -sf splitplan/lib/splitplan.duckdb_extension "$(INSTALL_ROOT)/lib/"
 
 environment: $(ENVIRONMENT_STAMP)
 

@@ -23,11 +23,6 @@ void AddDataDirectoryOption(CLI::App& command, std::filesystem::path& data_direc
 }
 
 void AddSettingOptions(CLI::App& command, proto::NodeConfig& settings) {
-    command
-        .add_option_function<std::string>(
-            "--settings", [&](const std::string& path) { ReadJsonFile(path, settings); },
-            "JSON file with further settings for coordinators and workers")
-        ->type_name("FILE");
     const auto size_parser = CLI::AsSizeValue(/*kb_is_1000=*/true).description("");
     command
         .add_option_function<uint32_t>(

@@ -1,5 +1,7 @@
 #include "rpc/status.hpp"
 
+#include <absl/strings/match.h>
+
 #include "base/error.hpp"
 
 namespace splitplan {
@@ -13,7 +15,8 @@ std::string TruncateMessage(std::string_view message) {
         return std::string(message);
     }
     size_t byte_count = kMaxStatusMessageBytes;
-    while ((message[byte_count] & 0xC0) == 0x80) {  // A UTF-8 continuation byte.
+    // A UTF-8 character has up to 3 continuation bytes.
+    while (byte_count > kMaxStatusMessageBytes - 3 && (message[byte_count] & 0xC0) == 0x80) {
         --byte_count;
     }
     return std::format("{}...", message.substr(0, byte_count));
@@ -22,6 +25,12 @@ std::string TruncateMessage(std::string_view message) {
 grpc::Status CreateStatus(const Error& error) {
     // Transport failures never have this code.
     return {grpc::StatusCode::ABORTED, TruncateMessage(error.what())};
+}
+
+/// gRPC reports these failures as UNAVAILABLE.
+bool IsCertificateFailure(std::string_view message) {
+    return absl::StrContains(message, "CERTIFICATE_VERIFY_FAILED") ||
+           absl::StrContains(message, "is not in peer certificate");
 }
 
 ErrorCode ClassifyTransportFailure(const grpc::Status& status) {
@@ -58,6 +67,12 @@ void CheckStatus(const grpc::Status& status, std::string_view peer) {
     }
     if (const auto error = Error::Parse(status.error_message())) {
         throw Error(*error);
+    }
+    if (IsCertificateFailure(status.error_message())) {
+        throw Error(ErrorCode::kUnauthenticated,
+                    "the certificate of {} is not trusted; set SPLITPLAN_CA_FILE to the cluster's ca.pem and use a "
+                    "host name from its cluster file: {}",
+                    peer, status.error_message());
     }
     throw Error(ClassifyTransportFailure(status), "call to {} failed: {}", peer, status.error_message());
 }

@@ -109,6 +109,11 @@ class LocalCluster:
         finally:
             path.unlink()
 
+    def create_token(self, user: str, *arguments: object) -> str:
+        """Runs `splitplan token create`. By default the token reads every table."""
+        grants = () if "--tables" in arguments else ("--tables", "*")
+        return str(json.loads(self.run_command("token", "create", user, *arguments, *grants).stdout)["token"])
+
     def connect_client(self, **config: Any) -> duckdb.DuckDBPyConnection:
         return connect_warehouse(self.endpoint, self.token, **config)
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "proto/catalog_member.grpc.pb.h"
 #include "proto/etcd.grpc.pb.h"
 #include "proto/etcd_cluster.grpc.pb.h"
@@ -55,6 +56,11 @@ void QuorumClient::RemoveMember(uint64_t member_id) const {
 }
 
 etcdserverpb::MemberAddResponse QuorumClient::AddLearner(const std::string& peer_url) const {
+    // etcd would refuse a second learner too, but its pending proposal could displace the first one's promotion.
+    if (std::ranges::any_of(CallMember(channels_, address_, &ClusterStub::MemberList).members(),
+                            &etcdserverpb::Member::is_learner)) {
+        throw Error(ErrorCode::kUnavailable, "another member is joining");
+    }
     etcdserverpb::MemberAddRequest request;
     request.add_peer_urls(peer_url);
     request.set_is_learner(true);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 using State = proto::CatalogMemberState;
 
 constexpr auto kStepInterval = 30ms;
+constexpr auto kJoinStagger = 50ms;
 constexpr auto kVoterStepInterval = 500ms;
 /// Time for a leader to transfer its leadership. etcd has synced every acknowledged write, so SIGKILL is safe.
 constexpr auto kEtcdStopTimeout = 500ms;
@@ -106,6 +108,10 @@ private:
     }
 
     void JoinAsLearner(const QuorumClient& quorum) {
+        // Raft silently drops a membership change while another is pending, which costs the caller a timeout.
+        const auto member_index = std::ranges::find(config_.members(), member_.name(), &proto::CatalogMember::name) -
+                                  config_.members().begin();
+        std::this_thread::sleep_for(member_index * kJoinStagger);
         if (const auto previous_member = quorum.FindMember(member_.peer_url())) {
             quorum.RemoveMember(previous_member->id());
         }

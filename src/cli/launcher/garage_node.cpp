@@ -63,8 +63,8 @@ Command GarageNode::PrepareServer() const {
     // JSON strings and arrays are valid TOML.
     WriteFileAtomically(directory_ / "garage.toml",
                         std::format(kConfigTemplate, json(metadata_directory).dump(), json(directory_ / "data").dump(),
-                                    GetReplicationFactor(stores_.size()), GetListenAddress(peer_address),
-                                    peer_address, topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
+                                    GetReplicationFactor(stores_.size()), GetListenAddress(peer_address), peer_address,
+                                    topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
                                     topology_.settings().object_store().region(), GetPlaintextS3Address(node_)));
     return CreateCommand({"server"});
 }

@@ -1,0 +1,81 @@
+"""A catalog member that returns with an old or empty disk must not lose acknowledged writes."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import BINARY_PATH, BUILD_DIRECTORY, run_cluster, wait_until
+
+MEMBER_NAMES = ["catalog-0", "catalog-1", "catalog-2"]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path, "--workers", 1, "--worker-threads", 1) as running_cluster:
+        yield running_cluster
+
+
+def run_etcdctl(cluster, member_name, *arguments):
+    """Returns the output, or None on failure."""
+    address = next(process["address"] for process in cluster.processes if process["name"] == member_name)
+    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    return result.stdout.strip() if result.returncode == 0 else None
+
+
+def read_value(cluster, member_name):
+    return run_etcdctl(cluster, member_name, "get", "test_key", "--print-value-only")
+
+
+def write_value_and_roll_back_disk(cluster, is_disk_empty):
+    """Leaves an acknowledged write on catalog-0 alone: catalog-2 missed it, and catalog-1 loses it. Both are down."""
+    data_directory = cluster.data_directory / "catalog-1" / "data"
+    old_directory = cluster.data_directory / "old_disk"
+    os.killpg(cluster.get_pid("catalog-1"), signal.SIGSTOP)
+    shutil.copytree(data_directory, old_directory)
+    os.killpg(cluster.get_pid("catalog-1"), signal.SIGCONT)
+    cluster.kill_process("catalog-2")
+    wait_until(lambda: run_etcdctl(cluster, "catalog-0", "put", "test_key", "acknowledged"))
+    cluster.kill_process("catalog-1")
+    shutil.rmtree(data_directory)
+    if not is_disk_empty:
+        old_directory.rename(data_directory)
+
+
+def assert_every_member_has_value(cluster):
+    assert [read_value(cluster, name) for name in MEMBER_NAMES] == ["acknowledged"] * 3
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_stale_majority_waits_for_the_most_advanced_member(cluster, is_disk_empty):
+    write_value_and_roll_back_disk(cluster, is_disk_empty)
+    cluster.kill_process("catalog-0")
+    with ExitStack() as stack:
+        for name in MEMBER_NAMES[1:]:
+            command = [BINARY_PATH, "catalog", "run", "--config", f"{name}/config.json"]
+            process = stack.enter_context(subprocess.Popen(command, cwd=cluster.data_directory, stderr=subprocess.PIPE))
+            stack.callback(process.terminate)
+            assert b"phase=WAITING" in process.stderr.readline()
+        # Plain etcd members would elect a leader and report that the key does not exist.
+        assert read_value(cluster, "catalog-1") is None
+    cluster.start_processes()
+    assert_every_member_has_value(cluster)
+
+
+def test_stale_members_rejoin_a_running_member(cluster):
+    write_value_and_roll_back_disk(cluster, is_disk_empty=False)
+    cluster.start_processes()
+    assert_every_member_has_value(cluster)
+
+
+def test_every_disk_is_replaced_in_turn(cluster):
+    assert run_etcdctl(cluster, "catalog-0", "put", "test_key", "acknowledged") == "OK"
+    for name in MEMBER_NAMES:
+        cluster.kill_process(name)
+        shutil.rmtree(cluster.data_directory / name)
+        cluster.start_processes()
+    assert_every_member_has_value(cluster)

@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "proto/catalog_member.grpc.pb.h"
+#include "rpc/address.hpp"
+#include "rpc/authentication.hpp"
+#include "rpc/server.hpp"
+#include "rpc/unary_call.hpp"
+#include "unit/error_matchers.hpp"
+#include "unit/reserved_port.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr auto kMethod = &proto::CatalogMemberService::Stub::GetMemberState;
+
+class RpcTest : public testing::Test, public proto::CatalogMemberService::Service {
+public:
+    RpcTest() {
+        security.set_cluster_secret("cluster-secret");
+        security.set_token_secret("token-secret");
+        server = StartInternalServer(port.GetAddress(), security, {this});
+    }
+
+    grpc::Status GetMemberState(grpc::ServerContext* context, const proto::GetMemberStateRequest* /*request*/,
+                                proto::CatalogMemberState* response) override {
+        return HandleCall([&] { response->set_name(handler(*context)); });
+    }
+
+    std::string CallAsNode(const proto::SecurityConfig& caller_security) const {
+        return CallUnaryMethod(ChannelPool(caller_security).GetChannel(port.GetAddress()), "server", kMethod, {},
+                               std::chrono::minutes(1))
+            .name();
+    }
+
+    std::string CallAsUser(const std::string& endpoints) const {
+        ClusterConnection connection({.endpoints = endpoints, .token = SignToken("analyst", security)});
+        return CallCoordinator(connection, kMethod, {}).name();
+    }
+
+    proto::SecurityConfig security;
+    std::function<std::string(const grpc::ServerContext&)> handler;
+    ReservedPort port;
+    std::unique_ptr<grpc::Server> server;
+};
+
+TEST_F(RpcTest, InternalServiceRequiresClusterSecret) {
+    handler = [&](const auto& context) {
+        AuthenticateNode(context, security);
+        return "accepted";
+    };
+    proto::SecurityConfig other_security;
+    other_security.set_cluster_secret("another-secret");
+    EXPECT_EQ(CallAsNode(security), "accepted");
+    EXPECT_THAT([&] { CallAsNode(other_security); }, ThrowsErrorCode(ErrorCode::kUnauthenticated));
+    EXPECT_THAT([&] { CallAsNode({}); }, ThrowsErrorCode(ErrorCode::kUnauthenticated));
+    EXPECT_THAT([&] { CallAsUser(port.GetAddress()); }, ThrowsErrorCode(ErrorCode::kUnauthenticated));
+}
+
+TEST_F(RpcTest, ClientFailsOverToListeningEndpoint) {
+    handler = [&](const auto& context) { return VerifyBearerToken(context, security); };
+    const ReservedPort closed_port;
+    // The first endpoint is random.
+    for (int index = 0; index < 16; ++index) {
+        EXPECT_EQ(CallAsUser(closed_port.GetAddress() + ", " + port.GetAddress()), "analyst");
+    }
+}
+
+TEST_F(RpcTest, ClientRepeatsOnlyUnavailableCalls) {
+    std::atomic<int> call_count = 0;
+    handler = [&](const auto&) -> std::string {
+        throw Error(++call_count < 3 ? ErrorCode::kUnavailable : ErrorCode::kOverloaded, "injected");
+    };
+    EXPECT_THAT([&] { CallAsUser(port.GetAddress()); }, ThrowsErrorCode(ErrorCode::kOverloaded));
+    EXPECT_EQ(call_count, 3);
+}
+
+TEST_F(RpcTest, LongErrorKeepsItsCode) {
+    for (const char byte : {'a', '\x80', '\xff'}) {
+        handler = [&](const auto&) -> std::string {
+            throw Error(ErrorCode::kQueryFailed, "{}", std::string(1 << 20, byte));
+        };
+        EXPECT_THAT([&] { CallAsNode(security); }, ThrowsErrorCode(ErrorCode::kQueryFailed));
+    }
+}
+
+TEST_F(RpcTest, PlaintextIsRefusedOffLoopback) {
+    const std::string address = std::format("0.0.0.0:{}", ParseAddress(port.GetAddress()).port);
+    EXPECT_THAT([&] { StartClientServer(address, security, {}); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
+    EXPECT_THAT([&] { StartInternalServer(address, security, {}); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
+    EXPECT_THAT([&] { ChannelPool(security).GetChannel(address); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
+}
+
+TEST(AddressTest, ClassifiesLoopbackHosts) {
+    for (const char* address : {"127.0.0.1:1", "127.9.8.7:1", "localhost:1", "[::1]:1"}) {
+        EXPECT_TRUE(IsLoopbackHost(ParseAddress(address).host)) << address;
+    }
+    for (const char* host : {"0.0.0.0", "::", "127.0.0.1.invalid", "localhost.invalid"}) {
+        EXPECT_FALSE(IsLoopbackHost(host)) << host;
+    }
+}
+
+TEST(AddressTest, RefusesMalformedAddresses) {
+    for (const char* address : {"", "host", ":1", "host:", "host:65536", "host:-1", "https://host:1"}) {
+        EXPECT_THAT([&] { ParseAddress(address); }, ThrowsErrorCode(ErrorCode::kInvalidArgument)) << address;
+    }
+}
+
+}  // namespace
+}  // namespace splitplan
