@@ -95,7 +95,7 @@ def test_internal_port_requires_cluster_certificate(deployment, external_store_h
 def test_object_store_refuses_user(deployment, has_token):
     host = deployment.hosts[0]
     headers = {"Authorization": f"Bearer {host.create_token('analyst')}"} if has_token else {}
-    connection = http.client.HTTPSConnection(host.name, 7450, context=ssl.create_default_context(cafile=host.ca_path))
+    connection = http.client.HTTPSConnection(host.name, 7440, context=ssl.create_default_context(cafile=host.ca_path))
     connection.request("GET", "/splitplan?list-type=2", headers=headers)
     assert connection.getresponse().status in (400, 403)
 

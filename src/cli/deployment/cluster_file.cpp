@@ -19,8 +19,8 @@ using proto::Node;
 
 constexpr uint32_t kDefaultBasePort = 7400;
 constexpr uint32_t kPortsPerRole = 10;
-constexpr std::array kRolesInPortOrder{Node::load_balancer, Node::coordinator,  Node::worker,
-                                       Node::catalog,       Node::object_store, Node::object_store_proxy};
+constexpr std::array kRolesInPortOrder{Node::load_balancer, Node::coordinator, Node::worker, Node::catalog,
+                                       Node::object_store};
 constexpr uint32_t kMaxBasePort = UINT16_MAX - (kPortsPerRole * kRolesInPortOrder.size());
 constexpr size_t kMaxHostNameBytes = 200;
 
@@ -43,17 +43,12 @@ void AddHostNodes(const proto::ClusterFile::Host& host, uint32_t base_port, prot
                     host.name());
     }
     std::set<int> roles(host.roles().begin(), host.roles().end());
-    const auto is_valid_role = [](int role) {
-        return role != Node::object_store_proxy && std::ranges::count(kRolesInPortOrder, role) > 0;
-    };
+    const auto is_valid_role = [](int role) { return std::ranges::count(kRolesInPortOrder, role) > 0; };
     if (roles.empty() || !std::ranges::all_of(roles, is_valid_role)) {
         throw Error(ErrorCode::kInvalidArgument,
                     "the roles of host \"{}\" must be one or more of catalog, object_store, worker, coordinator and "
                     "load_balancer",
                     host.name());
-    }
-    if (roles.contains(Node::object_store)) {
-        roles.insert(Node::object_store_proxy);
     }
     for (const int role : roles) {
         Node& node = *topology.add_nodes();
@@ -62,6 +57,11 @@ void AddHostNodes(const proto::ClusterFile::Host& host, uint32_t base_port, prot
         node.set_host(host.name());
         node.set_base_port(base_port +
                            (kPortsPerRole * (std::ranges::find(kRolesInPortOrder, role) - kRolesInPortOrder.begin())));
+        if (role == Node::object_store) {
+            Node& proxy = *topology.add_nodes() = node;
+            proxy.set_role(Node::object_store_proxy);
+            proxy.set_name(FormatNodeName(proxy.role(), host.name()));
+        }
     }
 }
 

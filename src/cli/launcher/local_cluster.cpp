@@ -94,6 +94,10 @@ void DivideResourcesAmongWorkers(proto::Topology& topology) {
 std::string StartLocalCluster(const LocalClusterOptions& options) {
     ProcessTable processes(options.data_directory);
     const auto topology_path = options.data_directory / kTopologyFileName;
+    if (!std::filesystem::exists(topology_path) && !processes.IsEmpty()) {
+        throw Error(ErrorCode::kInvalidArgument, "--data-dir \"{}\" belongs to a deployment; use `splitplan deploy up`",
+                    options.data_directory.native());
+    }
     auto topology =
         std::filesystem::exists(topology_path) ? ReadJsonFile<proto::Topology>(topology_path) : CreateDefaultTopology();
     topology.mutable_settings()->MergeFrom(options.settings);

@@ -24,6 +24,7 @@ public:
     [[nodiscard]] const std::filesystem::path& GetDataDirectory() const { return data_directory_; }
     [[nodiscard]] std::filesystem::path GetLogPath(const std::string& node_name) const;
     [[nodiscard]] bool IsNodeRunning(const std::string& node_name) const;
+    [[nodiscard]] bool IsEmpty() const { return record_.processes().empty(); }
     [[nodiscard]] bool IsAnyNodeRunning() const;
 
     void SetClientAccess(const std::string& endpoint, const std::string& token);
