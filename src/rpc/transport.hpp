@@ -7,8 +7,8 @@
 
 namespace splitplan {
 
-/// A connection with a call in progress sends a ping after `interval` without incoming data, and closes if nothing
-/// arrives within `timeout`.
+/// A connection with a call in progress sends a ping after `interval` without incoming data, and closes if no
+/// acknowledgement arrives within `timeout`.
 struct KeepalivePolicy {
     std::chrono::milliseconds interval;
     std::chrono::milliseconds timeout;
