@@ -1,6 +1,5 @@
 #include "planner/aggregate_decomposition.hpp"
 
-#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
@@ -204,9 +203,7 @@ ExpressionPointer AggregateDecomposer::DecomposeVariance(const Aggregate& source
     if (name.starts_with("stddev")) {
         result = BindScalarCall(context_, "sqrt", MakeExpressionList(std::move(result)));
     }
-    return duckdb::make_uniq<duckdb::BoundCaseExpression>(
-        MakeIsPositive(std::move(divisor)), std::move(result),
-        MakeConstant(Value(duckdb::LogicalType(LogicalTypeId::DOUBLE))));
+    return MakeValueOrNull(MakeIsPositive(std::move(divisor)), std::move(result));
 }
 
 }  // namespace splitplan

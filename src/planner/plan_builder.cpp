@@ -4,6 +4,7 @@
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
@@ -100,6 +101,11 @@ ExpressionPointer MakeIsNotNull(ExpressionPointer operand) {
                                                                    duckdb::LogicalTypeId::BOOLEAN);
     test->children.push_back(std::move(operand));
     return test;
+}
+
+ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value) {
+    auto null = MakeConstant(duckdb::Value(value->return_type));
+    return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));
 }
 
 ExpressionPointer AddOutputColumn(ExpressionList& outputs, duckdb::idx_t table_index, ExpressionPointer expression) {

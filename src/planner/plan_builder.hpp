@@ -39,6 +39,8 @@ ExpressionList MakeOutputReferences(duckdb::LogicalOperator& plan);
 ExpressionPointer MakeConstant(duckdb::Value value);
 ExpressionPointer MakeComparison(duckdb::ExpressionType type, ExpressionPointer left, ExpressionPointer right);
 ExpressionPointer MakeIsNotNull(ExpressionPointer operand);
+/// Returns `CASE WHEN condition THEN value END`.
+ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value);
 
 /// Appends `expression` to `outputs`, the columns of `table_index`, unless it is present. Returns a reference to it.
 ExpressionPointer AddOutputColumn(ExpressionList& outputs, duckdb::idx_t table_index, ExpressionPointer expression);

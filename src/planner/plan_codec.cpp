@@ -1,7 +1,6 @@
 #include "planner/plan_codec.hpp"
 
 #include <duckdb/common/error_data.hpp>
-#include <duckdb/common/serializer/binary_deserializer.hpp>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/main/client_context.hpp>
@@ -12,6 +11,9 @@
 
 #include "base/error.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/validation/compression_functions.hpp"
+#include "planner/validation/operator_validation.hpp"
+#include "planner/validation/plan_deserializer.hpp"
 
 namespace splitplan {
 namespace {
@@ -49,11 +51,9 @@ std::string SerializeObject(const WriteFields& write_fields) {
 template <typename ReadFields>
 auto DeserializeObject(std::string_view bytes, const ReadFields& read_fields) {
     try {
-        duckdb::MemoryStream stream(duckdb::data_ptr_cast(const_cast<char*>(bytes.data())), bytes.size());
-        duckdb::BinaryDeserializer deserializer(stream);
-        deserializer.Begin();
+        PlanDeserializer deserializer(bytes);
         auto result = read_fields(deserializer);
-        deserializer.End();
+        deserializer.FinishMessage();
         return result;
     } catch (const Error&) {
         throw;
@@ -75,7 +75,8 @@ duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContex
         deserializer.Set<duckdb::ClientContext&>(context);
         deserializer.Set<duckdb::bound_parameter_map_t&>(parameters);
         auto plan = duckdb::LogicalOperator::Deserialize(deserializer);
-        plan->ResolveOperatorTypes();
+        ValidatePlan(*plan);
+        RebindCompressionFunctions(context, *plan);
         return plan;
     });
 }

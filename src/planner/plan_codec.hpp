@@ -15,7 +15,8 @@ using PlanSettings = google::protobuf::Map<std::string, std::string>;
 /// Serializes an optimized plan whose expressions still refer to column bindings.
 std::string SerializePlan(duckdb::LogicalOperator& plan);
 
-/// Returns the plan with its types resolved. Requires an active transaction. Throws INVALID_PLAN.
+/// Validates the untrusted `bytes` and returns the plan with its types resolved. Requires an active transaction.
+/// Throws INVALID_PLAN or LIMIT_EXCEEDED.
 duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes);
 
 std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types);

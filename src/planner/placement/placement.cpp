@@ -6,6 +6,7 @@
 
 #include <ranges>
 
+#include "planner/lateral_functions.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/local_expressions.hpp"
@@ -139,6 +140,7 @@ void HideLocalStatistics(duckdb::LogicalOperator& plan) {
 
 void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& make_bridge) {
     SeparateInListBindings(binder, *plan);
+    RewriteLateralFunctions(binder.context, plan);
     PullUpClientFunctions(binder.context, plan);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();

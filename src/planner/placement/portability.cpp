@@ -7,21 +7,15 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
-#include <duckdb/planner/operator/logical_get.hpp>
 
-#include <algorithm>
-#include <array>
 #include <unordered_map>
 
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/validation/allow_list.hpp"
 
 namespace splitplan {
 namespace {
-
-/// The functions that vary between calls without reading session state.
-constexpr std::array kStatelessVolatileFunctions = {"error", "gen_random_uuid", "random", "uuid", "uuidv4", "uuidv7"};
-constexpr std::array kLateralTableFunctions = {"generate_series", "json_each", "json_tree", "range", "unnest"};
 
 /// Returns 0 for a macro.
 size_t CountOverloads(duckdb::CatalogEntry& entry) {
@@ -49,8 +43,7 @@ std::unordered_map<std::string, size_t> ListClusterFunctions() {
 }
 
 bool IsClusterFunction(duckdb::ClientContext& context, const duckdb::BaseScalarFunction& function) {
-    if (function.stability != duckdb::FunctionStability::CONSISTENT &&
-        std::ranges::find(kStatelessVolatileFunctions, function.name) == kStatelessVolatileFunctions.end()) {
+    if (!IsAllowedFunction(function.name)) {
         return false;
     }
     static const auto kOverloadCounts = ListClusterFunctions();
@@ -78,19 +71,6 @@ const duckdb::BaseScalarFunction* FindCalledFunction(const duckdb::Expression& e
     }
 }
 
-bool IsClusterOperator(const duckdb::LogicalOperator& node) {
-    using enum duckdb::LogicalOperatorType;
-    switch (node.type) {
-        case LOGICAL_GET:
-            return std::ranges::count(kLateralTableFunctions, node.Cast<duckdb::LogicalGet>().function.name) > 0;
-        case LOGICAL_COPY_TO_FILE:
-        case LOGICAL_COPY_DATABASE:
-            return false;
-        default:
-            return node.type < LOGICAL_INSERT;
-    }
-}
-
 }  // namespace
 
 std::optional<std::string> FindClientOnlyFunction(duckdb::ClientContext& context, duckdb::Expression& expression) {
@@ -105,7 +85,7 @@ std::optional<std::string> FindClientOnlyFunction(duckdb::ClientContext& context
 }
 
 std::optional<std::string> FindLocalReason(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
-    if (!IsClusterOperator(node)) {
+    if (!IsAllowedOperator(node.type)) {
         return node.GetName() + " runs only on the client";
     }
     std::optional<std::string> reason;

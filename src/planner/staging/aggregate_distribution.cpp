@@ -94,6 +94,9 @@ bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& agg
 
 /// Returns the argument that all DISTINCT aggregates share, if partitioning by it makes every aggregate decomposable.
 ExpressionPointer FindCommonDistinctArgument(const LogicalAggregate& aggregate) {
+    if (aggregate.grouping_sets.size() > 1) {
+        return nullptr;  // A coarser grouping set would count a value once per finer group.
+    }
     ExpressionPointer argument;
     for (const auto& expression : aggregate.expressions) {
         if (IsDecomposable(*expression)) {

@@ -1,6 +1,5 @@
 #include "planner/staging/broadcast_join.hpp"
 
-#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
@@ -50,12 +49,6 @@ BroadcastJoin DeriveJoin(StageBuilder& builder, const BroadcastJoin& join, JoinT
             .broadcast_side = kRightSide,
             .broadcast_rows = CopyFragment(builder.GetContext(), join.broadcast_rows),
             .distributed_rows = std::move(rows)};
-}
-
-/// Returns true if every condition is a key condition.
-bool IsEquiJoin(duckdb::LogicalOperator& node) {
-    return node.type == LOGICAL_COMPARISON_JOIN &&
-           GetKeyConditions(node).size() == node.Cast<LogicalComparisonJoin>().conditions.size();
 }
 
 /// Drops the distributed rows whose keys match no broadcast row.
@@ -177,9 +170,7 @@ void KeepMembershipWitnesses(StageBuilder& builder, BroadcastJoin& join) {
     rows = JoinInEveryTask(builder, std::move(reverse_join), marked_columns);
 
     const auto& value = *join.node->Cast<LogicalComparisonJoin>().conditions[0].right;
-    auto matching_value =
-        duckdb::make_uniq<duckdb::BoundCaseExpression>(MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, mark),
-                                                       value.Copy(), MakeConstant(duckdb::Value(value.return_type)));
+    auto matching_value = MakeValueOrNull(MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, mark), value.Copy());
     auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(
         MakeExpressionList(std::move(matching_value), MakeIsNotNull(value.Copy())), duckdb::DistinctType::DISTINCT_ON);
     join.distributed_rows = ApplyOperator(builder.GetContext(), std::move(distinct), std::move(rows), columns);

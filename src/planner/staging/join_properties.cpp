@@ -59,13 +59,18 @@ std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& jo
     return keys;
 }
 
+bool IsEquiJoin(duckdb::LogicalOperator& node) {
+    return node.type == LOGICAL_COMPARISON_JOIN &&
+           GetKeyConditions(node).size() == node.Cast<duckdb::LogicalComparisonJoin>().conditions.size();
+}
+
 void MirrorJoin(duckdb::LogicalOperator& join) {
     if (join.type == LOGICAL_CROSS_PRODUCT) {
         return;
     }
     auto& type = join.Cast<duckdb::LogicalJoin>().join_type;
     type = duckdb::InverseJoinType(type);
-    if (join.type == LOGICAL_COMPARISON_JOIN) {
+    if (join.type != LOGICAL_ANY_JOIN) {
         for (auto& condition : join.Cast<duckdb::LogicalComparisonJoin>().conditions) {
             std::swap(condition.left, condition.right);
             condition.comparison = duckdb::FlipComparisonExpression(condition.comparison);

@@ -28,6 +28,9 @@ ExpressionPointer& GetOperand(duckdb::JoinCondition& condition, size_t side);
 /// the comparison of `x IN (...)` in a mark join, whose result depends on NULLs among all the right rows.
 std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& join);
 
+/// Returns true if `node` is a comparison join with key conditions only.
+bool IsEquiJoin(duckdb::LogicalOperator& node);
+
 /// Changes the type and conditions of `join`, which is not an ASOF join, for swapped children.
 void MirrorJoin(duckdb::LogicalOperator& join);
 

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "planner/determinism.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/staging/join_workarounds.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
 namespace splitplan::staging {
@@ -100,6 +101,7 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
     }
     auto& stage = *stage_plan_.add_stages();
     stage.set_stage_id(stage_plan_.stages_size() - 1);
+    ApplyJoinWorkarounds(plan);
     stage.set_plan(SerializePlan(plan));
     stage.set_is_deterministic(IsDeterministic(plan));
     stage.set_estimated_row_count(RoundRowCount(row_count));

@@ -1,0 +1,55 @@
+#include "planner/staging/join_workarounds.hpp"
+
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+
+#include <utility>
+
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::ExpressionType;
+
+/// A right semi or anti hash join marks all build rows with an equal key, even those that fail another condition.
+void AvoidRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
+    if ((join.join_type == duckdb::JoinType::RIGHT_SEMI || join.join_type == duckdb::JoinType::RIGHT_ANTI) &&
+        !IsEquiJoin(join)) {
+        MirrorJoin(join);
+        std::swap(join.children[kLeftSide], join.children[kRightSide]);
+        std::swap(join.left_projection_map, join.right_projection_map);
+        join.delim_flipped = join.type == duckdb::LogicalOperatorType::LOGICAL_DELIM_JOIN && !join.delim_flipped;
+    }
+}
+
+/// An ASOF join reliably checks only its first condition for a NULL on the left, so this prepends a condition whose
+/// left operand is NULL whenever that of another condition is.
+void ExtendAsofNullCheck(duckdb::LogicalComparisonJoin& join) {
+    if (join.conditions.size() == 1) {
+        return;
+    }
+    duckdb::JoinCondition null_check;
+    null_check.right = MakeConstant(duckdb::Value::BOOLEAN(true));
+    null_check.left = null_check.right->Copy();
+    null_check.comparison = ExpressionType::COMPARE_EQUAL;
+    for (const auto& condition : join.conditions) {
+        if (condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
+            null_check.left = MakeValueOrNull(MakeIsNotNull(condition.left->Copy()), std::move(null_check.left));
+        }
+    }
+    join.conditions.insert(join.conditions.begin(), std::move(null_check));
+}
+
+}  // namespace
+
+void ApplyJoinWorkarounds(duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+        if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+            const auto rewrite_join =
+                node.type == duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ? ExtendAsofNullCheck : AvoidRightSemiJoin;
+            rewrite_join(*join);
+        }
+    });
+}
+
+}  // namespace splitplan::staging

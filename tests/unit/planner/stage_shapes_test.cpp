@@ -1,0 +1,123 @@
+// Checks the cost of stage plans: their stage counts, the rows that scans keep, and the rows that one task gathers.
+#include <format>
+
+#include "unit/planner/staging_fixture.hpp"
+
+namespace splitplan::test {
+namespace {
+
+class StageShapesTest : public StagingFixture {
+protected:
+    std::string DescribeStages(const std::string& sql) {
+        const auto plan = DividePlan(PlanQuery(sql));
+        std::string description;
+        for (const auto& stage : plan.stages()) {
+            description += (description.empty() ? "" : " ") + proto::Stage::Parallelism_Name(stage.parallelism());
+        }
+        return description;
+    }
+
+    size_t CountRows(const std::string& source) {
+        return FetchRows(*reference.Query("SELECT count(*) FROM " + source))[0][0].GetValue<uint64_t>();
+    }
+};
+
+TEST_F(StageShapesTest, KeyFiltersLeaveOnlyMatchingRows) {
+    const auto matching_count = CountRows("facts WHERE k IN (SELECT k FROM local_keys)");
+    for (const char* sql : {
+             "SELECT a.id FROM facts a JOIN local_keys USING (k)",
+             "SELECT id FROM facts WHERE k IN (SELECT k::BIGINT * 2 - k FROM local_keys)",
+             "SELECT id FROM local_keys a WHERE v > -99 OR NOT EXISTS (FROM facts b WHERE a.k = b.k)",
+             "SELECT id FROM local_keys a WHERE NOT EXISTS (FROM facts b WHERE a.k = b.k)",
+             "SELECT (SELECT sum(v) FROM facts b WHERE a.k = b.k AND a.v < b.v) FROM local_keys a",
+             "FROM (SELECT k, sum(v) FROM facts GROUP BY k) JOIN local_keys USING (k)",
+             "FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY id) FROM facts) JOIN local_keys USING (k)",
+             "FROM (FROM facts UNION ALL FROM events) JOIN local_keys USING (k)",
+             "WITH t AS MATERIALIZED (FROM facts) FROM t JOIN local_keys USING (k)",
+             "SELECT count(*) FROM (FROM events SEMI JOIN facts USING (k)) JOIN local_keys USING (k)",
+         }) {
+        EXPECT_LE(ExpectCorrectResult(sql).scanned_row_counts["facts"], matching_count) << sql;
+    }
+}
+
+TEST_F(StageShapesTest, KeyFiltersCrossCastsAndRemoteTables) {
+    EXPECT_EQ(ExpectCorrectResult("SELECT a.id FROM facts a JOIN local_keys b ON a.moment::DATE = b.day")
+                  .scanned_row_counts["facts"],
+              CountRows("facts WHERE moment::DATE IN (SELECT day FROM local_keys)"));
+    EXPECT_EQ(
+        ExpectCorrectResult("SELECT a.v FROM facts a JOIN dimensions b ON a.id = b.v JOIN local_keys c ON b.k = c.k")
+            .scanned_row_counts["facts"],
+        CountRows("facts WHERE id IN (SELECT v FROM dimensions WHERE k IN (SELECT k FROM local_keys))"));
+}
+
+TEST_F(StageShapesTest, RangesLeaveOnlyMatchingRows) {
+    for (const char* source :
+         {"facts WHERE moment >= DATE '2026-02-01'", "facts WHERE v BETWEEN 3 AND 9 AND amount <= 500",
+          "facts WHERE label LIKE 'b%'", "facts WHERE k IN (1, 2, 3)"}) {
+        EXPECT_EQ(ExpectCorrectResult(std::format("FROM {}", source)).scanned_row_counts["facts"], CountRows(source))
+            << source;
+    }
+}
+
+TEST_F(StageShapesTest, SmallWorkTakesFewStages) {
+    EXPECT_EQ(DescribeStages("SELECT a.id, b.label FROM facts a LEFT JOIN local_keys b USING (k)"), "SPLITS");
+    for (const char* sql :
+         {"SELECT b.label, avg(a.v) FROM facts a JOIN local_keys b USING (k) GROUP BY ALL ORDER BY ALL",
+          "FROM facts WHERE k IN (SELECT k FROM local_keys) ORDER BY amount LIMIT 100",
+          "SELECT g, count(*) FROM local_keys a WHERE NOT EXISTS (FROM facts b WHERE a.k = b.k) GROUP BY ALL ORDER BY "
+          "ALL"}) {
+        EXPECT_EQ(DescribeStages(sql), "SPLITS SINGLE") << sql;
+    }
+    EXPECT_EQ(DividePlan(PlanQuery("FROM facts LIMIT 5 OFFSET 2")).stages(0).row_limit(), 7);
+}
+
+TEST_F(StageShapesTest, PartitioningIsReused) {
+    ForceShuffles();
+    EXPECT_EQ(DescribeStages("SELECT k, median(a.v + b.v) FROM facts a LEFT JOIN events b USING (k) GROUP BY k"),
+              "SPLITS SPLITS PARTITIONS");
+    EXPECT_EQ(DescribeStages("SELECT b.k, median(a.v + b.v) FROM facts a JOIN events b ON a.k = b.k GROUP BY b.k"),
+              "SPLITS SPLITS PARTITIONS");
+}
+
+TEST_F(StageShapesTest, NoTaskGathersTheRowsOfALargeTable) {
+    ForceShuffles();
+    options.max_broadcast_bytes = 1000;
+    for (const char* sql : {
+             "SELECT sum(a.v + b.v) FROM facts a JOIN events b USING (id)",
+             "SELECT count(DISTINCT id), stddev(v) rounded FROM facts",
+             "SELECT g, mad(v) FROM facts GROUP BY g",
+             "SELECT rank() OVER (PARTITION BY g ORDER BY id) FROM facts",
+             "SELECT id FROM facts EXCEPT ALL SELECT id FROM events",
+             "SELECT id FROM local_keys EXCEPT SELECT id FROM facts",
+             "SELECT a.id, sum(b.v) FROM local_keys a LEFT JOIN facts b USING (g) GROUP BY ALL",
+             "SELECT count(*) FROM local_keys a FULL JOIN facts b ON a.v < b.v",
+             "SELECT id FROM local_keys a ANTI JOIN facts b ON a.g = b.g AND a.v < b.id",
+             "SELECT v NOT IN (SELECT id FROM facts) FROM local_keys",
+             "SELECT v > ALL (SELECT id FROM facts) FROM local_keys",
+             "SELECT b.id FROM local_keys a ASOF JOIN facts b ON a.id < b.id",
+             "SELECT count(*) FROM events WHERE v NOT IN (SELECT id FROM facts)",
+             "SELECT sum(share) rounded FROM (SELECT id / sum(id) OVER () AS share FROM facts)",
+             "SELECT id, g, count(*) FROM facts GROUP BY ROLLUP (g, id)",
+         }) {
+        EXPECT_LT(ExpectCorrectResult(sql).max_gathered_row_count, 50) << sql;
+    }
+}
+
+TEST_F(StageShapesTest, OnlyOrderIndependentStagesAreDeterministic) {
+    const auto is_deterministic = [&](const char* sql) {
+        return DividePlan(PlanQuery(sql)).stages(0).is_deterministic();
+    };
+    for (const char* sql : {"SELECT g, avg(amount), min(label) FROM facts GROUP BY g", "SELECT DISTINCT k FROM facts",
+                            "SELECT v FROM facts ORDER BY v LIMIT 60", "FROM facts JOIN local_keys USING (k)"}) {
+        EXPECT_TRUE(is_deterministic(sql)) << sql;
+    }
+    for (const char* sql : {"SELECT sum(ratio) FROM facts", "SELECT any_value(v) FROM facts", "FROM facts LIMIT 3",
+                            "SELECT id FROM facts ORDER BY v LIMIT 60", "SELECT DISTINCT ON (k) v FROM facts",
+                            "FROM facts WHERE random() < 0.5", "FROM facts USING SAMPLE 10% (bernoulli)",
+                            "SELECT list_transform([v], x -> x + random()) FROM facts"}) {
+        EXPECT_FALSE(is_deterministic(sql)) << sql;
+    }
+}
+
+}  // namespace
+}  // namespace splitplan::test
