@@ -18,7 +18,18 @@ using duckdb::ExpressionType;
 using duckdb::LogicalTypeId;
 using duckdb::Value;
 
-enum class MergeRule : uint8_t { kNone, kSameFunction, kSum, kCount, kAverage, kFirst, kArgMin, kArgMax, kVariance };
+enum class MergeRule : uint8_t {
+    kNone,
+    kSameFunction,
+    kSum,
+    kCount,
+    kAverage,
+    kFirst,
+    kArgMin,
+    kArgMax,
+    kVariance,
+    kList
+};
 
 MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
     using enum MergeRule;
@@ -49,6 +60,7 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
                                                                            {"argmax", kArgMax},
                                                                            {"max_by", kArgMax},
                                                                            {"arg_max_null", kArgMax},
+                                                                           {"list", kList},
                                                                            {"var_pop", kVariance},
                                                                            {"var_samp", kVariance},
                                                                            {"variance", kVariance},
@@ -63,7 +75,8 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
     if (entry->second == kArgMin || entry->second == kArgMax) {
         // Strings are excluded because min and arg_min apply collations differently.
         const bool is_supported = arguments.size() == 2 && !aggregate.IsDistinct() &&
-                                  duckdb::TypeIsConstantSize(arguments[1]->return_type.InternalType());
+                                  arguments[1]->return_type.id() != LogicalTypeId::VARCHAR &&
+                                  !arguments[1]->return_type.IsNested();
         return is_supported ? entry->second : kNone;
     }
     const bool is_temporal_average = entry->second == kAverage && aggregate.return_type.id() != LogicalTypeId::DOUBLE;
@@ -78,8 +91,12 @@ ExpressionPointer MakeIsPositive(ExpressionPointer number) {
 }  // namespace
 
 bool IsDecomposable(const duckdb::Expression& expression) {
-    return IsDecomposableOverDisjointValues(expression) &&
-           !expression.Cast<duckdb::BoundAggregateExpression>().IsDistinct();
+    if (!IsDecomposableOverDisjointValues(expression)) {
+        return false;
+    }
+    // Partial lists are as large as their input. Their rule exists to decompose the merge step of a variance again.
+    const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
+    return !aggregate.IsDistinct() && GetMergeRule(aggregate) != MergeRule::kList;
 }
 
 bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression) {
@@ -111,6 +128,8 @@ ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {
             return DecomposeArgumentOfExtremum(source, "max");
         case MergeRule::kVariance:
             return DecomposeVariance(source);
+        case MergeRule::kList:
+            return DecomposeList(source);
         case MergeRule::kNone:
             break;
     }
@@ -181,6 +200,12 @@ ExpressionPointer AggregateDecomposer::DecomposeArgumentOfExtremum(const Aggrega
     arguments.push_back(
         AddPartial(source, extremum_name, MakeExpressionList(source.children[1]->Copy()), std::move(is_candidate)));
     return AddMerge(name, std::move(arguments));
+}
+
+ExpressionPointer AggregateDecomposer::DecomposeList(const Aggregate& source) {
+    auto has_rows = MakeIsNotNull(AddPartial(source, "list"));
+    auto lists = AddMerge("list", MakeExpressionList(AddPartial(source, "list")), std::move(has_rows));
+    return BindScalarCall(context_, "flatten", MakeExpressionList(std::move(lists)));
 }
 
 ExpressionPointer AggregateDecomposer::DecomposeVariance(const Aggregate& source) {

@@ -40,6 +40,7 @@ private:
     ExpressionPointer DecomposeAverage(const Aggregate& source);
     ExpressionPointer DecomposeFirst(const Aggregate& source);
     ExpressionPointer DecomposeArgumentOfExtremum(const Aggregate& source, const std::string& extremum_name);
+    ExpressionPointer DecomposeList(const Aggregate& source);
     ExpressionPointer DecomposeVariance(const Aggregate& source);
     ExpressionPointer BuildResult(const Aggregate& source);
 

@@ -1,5 +1,6 @@
 #include "planner/determinism.hpp"
 
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_join.hpp>
@@ -9,6 +10,7 @@
 #include <set>
 #include <string_view>
 
+#include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
@@ -50,9 +52,6 @@ bool IsDeterministicWindow(const duckdb::BoundWindowExpression& window) {
 }
 
 bool IsDeterministicExpression(const duckdb::Expression& expression) {
-    if (expression.IsVolatile() || !expression.IsConsistent()) {
-        return false;
-    }
     if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
         const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
         return IsOrderIndependent(aggregate.function.name, aggregate.children);
@@ -109,18 +108,24 @@ bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
 
 bool IsDeterministic(duckdb::LogicalOperator& plan) {
     return !ContainsOperator(plan, [](duckdb::LogicalOperator& node) {
-        bool is_deterministic = IsDeterministicOperator(node);
-        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
-            is_deterministic = is_deterministic && IsDeterministicExpression(**expression);
+        bool is_deterministic = IsDeterministicOperator(node) && !HasVolatileExpression(node);
+        ForEachSubexpression(node, [&](duckdb::Expression& expression) {
+            is_deterministic = is_deterministic && IsDeterministicExpression(expression);
         });
         return !is_deterministic;
     });
 }
 
 bool HasVolatileExpression(duckdb::LogicalOperator& node) {
+    // Expression::IsVolatile would skip the bodies of lambda functions.
     bool is_volatile = false;
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-        node, [&](ExpressionPointer* expression) { is_volatile = is_volatile || (*expression)->IsVolatile(); });
+    ForEachSubexpression(node, [&](duckdb::Expression& expression) {
+        if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+            const auto& function = expression.Cast<duckdb::BoundFunctionExpression>().function;
+            is_volatile = is_volatile ||
+                          (function.stability != duckdb::FunctionStability::CONSISTENT && function.name != "error");
+        }
+    });
     return is_volatile;
 }
 

@@ -4,6 +4,7 @@
 
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -40,6 +41,8 @@ public:
     /// Derived by the stage planner, which copies them to the StageScan. Not serialized.
     std::vector<proto::ColumnRange> ranges;
     std::vector<proto::KeyFilter> key_filters;
+    /// The stage planner's cache of distinct counts by column id. Not serialized.
+    std::map<uint32_t, double> distinct_counts;
 
     [[nodiscard]] std::string GetName() const override { return "REMOTE_SCAN"; }
     void Serialize(duckdb::Serializer& serializer) const override;

@@ -3,6 +3,8 @@
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "planner/aggregate_decomposition.hpp"
 #include "planner/staging/cardinality.hpp"
@@ -111,6 +113,36 @@ ExpressionPointer FindCommonDistinctArgument(const LogicalAggregate& aggregate) 
     return argument;
 }
 
+/// Returns true if the grouping sets of `aggregate` have no common key, but its partial results can be partitioned by
+/// set.
+bool CanExpandGroupingSets(LogicalAggregate& aggregate) {
+    constexpr size_t kMaxGroupingArgumentCount = 63;
+    const auto& sets = aggregate.grouping_sets;
+    return sets.size() > 1 && GetPartitionKeys(aggregate).empty() &&
+           aggregate.groups.size() <= kMaxGroupingArgumentCount &&
+           std::set<duckdb::GroupingSet>(sets.begin(), sets.end()).size() == sets.size() &&
+           std::ranges::all_of(aggregate.expressions,
+                               [](const auto& expression) { return IsDecomposable(*expression); });
+}
+
+/// Moves the grouping sets to the partial step, which labels each row with its set. The merge step groups by the label.
+AggregateSteps ExpandGroupingSets(StageBuilder& builder, AggregateSteps steps) {
+    auto& partial = *steps.partial;
+    auto& merge = *steps.merge;
+    std::swap(partial.grouping_sets, merge.grouping_sets);
+    std::swap(partial.grouping_functions, merge.grouping_functions);
+    steps.results.resize(steps.results.size() - partial.grouping_functions.size());
+    auto& all_groups = partial.grouping_functions.emplace_back(partial.groups.size());
+    std::iota(all_groups.begin(), all_groups.end(), 0);
+    partial.groupings_index = builder.AllocateTableIndex();
+    for (size_t index = 0; index < partial.grouping_functions.size(); ++index) {
+        steps.results.push_back(
+            AddGroup(merge, MakeColumnReference(duckdb::LogicalTypeId::BIGINT, {partial.groupings_index, index})));
+    }
+    steps.results.pop_back();
+    return steps;
+}
+
 Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragment input) {
     const auto columns = aggregate->GetColumnBindings();
     return ApplyOperator(builder.GetContext(), std::move(aggregate), std::move(input), columns);
@@ -126,17 +158,22 @@ Fragment ApplyWindow(StageBuilder& builder, duckdb::unique_ptr<duckdb::LogicalWi
 
 Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count) {
     const bool groups_by_arguments = steps.partial->groups.size() > steps.merge->groups.size();
+    const bool has_same_groups = steps.partial->groups.size() == steps.merge->groups.size();
     rows = ApplyAggregate(builder, std::move(steps.partial), std::move(rows));
     if (!groups_by_arguments) {
         rows.row_count = group_count;
     }
     auto distinct_argument = FindCommonDistinctArgument(*steps.merge);
-    if (distinct_argument && rows.row_count > static_cast<double>(builder.GetOptions().max_gather_rows)) {
+    const bool is_large = rows.row_count > static_cast<double>(builder.GetOptions().max_gather_rows);
+    if (is_large && distinct_argument) {
         // Partitioning by the argument as well balances the tasks even if there is only one group.
         auto keys = GetPartitionKeys(*steps.merge);
         keys.push_back(&distinct_argument);
         rows = builder.ShuffleRows(std::move(rows), keys);
         rows = ApplySteps(builder, SplitAggregate(builder, *steps.merge, IsDecomposableOverDisjointValues),
+                          std::move(rows), group_count);
+    } else if (is_large && has_same_groups && CanExpandGroupingSets(*steps.merge)) {
+        rows = ApplySteps(builder, ExpandGroupingSets(builder, SplitAggregate(builder, *steps.merge, IsDecomposable)),
                           std::move(rows), group_count);
     } else {
         rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge));

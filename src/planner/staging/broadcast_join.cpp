@@ -55,10 +55,9 @@ BroadcastJoin DeriveJoin(StageBuilder& builder, const BroadcastJoin& join, JoinT
 void DropUnmatchedKeys(StageBuilder& builder, BroadcastJoin& join) {
     auto semi_join = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::SEMI);
     for (auto* key : GetKeyConditions(*join.node)) {
-        auto& condition = semi_join->conditions.emplace_back();
-        condition.left = GetOperand(*key, 1 - join.broadcast_side)->Copy();
-        condition.right = GetOperand(*key, join.broadcast_side)->Copy();
-        condition.comparison = key->comparison;
+        semi_join->conditions.push_back(MakeJoinCondition(key->comparison,
+                                                          GetOperand(*key, 1 - join.broadcast_side)->Copy(),
+                                                          GetOperand(*key, join.broadcast_side)->Copy()));
     }
     if (!semi_join->conditions.empty()) {
         const auto columns = join.distributed_rows.columns;
@@ -104,10 +103,9 @@ BroadcastJoin JoinByRowNumber(StageBuilder& builder, BroadcastJoin join) {
     auto matches = JoinInEveryTask(builder, DeriveJoin(builder, join, JoinType::INNER, std::move(rows)), {row_number});
     matches.columns = {{builder.AllocateTableIndex(), 0}};
     auto node = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::INNER);
-    auto& condition = node->conditions.emplace_back();
-    condition.left = MakeColumnReference(duckdb::LogicalTypeId::BIGINT, matches.columns[0]);
-    condition.right = MakeColumnReference(duckdb::LogicalTypeId::BIGINT, row_number);
-    condition.comparison = duckdb::ExpressionType::COMPARE_EQUAL;
+    node->conditions.push_back(MakeJoinCondition(duckdb::ExpressionType::COMPARE_EQUAL,
+                                                 MakeColumnReference(duckdb::LogicalTypeId::BIGINT, matches.columns[0]),
+                                                 MakeColumnReference(duckdb::LogicalTypeId::BIGINT, row_number)));
     return {.node = std::move(node),
             .broadcast_side = kRightSide,
             .broadcast_rows = std::move(join.broadcast_rows),
@@ -177,9 +175,7 @@ void KeepMembershipWitnesses(StageBuilder& builder, BroadcastJoin& join) {
 }
 
 void ReduceMarkJoinInput(StageBuilder& builder, BroadcastJoin& join) {
-    const auto& conditions = join.node->Cast<LogicalComparisonJoin>().conditions;
-    if (conditions.size() == 1 && conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
-        !conditions[0].right->return_type.IsNested()) {
+    if (IsMembershipTest(*join.node)) {
         KeepMembershipWitnesses(builder, join);
     } else {
         DropUnmatchedKeys(builder, join);

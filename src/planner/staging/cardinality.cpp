@@ -12,7 +12,6 @@
 
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/join_properties.hpp"
-#include "planner/staging/scan_constraints.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -24,19 +23,13 @@ using enum duckdb::LogicalOperatorType;
 constexpr double kUnknownCount = std::numeric_limits<double>::infinity();
 constexpr double kEqualitySelectivity = 0.2;
 
-double EstimateDistinctCount(const StageBuilder& builder, const LogicalRemoteScan& scan, uint32_t column_id) {
-    const auto& estimate = builder.GetOptions().estimate_distinct_count;
-    const auto count = estimate ? estimate(DescribeScan(scan), column_id) : std::nullopt;
-    return count ? std::max(1.0, static_cast<double>(*count)) : kUnknownCount;
-}
-
-double EstimateScanRowCount(const StageBuilder& builder, const LogicalRemoteScan& scan) {
+double EstimateScanRowCount(const StageBuilder& builder, LogicalRemoteScan& scan) {
     // A sparse key domain, such as that of timestamps or hashes, overstates the distinct count.
     constexpr double kMinSelectivity = 0.01;
     double selectivity = 1;
     for (const auto& filter : scan.key_filters) {
         const auto key_count = static_cast<double>(builder.GetInputRowCount(filter.input_id()));
-        selectivity = std::min(selectivity, key_count / EstimateDistinctCount(builder, scan, filter.column_id()));
+        selectivity = std::min(selectivity, key_count / builder.EstimateDistinctCount(scan, filter.column_id()));
     }
     return static_cast<double>(scan.estimated_cardinality) * std::max(selectivity, kMinSelectivity);
 }
@@ -89,7 +82,7 @@ double EstimateUnaryRowCount(const StageBuilder& builder, LogicalOperator& node,
 
 double EstimateRowCount(const StageBuilder& builder, LogicalOperator& plan) {
     if (plan.children.empty()) {
-        const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan);
+        auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan);
         return std::max(1.0, scan != nullptr ? EstimateScanRowCount(builder, *scan)
                                              : static_cast<double>(plan.estimated_cardinality));
     }
@@ -111,9 +104,9 @@ double EstimateGroupCount(const StageBuilder& builder, LogicalOperator& plan, co
             group_count = kUnknownCount;
             return;
         }
-        const auto* scan = dynamic_cast<LogicalRemoteScan*>(column->leaf);
+        auto* scan = dynamic_cast<LogicalRemoteScan*>(column->leaf);
         combination_counts.try_emplace(column->leaf, 1).first->second *=
-            scan != nullptr ? EstimateDistinctCount(builder, *scan, scan->column_ids[column->column_index])
+            scan != nullptr ? builder.EstimateDistinctCount(*scan, scan->column_ids[column->column_index])
                             : kUnknownCount;
     };
     for (const auto& key : keys) {

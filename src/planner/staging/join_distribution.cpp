@@ -1,5 +1,8 @@
 #include "planner/staging/join_distribution.hpp"
 
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+
 #include <array>
 
 #include "planner/staging/broadcast_join.hpp"
@@ -47,7 +50,7 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     const double shuffle_cost = kShuffleCostPerRow * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
     const bool is_cheaper = sides[side].row_count <= static_cast<double>(options.max_gather_rows) ||
                             sides[side].row_count * options.worker_count <= shuffle_cost;
-    if ((sides[side].fits_broadcast && is_cheaper) || GetKeyConditions(join).empty()) {
+    if ((sides[side].fits_broadcast && is_cheaper) || (GetKeyConditions(join).empty() && !IsMembershipTest(join))) {
         return side;
     }
     return std::nullopt;
@@ -72,6 +75,26 @@ Fragment BroadcastChild(StageBuilder& builder, LogicalOperator& join, size_t sid
     return rows;
 }
 
+/// Shuffles both sides of `x IN (subquery)`. Every partition also gets one NULL and one other value of the subquery, if
+/// it has them, because they decide between FALSE and NULL for an x without a match.
+Fragment ShuffleMembershipTest(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
+    auto& context = builder.GetContext();
+    auto& condition = join->Cast<duckdb::LogicalComparisonJoin>().conditions[0];
+    auto left = builder.ShuffleRows(DistributeChild(builder, *join, kLeftSide, required), {&condition.left});
+    auto right = DistributeChild(builder, *join, kRightSide, required);
+    right.partition_columns.clear();  // Forces an exchange, so that both consumers read the same rows.
+    right = builder.ShuffleRows(std::move(right), {&condition.right});
+
+    const auto columns = right.columns;
+    auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(
+        MakeExpressionList(MakeIsNotNull(condition.right->Copy())), duckdb::DistinctType::DISTINCT_ON);
+    auto witnesses =
+        builder.GatherRows(ApplyOperator(context, std::move(distinct), CopyFragment(context, right), columns));
+    right = builder.MergeBranches(
+        builder.AlignColumns(ConcatenateFragments(std::move(right), std::move(witnesses), columns)));
+    return ApplyOperator(context, std::move(join), std::move(left), std::move(right), required);
+}
+
 }  // namespace
 
 Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
@@ -82,6 +105,9 @@ Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const Bindi
         join->children.clear();
         inputs.node = std::move(join);
         return ApplyBroadcastJoin(builder, std::move(inputs), required);
+    }
+    if (IsMembershipTest(*join)) {
+        return ShuffleMembershipTest(builder, std::move(join), required);
     }
     std::vector<Fragment> inputs;
     for (const size_t side : {kLeftSide, kRightSide}) {

@@ -33,6 +33,14 @@ bool PreservesUnmatchedRows(JoinType type, size_t side) {
     }
 }
 
+duckdb::JoinCondition MakeJoinCondition(ExpressionType comparison, ExpressionPointer left, ExpressionPointer right) {
+    duckdb::JoinCondition condition;
+    condition.comparison = comparison;
+    condition.left = std::move(left);
+    condition.right = std::move(right);
+    return condition;
+}
+
 ExpressionPointer& GetOperand(duckdb::JoinCondition& condition, size_t side) {
     return side == kLeftSide ? condition.left : condition.right;
 }
@@ -62,6 +70,15 @@ std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& jo
 bool IsEquiJoin(duckdb::LogicalOperator& node) {
     return node.type == LOGICAL_COMPARISON_JOIN &&
            GetKeyConditions(node).size() == node.Cast<duckdb::LogicalComparisonJoin>().conditions.size();
+}
+
+bool IsMembershipTest(duckdb::LogicalOperator& node) {
+    if (node.type != LOGICAL_COMPARISON_JOIN || GetJoinType(node) != JoinType::MARK) {
+        return false;
+    }
+    const auto& conditions = node.Cast<duckdb::LogicalComparisonJoin>().conditions;
+    return conditions.size() == 1 && conditions[0].comparison == ExpressionType::COMPARE_EQUAL &&
+           !conditions[0].right->return_type.IsNested();
 }
 
 void MirrorJoin(duckdb::LogicalOperator& join) {

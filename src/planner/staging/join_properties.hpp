@@ -22,6 +22,8 @@ duckdb::JoinType GetJoinType(const duckdb::LogicalOperator& join);
 /// Returns true if a row of `side` without a match can yield an output row.
 bool PreservesUnmatchedRows(duckdb::JoinType type, size_t side);
 
+duckdb::JoinCondition MakeJoinCondition(duckdb::ExpressionType comparison, ExpressionPointer left,
+                                        ExpressionPointer right);
 ExpressionPointer& GetOperand(duckdb::JoinCondition& condition, size_t side);
 
 /// Returns the equality conditions for which rows with different keys do not affect each other's result. That excludes
@@ -30,6 +32,9 @@ std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& jo
 
 /// Returns true if `node` is a comparison join with key conditions only.
 bool IsEquiJoin(duckdb::LogicalOperator& node);
+
+/// Returns true if `node` is the mark join of an uncorrelated `x IN (subquery)` with a scalar x.
+bool IsMembershipTest(duckdb::LogicalOperator& node);
 
 /// Changes the type and conditions of `join`, which is not an ASOF join, for swapped children.
 void MirrorJoin(duckdb::LogicalOperator& join);

@@ -28,10 +28,8 @@ void ExtendAsofNullCheck(duckdb::LogicalComparisonJoin& join) {
     if (join.conditions.size() == 1) {
         return;
     }
-    duckdb::JoinCondition null_check;
-    null_check.right = MakeConstant(duckdb::Value::BOOLEAN(true));
-    null_check.left = null_check.right->Copy();
-    null_check.comparison = ExpressionType::COMPARE_EQUAL;
+    const auto truth = duckdb::Value::BOOLEAN(true);
+    auto null_check = MakeJoinCondition(ExpressionType::COMPARE_EQUAL, MakeConstant(truth), MakeConstant(truth));
     for (const auto& condition : join.conditions) {
         if (condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
             null_check.left = MakeValueOrNull(MakeIsNotNull(condition.left->Copy()), std::move(null_check.left));

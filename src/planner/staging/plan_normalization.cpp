@@ -1,12 +1,13 @@
 #include "planner/staging/plan_normalization.hpp"
 
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_cross_product.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_delim_get.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
-#include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include "planner/determinism.hpp"
+#include "planner/staging/aggregate_rewrites.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan::staging {
@@ -80,9 +81,10 @@ public:
         } else if (plan->type == LOGICAL_MATERIALIZED_CTE) {
             plan = DefineCte(plan->Cast<duckdb::LogicalMaterializedCTE>().table_index, std::move(plan->children[0]),
                              std::move(plan->children[1]));
-        } else if (const auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(plan.get());
-                   operation != nullptr && !operation->setop_all) {
-            plan = RewriteDistinctSetOperation(std::move(plan));
+        } else if (plan->type == LOGICAL_WINDOW) {
+            plan = RewriteWindow(std::move(plan));
+        } else {
+            plan = RewriteWithAggregates(builder_, std::move(plan));
         }
     }
 
@@ -127,27 +129,15 @@ private:
         return DefineCte(rows_index, std::move(rows), DefineCte(keys_index, std::move(keys), std::move(plan)));
     }
 
-    OperatorPointer RewriteDistinctSetOperation(OperatorPointer plan) {
-        auto& operation = plan->Cast<duckdb::LogicalSetOperation>();
-        const auto result_index = std::exchange(operation.table_index, builder_.AllocateTableIndex());
-        operation.setop_all = true;
-        if (plan->type != LOGICAL_UNION) {
-            auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(
-                plan->type == LOGICAL_EXCEPT ? duckdb::JoinType::ANTI : duckdb::JoinType::SEMI);
-            join->children = std::move(plan->children);
-            join->conditions.resize(operation.column_count);
-            for (const size_t side : {kLeftSide, kRightSide}) {
-                auto references = MakeOutputReferences(*join->children[side]);
-                for (size_t index = 0; index < references.size(); ++index) {
-                    GetOperand(join->conditions[index], side) = std::move(references[index]);
-                    join->conditions[index].comparison = duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-                }
-            }
-            plan = std::move(join);
+    /// Computes aggregates over all rows in a separate pass, so that the rows need not be gathered.
+    OperatorPointer RewriteWindow(OperatorPointer window) {
+        auto& rows = window->children[0];
+        auto totals = IsDistributed(*rows) && IsCheapToRecompute(*rows) ? MakeWindowTotals(builder_, *window) : nullptr;
+        if (!totals) {
+            return window;
         }
-        auto grouping = MakeGrouping(result_index, builder_.AllocateTableIndex(), MakeOutputReferences(*plan));
-        grouping->children.push_back(std::move(plan));
-        return grouping;
+        totals->children.push_back(CopyPlan(builder_.GetContext(), *rows));
+        return duckdb::LogicalCrossProduct::Create(std::move(rows), std::move(totals));
     }
 
     StageBuilder& builder_;

@@ -1,10 +1,12 @@
 #include "planner/staging/stage_builder.hpp"
 
+#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <set>
 
 #include "base/error.hpp"
@@ -24,6 +26,34 @@ uint64_t RoundRowCount(double row_count) {
 }
 
 bool IsInput(const Branch& branch) { return dynamic_cast<LogicalInput*>(branch.plan.get()) != nullptr; }
+
+/// If the complete `fragment` only selects distinct columns of an input, replaces its plan by that input with the
+/// fragment's bindings, and returns true. The input's other columns get bindings in `spare_index`.
+bool TryReadInputDirectly(Fragment& fragment, duckdb::idx_t spare_index) {
+    auto& branch = fragment.branches[0];
+    auto bindings = branch.bindings;
+    auto* node = &branch.plan;
+    for (; (*node)->type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION; node = (*node)->children.data()) {
+        for (auto& binding : bindings) {
+            const auto source = GetReferencedBinding(*(*node)->expressions[binding.column_index]);
+            if (!source) {
+                return false;
+            }
+            binding = *source;
+        }
+    }
+    auto* input = dynamic_cast<LogicalInput*>(node->get());
+    if (input == nullptr || duckdb::column_binding_set_t(bindings.begin(), bindings.end()).size() < bindings.size()) {
+        return false;
+    }
+    for (size_t index = 0; index < input->bindings.size(); ++index) {
+        const auto column_index = FindBinding(bindings, input->bindings[index]);
+        input->bindings[index] =
+            column_index ? fragment.columns[*column_index] : duckdb::ColumnBinding(spare_index, index);
+    }
+    branch = {.plan = std::move(*node), .bindings = fragment.columns};
+    return true;
+}
 
 }  // namespace
 
@@ -56,6 +86,16 @@ void StageBuilder::RegisterUpload(const LogicalInput& leaf) {
                     leaf.input_id);
     }
     description.set_column_types(types);
+}
+
+double StageBuilder::EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t column_id) const {
+    const auto [entry, is_new] = scan.distinct_counts.try_emplace(column_id, std::numeric_limits<double>::infinity());
+    if (is_new && options_.estimate_distinct_count) {
+        if (const auto count = options_.estimate_distinct_count(DescribeScan(scan), column_id)) {
+            entry->second = std::max(1.0, static_cast<double>(*count));
+        }
+    }
+    return entry->second;
 }
 
 void StageBuilder::SetLeafRowCounts(duckdb::LogicalOperator& plan) const {
@@ -182,7 +222,7 @@ Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row
 
 Fragment StageBuilder::BroadcastRows(Fragment fragment) {
     fragment = GatherRows(std::move(fragment));
-    if (!IsInput(fragment.branches[0]) || fragment.branches[0].bindings != fragment.columns) {
+    if (!TryReadInputDirectly(fragment, AllocateTableIndex())) {
         fragment = AlignColumns(std::move(fragment));
         CutBranch(fragment, fragment.branches[0], {});
     }
@@ -217,14 +257,13 @@ Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys) {
 }
 
 OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
-    fragment = AlignColumns(std::move(fragment));
-    if (fragment.IsComplete() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows) {
-        return std::move(BroadcastRows(std::move(fragment)).branches[0].plan);
-    }
+    const bool is_small = fragment.IsComplete() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows;
+    const auto partition_columns = is_small ? BindingList() : fragment.columns;
+    fragment = AlignColumns(is_small ? GatherRows(std::move(fragment)) : std::move(fragment));
     // Several branches take two iterations, because an input has one producer.
     while (fragment.branches.size() > 1 || !IsInput(fragment.branches[0])) {
         for (auto& branch : fragment.branches) {
-            CutBranch(fragment, branch, fragment.columns);
+            CutBranch(fragment, branch, partition_columns);
         }
         fragment = MergeBranches(std::move(fragment));
     }

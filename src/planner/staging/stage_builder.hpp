@@ -19,6 +19,8 @@ public:
     [[nodiscard]] duckdb::ClientContext& GetContext() const { return context_; }
     [[nodiscard]] const StagePlannerOptions& GetOptions() const { return options_; }
     [[nodiscard]] uint64_t GetInputRowCount(uint32_t input_id) const { return inputs_.at(input_id).row_count; }
+    /// Returns infinity if the count is unknown.
+    [[nodiscard]] double EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t column_id) const;
     duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
 
     /// Replaces the client's estimates by the row counts of the uploads and of the segments that each scan reads.
@@ -29,6 +31,10 @@ public:
 
     /// Adds a column for each of `keys` that is not a column reference, and replaces the key by a reference to it.
     Fragment MaterializeKeys(Fragment fragment, const KeyList& keys);
+
+    /// Combines aligned branches without scans by UNION ALL. If one is partitioned, every task repeats the complete
+    /// ones.
+    Fragment MergeBranches(Fragment fragment);
 
     /// Returns a complete fragment. With `row_limit`, it can omit all but that many rows of each branch.
     Fragment GatherRows(Fragment fragment, std::optional<uint64_t> row_limit = std::nullopt);
@@ -60,8 +66,6 @@ private:
     proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
     /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.
     proto::Stage& CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns);
-    /// Combines the aligned branches, all complete or all partitioned, with UNION ALL.
-    Fragment MergeBranches(Fragment fragment);
 
     duckdb::ClientContext& context_;
     const StagePlannerOptions& options_;

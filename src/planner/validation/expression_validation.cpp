@@ -4,6 +4,8 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include <core_functions/aggregate/quantile_helpers.hpp>
+
 #include <algorithm>
 
 #include "planner/validation/compression_functions.hpp"
@@ -165,13 +167,43 @@ void ValidateScalar(const Expression& expression, const ColumnScope* scope) {
     }
 }
 
+/// DuckDB uses the fractions of a quantile, and their sort order, as array indexes.
+void ValidateQuantiles(const duckdb::QuantileBindData& data) {
+    RequirePlan(!data.quantiles.empty() &&
+                    std::ranges::all_of(data.quantiles,
+                                        [](const auto& fraction) { return fraction.dbl >= 0 && fraction.dbl <= 1; }) &&
+                    data.order.size() == data.quantiles.size() && std::ranges::max(data.order) < data.order.size(),
+                "the fractions of a quantile are out of range");
+}
+
+void ValidateAggregate(const duckdb::AggregateFunction& function, const ExpressionList& arguments,
+                       const duckdb::FunctionData* bind_data) {
+    ValidateArguments(function, arguments);
+    if (const auto* quantiles = dynamic_cast<const duckdb::QuantileBindData*>(bind_data)) {
+        ValidateQuantiles(*quantiles);
+    }
+}
+
+void ValidateFrameBoundary(const duckdb::BoundWindowExpression& window, duckdb::WindowBoundary boundary,
+                           const ExpressionPointer& offset) {
+    using enum duckdb::WindowBoundary;
+    RequirePlan(boundary > INVALID && boundary <= EXPR_FOLLOWING_GROUPS, "a window frame has an unknown boundary");
+    const bool has_offset = boundary >= EXPR_PRECEDING_ROWS && boundary != CURRENT_ROW_GROUPS;
+    RequirePlan(has_offset == (offset != nullptr), "a window frame has a missing or superfluous offset");
+    if (boundary == EXPR_PRECEDING_RANGE || boundary == EXPR_FOLLOWING_RANGE) {
+        RequireSameLayout(offset->return_type, window.orders[0].expression->return_type);
+    }
+}
+
 void ValidateWindow(const duckdb::BoundWindowExpression& window) {
+    ValidateFrameBoundary(window, window.start, window.start_expr);
+    ValidateFrameBoundary(window, window.end, window.end_expr);
     if (window.filter_expr) {
         RequireBoolean(*window.filter_expr);
     }
     switch (window.GetExpressionType()) {
         case ExpressionType::WINDOW_AGGREGATE:
-            ValidateArguments(*window.aggregate, window.children);
+            ValidateAggregate(*window.aggregate, window.children, window.bind_info.get());
             RequireSameLayout(window.return_type, window.aggregate->return_type);
             break;
         case ExpressionType::WINDOW_NTILE:
@@ -230,7 +262,7 @@ void ValidateCall(const Expression& expression, ExpressionClass expression_class
         ValidateWindow(expression.Cast<duckdb::BoundWindowExpression>());
     } else if (expression_class == ExpressionClass::BOUND_AGGREGATE) {
         const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
-        ValidateArguments(aggregate.function, aggregate.children);
+        ValidateAggregate(aggregate.function, aggregate.children, aggregate.bind_info.get());
         if (aggregate.filter) {
             RequireBoolean(*aggregate.filter);
         }

@@ -66,6 +66,13 @@ Number LoadNumber(std::string_view bytes) {
     return duckdb::Load<Number>(duckdb::const_data_ptr_cast(bytes.data()));
 }
 
+template <typename Real>
+Real LoadReal(std::string_view bytes, std::string_view field_name) {
+    const auto value = LoadNumber<Real>(bytes);
+    RequirePlan(field_name != "quantiles" || (value >= 0 && value <= 1), "the fraction of a quantile is out of range");
+    return value;
+}
+
 }  // namespace
 
 PlanDeserializer::PlanDeserializer(std::string_view bytes) : remaining_bytes_(bytes), open_objects_(1) {
@@ -122,9 +129,13 @@ int64_t PlanDeserializer::ReadSignedInt64() {
     return value;
 }
 
-float PlanDeserializer::ReadFloat() { return LoadNumber<float>(ReadBytes(sizeof(float))); }
+float PlanDeserializer::ReadFloat() {
+    return LoadReal<float>(ReadBytes(sizeof(float)), open_objects_.back().field_name);
+}
 
-double PlanDeserializer::ReadDouble() { return LoadNumber<double>(ReadBytes(sizeof(double))); }
+double PlanDeserializer::ReadDouble() {
+    return LoadReal<double>(ReadBytes(sizeof(double)), open_objects_.back().field_name);
+}
 
 std::string PlanDeserializer::ReadString() {
     const auto text = ReadBytes(ReadUnsignedInt32());

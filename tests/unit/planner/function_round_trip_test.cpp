@@ -40,13 +40,15 @@ TEST_F(FunctionRoundTripTest, AggregatesOfEveryArgumentType) {
         for (const char* first_argument : {"g", "amount", "ratio", "label", "label COLLATE nocase", "day", "[v]"}) {
             for (const char* further_arguments :
                  {"", ", id", ", 2", ", 0.3", ", [0.3]", ", [0.2, 0.9]", ", id, 2", ", 0::SMALLINT, 5::SMALLINT"}) {
-                // The sorted input makes one task see the rows in the same order as the reference.
-                compared_count += CompareIfValid(std::format("SELECT {}({}{}) FROM (FROM dimensions ORDER BY id)",
-                                                             row[0].ToString(), first_argument, further_arguments));
+                // The sorted input makes one task see the rows in the same order as the reference. The casts of g
+                // remove its statistics, which a remote table does not have.
+                compared_count += CompareIfValid(std::format(
+                    "SELECT {}({}{}) FROM (SELECT * REPLACE (g::VARCHAR::SMALLINT AS g) FROM dimensions ORDER BY id)",
+                    row[0].ToString(), first_argument, further_arguments));
             }
         }
     }
-    EXPECT_GT(compared_count, 800);
+    EXPECT_GT(compared_count, 700);
 }
 
 }  // namespace

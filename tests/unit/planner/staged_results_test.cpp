@@ -68,7 +68,7 @@ TEST_F(StagedResultsTest, AsofJoinNeverMatchesNull) {
 
 TEST_F(StagedResultsTest, AsofAndCrossJoins) {
     ExpectCorrectForTablePairs({
-        "SELECT a.id, b.id FROM {0} a ASOF JOIN {1} b ON a.v >= b.id AND a.g = b.g",
+        "SELECT a.id, b.id FROM {0} a ASOF JOIN {1} b ON a.id >= b.id + 3 AND a.g = b.g",
         "SELECT a.id, b.v FROM {0} a ASOF JOIN {1} b ON a.k = b.k AND a.id <= b.v",
         "SELECT a.id, b.id FROM {0} a ASOF LEFT JOIN {1} b ON a.v < b.id",
         "SELECT a.id, b.id FROM {0} a ASOF RIGHT JOIN {1} b ON a.g = b.g AND a.id >= b.id",
@@ -152,6 +152,9 @@ TEST_F(StagedResultsTest, OrderingAndWindows) {
         "SELECT count(*) FROM (SELECT DISTINCT label COLLATE nocase FROM facts)",
         "SELECT count(*) FROM facts GROUP BY label COLLATE nocase",
         "SELECT id FROM facts ORDER BY label COLLATE de, id LIMIT 300",
+        "SELECT id, v / sum(v) OVER (), count(*) FILTER (k > 3) OVER (), avg(amount) OVER () FROM facts",
+        "SELECT DISTINCT ON (label COLLATE nocase) *, [v], {'k': k}, id::UTINYINT FROM dimensions ORDER BY day DESC, "
+        "id",
         "SELECT DISTINCT ON (k % 5) id, label FROM facts ORDER BY v, id",
         "SELECT id, rank() OVER (PARTITION BY g, k ORDER BY v), sum(v) OVER (PARTITION BY k ORDER BY id) FROM facts",
         "SELECT id, lag(v) OVER (PARTITION BY g + 1 ORDER BY id), count(*) OVER (PARTITION BY k) FROM facts",

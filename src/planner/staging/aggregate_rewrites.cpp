@@ -1,0 +1,139 @@
+#include "planner/staging/aggregate_rewrites.hpp"
+
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
+
+#include "planner/aggregate_decomposition.hpp"
+#include "planner/determinism.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::ExpressionType;
+using duckdb::JoinType;
+using enum duckdb::LogicalOperatorType;
+
+OperatorPointer JoinOnAllColumns(JoinType type, duckdb::vector<OperatorPointer> children) {
+    auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(type);
+    join->children = std::move(children);
+    auto left_columns = MakeOutputReferences(*join->children[kLeftSide]);
+    auto right_columns = MakeOutputReferences(*join->children[kRightSide]);
+    for (size_t index = 0; index < left_columns.size(); ++index) {
+        join->conditions.push_back(MakeJoinCondition(ExpressionType::COMPARE_NOT_DISTINCT_FROM,
+                                                     std::move(left_columns[index]), std::move(right_columns[index])));
+    }
+    return join;
+}
+
+OperatorPointer RewriteDistinctSetOperation(StageBuilder& builder, OperatorPointer plan) {
+    auto& operation = plan->Cast<duckdb::LogicalSetOperation>();
+    const auto result_index = std::exchange(operation.table_index, builder.AllocateTableIndex());
+    operation.setop_all = true;
+    if (plan->type != LOGICAL_UNION) {
+        plan =
+            JoinOnAllColumns(plan->type == LOGICAL_EXCEPT ? JoinType::ANTI : JoinType::SEMI, std::move(plan->children));
+    }
+    auto grouping = MakeGrouping(result_index, builder.AllocateTableIndex(), MakeOutputReferences(*plan));
+    grouping->children.push_back(std::move(plan));
+    return grouping;
+}
+
+/// With its optimizer off, DuckDB would buffer and sort every row of each group.
+OperatorPointer RewriteOrderedDistinct(StageBuilder& builder, duckdb::LogicalDistinct& distinct) {
+    ExpressionList sort_arguments;
+    for (auto& order : distinct.order_by->orders) {
+        sort_arguments.push_back(std::move(order.expression));
+        sort_arguments.push_back(MakeConstant(duckdb::Value(order.GetOrderModifier())));
+    }
+    const auto sort_key = BindScalarCall(builder.GetContext(), "create_sort_key", std::move(sort_arguments));
+    const auto aggregate_index = builder.AllocateTableIndex();
+    auto grouping = MakeGrouping(builder.AllocateTableIndex(), aggregate_index, std::move(distinct.distinct_targets));
+    grouping->children = std::move(distinct.children);
+    auto columns = MakeOutputReferences(*grouping->children[0]);
+    for (auto& column : columns) {
+        auto first = BindAggregateCall(builder.GetContext(), "arg_min_null",
+                                       MakeExpressionList(column->Copy(), sort_key->Copy()));
+        column = duckdb::BoundCastExpression::AddCastToType(
+            builder.GetContext(), AddOutputColumn(grouping->expressions, aggregate_index, std::move(first)),
+            column->return_type);
+    }
+    return MakeProjection(builder.AllocateTableIndex(), std::move(columns), std::move(grouping));
+}
+
+/// `x < ANY (rows)` depends only on the greatest value of the rows and on whether one is NULL.
+void ReduceToExtremum(StageBuilder& builder, duckdb::LogicalComparisonJoin& join) {
+    duckdb::idx_t range_count = 0;
+    if (join.join_type != JoinType::MARK || join.conditions.size() != 1 || join.HasEquality(range_count) ||
+        range_count != 1) {
+        return;
+    }
+    auto& condition = join.conditions[0];
+    if (!duckdb::TypeIsConstantSize(condition.right->return_type.InternalType())) {
+        return;
+    }
+    const bool is_less = condition.comparison == ExpressionType::COMPARE_LESSTHAN ||
+                         condition.comparison == ExpressionType::COMPARE_LESSTHANOREQUALTO;
+    const auto aggregate_index = builder.AllocateTableIndex();
+    auto grouping = MakeGrouping(builder.AllocateTableIndex(), aggregate_index,
+                                 MakeExpressionList(MakeIsNotNull(condition.right->Copy())));
+    auto extremum = BindAggregateCall(builder.GetContext(), is_less ? "max" : "min",
+                                      MakeExpressionList(std::move(condition.right)));
+    condition.right = AddOutputColumn(grouping->expressions, aggregate_index, std::move(extremum));
+    grouping->children.push_back(std::move(join.children[kRightSide]));
+    join.children[kRightSide] = std::move(grouping);
+    join.right_projection_map.clear();
+}
+
+bool SpansAllRows(const duckdb::BoundWindowExpression& function) {
+    using duckdb::WindowBoundary;
+    return function.partitions.empty() && function.orders.empty() && function.arg_orders.empty() &&
+           function.exclude_clause == duckdb::WindowExcludeMode::NO_OTHER &&
+           function.start == WindowBoundary::UNBOUNDED_PRECEDING &&
+           (function.end == WindowBoundary::CURRENT_ROW_RANGE || function.end == WindowBoundary::UNBOUNDED_FOLLOWING);
+}
+
+}  // namespace
+
+OperatorPointer RewriteWithAggregates(StageBuilder& builder, OperatorPointer node) {
+    if (const auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(node.get());
+        operation != nullptr && !operation->setop_all) {
+        return RewriteDistinctSetOperation(builder, std::move(node));
+    }
+    if (HasVolatileExpression(*node)) {
+        return node;
+    }
+    if (node->type == LOGICAL_DISTINCT && node->Cast<duckdb::LogicalDistinct>().order_by) {
+        return RewriteOrderedDistinct(builder, node->Cast<duckdb::LogicalDistinct>());
+    }
+    if (node->type == LOGICAL_COMPARISON_JOIN) {
+        ReduceToExtremum(builder, node->Cast<duckdb::LogicalComparisonJoin>());
+    }
+    return node;
+}
+
+OperatorPointer MakeWindowTotals(StageBuilder& builder, duckdb::LogicalOperator& window) {
+    ExpressionList totals;
+    for (const auto& expression : window.expressions) {
+        const auto& function = expression->Cast<duckdb::BoundWindowExpression>();
+        if (!function.aggregate || !SpansAllRows(function) || function.distinct) {
+            return nullptr;
+        }
+        totals.push_back(duckdb::make_uniq<duckdb::BoundAggregateExpression>(
+            *function.aggregate, CopyExpressions(function.children),
+            function.filter_expr ? function.filter_expr->Copy() : nullptr,
+            function.bind_info ? function.bind_info->Copy() : nullptr, duckdb::AggregateType::NON_DISTINCT));
+        if (!IsDecomposable(*totals.back())) {
+            return nullptr;
+        }
+    }
+    return duckdb::make_uniq<duckdb::LogicalAggregate>(
+        builder.AllocateTableIndex(), window.Cast<duckdb::LogicalWindow>().window_index, std::move(totals));
+}
+
+}  // namespace splitplan::staging
