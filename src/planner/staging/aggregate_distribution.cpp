@@ -101,14 +101,14 @@ ExpressionPointer FindCommonDistinctArgument(const LogicalAggregate& aggregate) 
     }
     ExpressionPointer argument;
     for (const auto& expression : aggregate.expressions) {
-        if (IsDecomposable(*expression)) {
-            continue;
-        }
-        const auto& arguments = expression->Cast<BoundAggregateExpression>().children;
-        if (!IsDecomposableOverDisjointValues(*expression) || (argument && !argument->Equals(*arguments[0]))) {
+        const auto& function = expression->Cast<BoundAggregateExpression>();
+        if (!IsDecomposableOverDisjointValues(function) ||
+            (function.IsDistinct() && argument && !argument->Equals(*function.children[0]))) {
             return nullptr;
         }
-        argument = arguments[0]->Copy();
+        if (function.IsDistinct()) {
+            argument = function.children[0]->Copy();
+        }
     }
     return argument;
 }

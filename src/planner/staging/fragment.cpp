@@ -1,5 +1,6 @@
 #include "planner/staging/fragment.hpp"
 
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
@@ -84,8 +85,10 @@ Branch AttachBranches(OperatorPointer node, std::vector<Fragment>& inputs, size_
 BindingList MapPartitionColumns(duckdb::LogicalOperator& node, const BindingList& input_columns,
                                 const BindingList& required) {
     const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node);
-    if (join != nullptr && duckdb::IsRightOuterJoin(join->join_type)) {
-        return {};
+    const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node);
+    if ((join != nullptr && duckdb::IsRightOuterJoin(join->join_type)) ||
+        (aggregate != nullptr && aggregate->grouping_sets.size() > 1)) {
+        return {};  // Any task can output NULL in a partition column.
     }
     BindingList output_columns;
     for (const auto& column : input_columns) {

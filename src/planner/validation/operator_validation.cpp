@@ -150,6 +150,18 @@ void RequireSameLayouts(const TypeList& actual, const TypeList& expected) {
     }
 }
 
+/// The coordinator checks `scan.table` against the snapshot, so this ties the plan's types to the stored ones.
+void ValidateScanColumns(const LogicalRemoteScan& scan) {
+    RequirePlan(scan.column_ids.size() == scan.column_types.size(), "a remote scan has a wrong number of columns");
+    for (size_t index = 0; index < scan.column_ids.size(); ++index) {
+        const auto column =
+            std::ranges::find(scan.table.columns(), scan.column_ids[index], &proto::ColumnSchema::column_id);
+        RequirePlan(scan.column_ids[index] == LogicalRemoteScan::kPlaceholderColumnId ||
+                        (column != scan.table.columns().end() && column->type() == scan.column_types[index].ToString()),
+                    "a column of a remote scan differs from the table's schema");
+    }
+}
+
 /// Gives access to the protected method that resolves the types of one operator without those of its descendants.
 struct TypeResolver : LogicalOperator {
     static void ResolveOwnTypes(LogicalOperator& node) {
@@ -205,7 +217,7 @@ private:
     /// Checks an operator that declares its columns against the source of their values.
     void ValidateSourceColumns(LogicalOperator& node) const {
         if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
-            RequirePlan(scan->column_ids.size() == node.types.size(), "a remote scan has a wrong number of columns");
+            ValidateScanColumns(*scan);
         } else if (const auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node)) {
             RequirePlan(operation->column_count == node.types.size(), "a set operation has a wrong number of columns");
             RequireSameLayouts(node.children[1]->types, node.types);

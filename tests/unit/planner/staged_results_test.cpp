@@ -149,6 +149,7 @@ TEST_F(StagedResultsTest, OrderingAndWindows) {
         "SELECT count(*) FROM facts USING SAMPLE 100% (bernoulli)",
         "SELECT list(id) FROM (FROM facts ORDER BY v, id)",
         "SELECT DISTINCT g, label FROM facts",
+        "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM facts GROUP BY k) GROUP BY ROLLUP (k)",
         "SELECT count(*) FROM (SELECT DISTINCT label COLLATE nocase FROM facts)",
         "SELECT count(*) FROM facts GROUP BY label COLLATE nocase",
         "SELECT id FROM facts ORDER BY label COLLATE de, id LIMIT 300",

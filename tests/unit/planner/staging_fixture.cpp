@@ -68,6 +68,11 @@ duckdb::unique_ptr<LogicalLeaf> MakeLeaf(duckdb::LogicalGet& get, StageData& dat
     }
     auto scan = duckdb::make_uniq<LogicalRemoteScan>();
     scan->table.set_name(name);
+    for (const auto& type : get.returned_types) {
+        auto& column = *scan->table.add_columns();
+        column.set_column_id(scan->table.columns_size());
+        column.set_type(type.ToString());
+    }
     scan->bindings = input->bindings;
     scan->column_types = input->column_types;
     for (const auto& column : get.GetColumnIds()) {
