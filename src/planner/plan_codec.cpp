@@ -1,6 +1,7 @@
 #include "planner/plan_codec.hpp"
 
 #include <duckdb/common/error_data.hpp>
+#include <duckdb/common/serializer/binary_deserializer.hpp>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/main/client_context.hpp>
@@ -14,6 +15,7 @@
 #include "planner/validation/compression_functions.hpp"
 #include "planner/validation/operator_validation.hpp"
 #include "planner/validation/plan_deserializer.hpp"
+#include "planner/validation/plan_requirement.hpp"
 
 namespace splitplan {
 namespace {
@@ -48,19 +50,32 @@ std::string SerializeObject(const WriteFields& write_fields) {
     return {duckdb::const_char_ptr_cast(stream.GetData()), stream.GetPosition()};
 }
 
-template <typename ReadFields>
-auto DeserializeObject(std::string_view bytes, const ReadFields& read_fields) {
+template <typename Operation>
+auto TranslateErrors(const Operation& operation) {
     try {
-        PlanDeserializer deserializer(bytes);
-        auto result = read_fields(deserializer);
-        deserializer.FinishMessage();
-        return result;
+        return operation();
     } catch (const Error&) {
         throw;
     } catch (const std::exception& exception) {
-        throw Error(ErrorCode::kInvalidPlan, "cannot deserialize the plan: {}",
-                    duckdb::ErrorData(exception).RawMessage());
+        throw Error(ErrorCode::kInvalidPlan, "cannot deserialize the plan: {}", duckdb::ErrorData(exception).RawMessage());
     }
+}
+
+template <typename ReadFields>
+auto DeserializeTrustedObject(std::string_view bytes, const ReadFields& read_fields) {
+    return TranslateErrors([&] {
+        duckdb::MemoryStream stream(duckdb::data_ptr_cast(const_cast<char*>(bytes.data())), bytes.size());
+        duckdb::BinaryDeserializer deserializer(stream);
+        deserializer.Begin();
+        auto result = read_fields(deserializer);
+        deserializer.End();
+        return result;
+    });
+}
+
+duckdb::unique_ptr<duckdb::LogicalOperator> ReadPlan(duckdb::ClientContext& context, duckdb::Deserializer& deserializer) {
+    deserializer.Set<duckdb::ClientContext&>(context);
+    return duckdb::LogicalOperator::Deserialize(deserializer);
 }
 
 }  // namespace
@@ -69,16 +84,25 @@ std::string SerializePlan(duckdb::LogicalOperator& plan) {
     return SerializeObject([&](duckdb::Serializer& serializer) { plan.Serialize(serializer); });
 }
 
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context, std::string_view bytes) {
+    CheckPlanLimit("bytes", bytes.size(), kMaxPlanBytes);
+return TranslateErrors([&] {
+PlanDeserializer deserializer(bytes, kMaxPlanNestingDepth);
+auto plan = ReadPlan(context, deserializer);
+deserializer.FinishMessage();
+ValidatePlan(*plan);
+RebindCompressionFunctions(context, *plan);
+return plan;
+});
+}
+
 duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes) {
-    duckdb::bound_parameter_map_t parameters;
-    return DeserializeObject(bytes, [&](duckdb::Deserializer& deserializer) {
-        deserializer.Set<duckdb::ClientContext&>(context);
-        deserializer.Set<duckdb::bound_parameter_map_t&>(parameters);
-        auto plan = duckdb::LogicalOperator::Deserialize(deserializer);
-        ValidatePlan(*plan);
-        RebindCompressionFunctions(context, *plan);
-        return plan;
-    });
+return DeserializeTrustedObject(bytes, [&](duckdb::Deserializer& deserializer) {
+auto plan = ReadPlan(context, deserializer);
+plan->ResolveOperatorTypes();
+RebindCompressionFunctions(context, *plan);
+return plan;
+});
 }
 
 std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types) {
@@ -86,7 +110,7 @@ std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types) {
 }
 
 duckdb::vector<duckdb::LogicalType> DeserializeTypes(std::string_view bytes) {
-    return DeserializeObject(bytes, [](duckdb::Deserializer& deserializer) {
+    return DeserializeTrustedObject(bytes, [](duckdb::Deserializer& deserializer) {
         return deserializer.ReadProperty<duckdb::vector<duckdb::LogicalType>>(100, "types");
     });
 }
@@ -111,7 +135,9 @@ void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& setti
         if (std::ranges::find(kPlanSettingNames, name) == kPlanSettingNames.end()) {
             throw Error(ErrorCode::kInvalidPlan, "a plan cannot change the setting '{}'", name);
         }
-        variables[name] = duckdb::Value(value);
+        const auto option = duckdb::DBConfig::GetOptionByName(name);
+        const bool is_boolean = option && std::string_view(option->parameter_type) == "BOOLEAN";
+        variables[name] = is_boolean ? duckdb::Value::BOOLEAN(value == "true") : duckdb::Value(value);
     }
 }
 

@@ -10,6 +10,10 @@
 
 namespace splitplan {
 
+inline constexpr size_t kMaxPlanBytes = 16 << 20;
+/// Counts operators, expressions and types together.
+inline constexpr size_t kMaxPlanNestingDepth = 1000;
+
 using PlanSettings = google::protobuf::Map<std::string, std::string>;
 
 /// Serializes an optimized plan whose expressions still refer to column bindings.
@@ -17,6 +21,9 @@ std::string SerializePlan(duckdb::LogicalOperator& plan);
 
 /// Validates the untrusted `bytes` and returns the plan with its types resolved. Requires an active transaction.
 /// Throws INVALID_PLAN or LIMIT_EXCEEDED.
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context, std::string_view bytes);
+
+/// Like DeserializeClientPlan, without validation, for a stage's plan from a coordinator.
 duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes);
 
 std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types);

@@ -27,7 +27,7 @@ struct StagePlannerOptions {
     uint64_t max_in_memory_median_rows = 8'000'000;
 };
 
-/// Divides `plan`, a result of DeserializePlan. Requires an active transaction. Throws INVALID_PLAN.
+/// Divides `plan`, a result of DeserializeClientPlan. Requires an active transaction. Throws INVALID_PLAN.
 proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::LogicalOperator> plan,
                             const StagePlannerOptions& options);
 

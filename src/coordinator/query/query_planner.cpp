@@ -25,7 +25,7 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
         duckdb::Connection connection(*GetValidInstance());
         ApplyPlanSettings(*connection.context, start.settings());
         connection.context->transaction.BeginTransaction();
-        auto plan = DeserializePlan(*connection.context, start.plan());
+        auto plan = DeserializeClientPlan(*connection.context, start.plan());
         PlannedQuery planned{.result_types = plan->types};
         planned.plan = PlanStages(*connection.context, std::move(plan), options);
         // The client receives every task of the last stage, so a row limit cannot end it early.

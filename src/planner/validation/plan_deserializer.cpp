@@ -75,10 +75,6 @@ Real LoadReal(std::string_view bytes, std::string_view field_name) {
 
 }  // namespace
 
-PlanDeserializer::PlanDeserializer(std::string_view bytes) : remaining_bytes_(bytes), open_objects_(1) {
-    CheckPlanLimit("bytes", bytes.size(), kMaxPlanBytes);
-}
-
 void PlanDeserializer::FinishMessage() {
     OnObjectEnd();
     RequirePlan(remaining_bytes_.empty(), "bytes follow the end of the plan");
@@ -109,7 +105,7 @@ bool PlanDeserializer::OnOptionalPropertyBegin(duckdb::field_id_t field_id, cons
 
 void PlanDeserializer::OnObjectBegin() {
     open_objects_.emplace_back();
-    CheckPlanLimit("nesting levels", open_objects_.size(), kMaxPlanNestingDepth);
+    CheckPlanLimit("nesting levels", open_objects_.size(), max_depth_);
 }
 
 void PlanDeserializer::OnObjectEnd() {

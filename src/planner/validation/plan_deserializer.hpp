@@ -9,17 +9,13 @@
 
 namespace splitplan {
 
-inline constexpr size_t kMaxPlanBytes = 16 << 20;
-/// Counts operators, expressions and types together.
-inline constexpr size_t kMaxPlanNestingDepth = 1000;
-
 /// DuckDB binds functions and builds types while it deserializes them, and trusts every length. This reader therefore
 /// checks operator types, function names, type descriptions, lengths and nesting depth before it returns them.
 /// Throws INVALID_PLAN or LIMIT_EXCEEDED. Not thread-safe.
 class PlanDeserializer final : public duckdb::Deserializer {
 public:
     /// Begins the outermost object. `bytes` must outlive the deserializer.
-    explicit PlanDeserializer(std::string_view bytes);
+    PlanDeserializer(std::string_view bytes, size_t max_depth) : remaining_bytes_(bytes), max_depth_(max_depth), open_objects_(1) {}
 
     /// Ends the outermost object, which must end the input.
     void FinishMessage();
@@ -68,6 +64,7 @@ private:
     void CheckUnsignedField(uint64_t value);
 
     std::string_view remaining_bytes_;
+    size_t max_depth_;
     std::vector<OpenObject> open_objects_;
     /// The value of the last field named "type", which precedes the children of an operator.
     uint64_t last_type_code_ = 0;

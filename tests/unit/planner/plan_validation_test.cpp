@@ -9,7 +9,6 @@
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/validation/allow_list.hpp"
-#include "planner/validation/plan_deserializer.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/planner/staging_fixture.hpp"
 

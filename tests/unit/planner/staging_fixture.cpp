@@ -172,12 +172,14 @@ proto::StagePlan StagingFixture::DividePlan(const std::string& plan_bytes) {
         cluster_database_ = CreatePlanDatabase(kMemoryLimitBytes, "");
     }
     duckdb::Connection coordinator(*cluster_database_);
+    ApplyPlanSettings(*coordinator.context, CapturePlanSettings(*client_.context));
     coordinator.BeginTransaction();
-    return PlanStages(*coordinator.context, DeserializePlan(*coordinator.context, plan_bytes), options);
+    return PlanStages(*coordinator.context, DeserializeClientPlan(*coordinator.context, plan_bytes), options);
 }
 
 StageExecution StagingFixture::ExecutePlan(const proto::StagePlan& plan) {
     duckdb::Connection worker(*cluster_database_);
+    ApplyPlanSettings(*worker.context, CapturePlanSettings(*client_.context));
     return ExecuteStages(worker, plan, data_, kTaskCount);
 }
 
