@@ -57,7 +57,8 @@ auto TranslateErrors(const Operation& operation) {
     } catch (const Error&) {
         throw;
     } catch (const std::exception& exception) {
-        throw Error(ErrorCode::kInvalidPlan, "cannot deserialize the plan: {}", duckdb::ErrorData(exception).RawMessage());
+        throw Error(ErrorCode::kInvalidPlan, "cannot deserialize the plan: {}",
+                    duckdb::ErrorData(exception).RawMessage());
     }
 }
 
@@ -73,7 +74,8 @@ auto DeserializeTrustedObject(std::string_view bytes, const ReadFields& read_fie
     });
 }
 
-duckdb::unique_ptr<duckdb::LogicalOperator> ReadPlan(duckdb::ClientContext& context, duckdb::Deserializer& deserializer) {
+duckdb::unique_ptr<duckdb::LogicalOperator> ReadPlan(duckdb::ClientContext& context,
+                                                     duckdb::Deserializer& deserializer) {
     deserializer.Set<duckdb::ClientContext&>(context);
     return duckdb::LogicalOperator::Deserialize(deserializer);
 }
@@ -84,25 +86,26 @@ std::string SerializePlan(duckdb::LogicalOperator& plan) {
     return SerializeObject([&](duckdb::Serializer& serializer) { plan.Serialize(serializer); });
 }
 
-duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context, std::string_view bytes) {
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context,
+                                                                  std::string_view bytes) {
     CheckPlanLimit("bytes", bytes.size(), kMaxPlanBytes);
-return TranslateErrors([&] {
-PlanDeserializer deserializer(bytes, kMaxPlanNestingDepth);
-auto plan = ReadPlan(context, deserializer);
-deserializer.FinishMessage();
-ValidatePlan(*plan);
-RebindCompressionFunctions(context, *plan);
-return plan;
-});
+    return TranslateErrors([&] {
+        PlanDeserializer deserializer(bytes, kMaxPlanNestingDepth);
+        auto plan = ReadPlan(context, deserializer);
+        deserializer.FinishMessage();
+        ValidatePlan(*plan);
+        RebindCompressionFunctions(context, *plan);
+        return plan;
+    });
 }
 
 duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes) {
-return DeserializeTrustedObject(bytes, [&](duckdb::Deserializer& deserializer) {
-auto plan = ReadPlan(context, deserializer);
-plan->ResolveOperatorTypes();
-RebindCompressionFunctions(context, *plan);
-return plan;
-});
+    return DeserializeTrustedObject(bytes, [&](duckdb::Deserializer& deserializer) {
+        auto plan = ReadPlan(context, deserializer);
+        plan->ResolveOperatorTypes();
+        RebindCompressionFunctions(context, *plan);
+        return plan;
+    });
 }
 
 std::string SerializeTypes(const duckdb::vector<duckdb::LogicalType>& types) {

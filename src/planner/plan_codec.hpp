@@ -21,7 +21,8 @@ std::string SerializePlan(duckdb::LogicalOperator& plan);
 
 /// Validates the untrusted `bytes` and returns the plan with its types resolved. Requires an active transaction.
 /// Throws INVALID_PLAN or LIMIT_EXCEEDED.
-duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context, std::string_view bytes);
+duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::ClientContext& context,
+                                                                  std::string_view bytes);
 
 /// Like DeserializeClientPlan, without validation, for a stage's plan from a coordinator.
 duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContext& context, std::string_view bytes);

@@ -15,7 +15,8 @@ namespace splitplan {
 class PlanDeserializer final : public duckdb::Deserializer {
 public:
     /// Begins the outermost object. `bytes` must outlive the deserializer.
-    PlanDeserializer(std::string_view bytes, size_t max_depth) : remaining_bytes_(bytes), max_depth_(max_depth), open_objects_(1) {}
+    PlanDeserializer(std::string_view bytes, size_t max_depth)
+        : remaining_bytes_(bytes), max_depth_(max_depth), open_objects_(1) {}
 
     /// Ends the outermost object, which must end the input.
     void FinishMessage();
