@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/error.hpp"
 #include "bridge/batch_codec.hpp"
 
 namespace splitplan {
@@ -185,6 +186,10 @@ ColumnImage WriteImage(const ColumnParts& parts, const std::vector<uint64_t>& bu
 }  // namespace
 
 ColumnImage EncodeColumn(const duckdb::LogicalType& type, uint32_t row_count, const VectorSource& source) {
+    if (row_count > kMaxColumnRowCount) {
+        throw Error(ErrorCode::kLimitExceeded, "a row group has row_count={}, but the limit is {}; load the data again",
+                    row_count, kMaxColumnRowCount);
+    }
     ColumnParts parts = EncodeParts(type, row_count, source);
     ImageHeader& header = parts.header;
     header.row_count = row_count;

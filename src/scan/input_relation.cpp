@@ -22,8 +22,8 @@ InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, c
         BatchDecoder decoder(types, batch);
         while (decoder.ReadChunk(chunk)) {
             const uint64_t new_row_count = row_count_ + chunk.size();
-            if (new_row_count > INT32_MAX) {
-                throw Error(ErrorCode::kLimitExceeded, "an input has more than {} rows; filter it", INT32_MAX);
+            if (new_row_count > kMaxColumnRowCount) {
+                throw Error(ErrorCode::kLimitExceeded, "an input has more than {} rows; filter it", kMaxColumnRowCount);
             }
             for (size_t index = 0; index < columns_.size(); ++index) {
                 if (new_row_count > capacity) {

@@ -16,7 +16,7 @@ namespace splitplan {
 /// The rows are immutable and belong to no DuckDB instance. Derived structures are built on first use. Thread-safe.
 class InputRelation {
 public:
-    /// Throws INVALID_BATCH, and LIMIT_EXCEEDED for 2^31 rows or more.
+    /// Throws INVALID_BATCH, and LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
     InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches);
 
     [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return types_; }

@@ -1,5 +1,7 @@
 #include "scan/kernels.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 
 #undef HWY_TARGET_INCLUDE
@@ -15,6 +17,8 @@ namespace simd = hwy::HWY_NAMESPACE;
 
 constexpr simd::CappedTag<uint32_t, 16> kLanes;
 constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
+constexpr size_t kGatherPrefetchRows = 128;
+constexpr size_t kSequentialPrefetchBytes = 4096;
 
 void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
     const simd::Repartition<uint8_t, decltype(kLanes)> byte_lanes;
@@ -24,6 +28,7 @@ void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, 
     for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
         const uint64_t first_bit = (first_row + index) * array.bit_width;
         const uint8_t* bytes = array.bytes + (first_bit / 8);
+        hwy::Prefetch(bytes + kSequentialPrefetchBytes);
         const auto bit_offsets = simd::Add(lane_offsets, simd::Set(kLanes, first_bit % 8));
         const auto word_indexes = simd::IndicesFromVec(kLanes, simd::ShiftRight<5>(bit_offsets));
         const auto shifts = simd::And(bit_offsets, maximum_shift);
@@ -36,19 +41,42 @@ void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, 
     }
 }
 
-template <typename Code>
-HWY_INLINE void GatherCodes(PackedArray array, RowSelection selection, Code* HWY_RESTRICT codes) {
+/// Loads the `Word` that starts in the first byte of each selected code. The loop that waits for memory has few
+/// instructions per row and prefetches, so that many cache misses overlap.
+template <typename Word>
+HWY_INLINE void GatherWords(PackedArray array, RowSelection selection, Word* HWY_RESTRICT words) {
+    alignas(64) std::array<uint32_t, kVectorSize + kGatherPrefetchRows> offsets;
+    for (size_t index = 0; index < selection.count; ++index) {
+        const uint32_t row = selection.rows[index];
+        offsets[index] = (row / 8 * array.bit_width) + (row % 8 * array.bit_width / 8);
+    }
+    std::fill_n(offsets.data() + selection.count, kGatherPrefetchRows, 0);
     HWY_UNROLL(4)
     for (size_t index = 0; index < selection.count; ++index) {
-        codes[index] = static_cast<Code>(array.GetValue(selection.rows[index]));
+        hwy::Prefetch(array.bytes + offsets[index + kGatherPrefetchRows]);
+        std::memcpy(words + index, array.bytes + offsets[index], sizeof(Word));
+    }
+}
+
+/// `Word` must hold a code that is shifted by 7 bits, unless codes are byte-aligned.
+template <typename Word, typename Code>
+HWY_INLINE void GatherCodes(PackedArray array, RowSelection selection, Code* HWY_RESTRICT codes) {
+    alignas(64) VectorArray<Word> words;
+    GatherWords(array, selection, words.data());
+    const auto mask = static_cast<Word>(array.GetMask());
+    for (size_t index = 0; index < selection.count; ++index) {
+        const Word shift = selection.rows[index] * array.bit_width % 8;
+        codes[index] = static_cast<Code>((words[index] >> shift) & mask);
     }
 }
 
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
     if (selection.is_contiguous) {
         UnpackContiguousCodes(array, selection.rows[0], selection.count, codes);
+    } else if (array.bit_width <= 25) {
+        GatherCodes<uint32_t>(array, selection, codes);
     } else {
-        GatherCodes(array, selection, codes);
+        GatherCodes<uint64_t>(array, selection, codes);
     }
 }
 
@@ -76,7 +104,7 @@ void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection sele
         DecodeCodes(codes.data(), selection.count, frame, output);
     } else {
         alignas(64) VectorArray<uint64_t> codes;
-        GatherCodes(array, selection, codes.data());
+        GatherCodes<uint64_t>(array, selection, codes.data());
         DecodeCodes(codes.data(), selection.count, frame, output);
     }
 }

@@ -11,6 +11,9 @@
 
 namespace splitplan {
 
+/// Keeps the byte offset of every code within 32 bits.
+inline constexpr uint32_t kMaxColumnRowCount = 1 << 28;
+
 struct RowSelection {
     const uint32_t* rows = nullptr;
     size_t count = 0;

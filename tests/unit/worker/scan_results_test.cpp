@@ -30,6 +30,8 @@ constexpr auto kCreateTables = R"(
     CREATE TABLE few AS FROM generate_rows(2000, 4);
     CREATE TABLE nulls AS FROM generate_rows(3000, 40) WHERE k IS NULL;
     CREATE TABLE nothing AS FROM generate_rows(0, 0);
+    -- DuckDB 1.4.3 derives wrong statistics for date_trunc, which corrupts the reference result.
+    SET disabled_optimizers = 'statistics_propagation';
     SET threads = 1;)";
 
 using Rows = std::vector<std::string>;
