@@ -15,12 +15,13 @@ struct Variant {
     std::optional<ScanOptions> options;  ///< Unset for DuckDB.
 };
 
-constexpr std::array<Variant, 8> kVariants = {
+constexpr std::array<Variant, 9> kVariants = {
     {{.name = "default", .options = ScanOptions{}},
      {.name = "no_keys", .options = ScanOptions{.use_key_filters = false}},
      {.name = "no_runs", .options = ScanOptions{.use_run_index = false}},
      {.name = "no_codes", .options = ScanOptions{.use_encoded_filters = false}},
      {.name = "no_join", .options = ScanOptions{.use_lookup_joins = false}},
+     {.name = "no_arith", .options = ScanOptions{.use_vector_arithmetic = false}},
      {.name = "no_dense", .options = ScanOptions{.use_dense_aggregation = false}},
      {.name = "no_top_n", .options = ScanOptions{.use_top_n_threshold = false}},
      {.name = "duckdb"}}};

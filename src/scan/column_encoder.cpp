@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "bridge/batch_codec.hpp"
+#include "scan/value_bytes.hpp"
 
 namespace splitplan {
 namespace {
@@ -24,6 +25,7 @@ struct ColumnParts {
     std::vector<uint64_t> codes;
     std::vector<uint32_t> null_rows;
     std::vector<uint64_t> heap_offsets{0};
+    std::vector<uint64_t> fingerprints;
     std::string heap;
 
     [[nodiscard]] uint64_t GetEntryCount() const { return heap_offsets.size() - 1; }
@@ -50,15 +52,19 @@ uint64_t FindCommonDivisor(const std::vector<uint64_t>& values) {
     return std::max<uint64_t>(divisor, 1);
 }
 
-/// Returns nullopt if the values span all 64 bits, which leaves no code for NULL.
+/// Returns nullopt if a value exceeds 64 bits or the values span all of them, which leaves no code for NULL.
 std::optional<ColumnParts> EncodeWords(uint32_t row_count, const VectorSource& source) {
     ColumnParts parts{.header = {.encoding = ColumnEncoding::kFrameOfReference}};
     parts.codes.reserve(row_count + size_t{1});
     int64_t minimum = INT64_MAX;
     int64_t maximum = INT64_MIN;
+    bool has_wide_values = false;
     source([&](duckdb::Vector& vector, size_t count) {
         IntegerVector integers;
-        WidenVector(vector, count, integers);
+        has_wide_values = has_wide_values || !TryWidenVector(vector, count, integers);
+        if (has_wide_values) {
+            return;
+        }
         for (size_t index = 0; index < count; ++index) {
             if (integers.IsNull(index)) {
                 parts.null_rows.push_back(parts.codes.size() + index);
@@ -69,11 +75,11 @@ std::optional<ColumnParts> EncodeWords(uint32_t row_count, const VectorSource& s
         }
         parts.codes.insert(parts.codes.end(), integers.values.data(), integers.values.data() + count);
     });
+    if (has_wide_values || (minimum == INT64_MIN && maximum == INT64_MAX)) {
+        return std::nullopt;
+    }
     if (minimum > maximum) {
         return parts;
-    }
-    if (minimum == INT64_MIN && maximum == INT64_MAX) {
-        return std::nullopt;
     }
     for (uint64_t& code : parts.codes) {
         code -= minimum;
@@ -92,7 +98,7 @@ std::optional<ColumnParts> EncodeWords(uint32_t row_count, const VectorSource& s
     return parts;
 }
 
-ColumnParts EncodeStrings(uint32_t row_count, const VectorSource& source) {
+ColumnParts EncodeDictionary(uint32_t row_count, const VectorSource& source) {
     ColumnParts parts{.header = {.encoding = ColumnEncoding::kDictionary}};
     parts.codes.reserve(row_count + size_t{1});
     absl::flat_hash_map<std::string, uint64_t> entry_codes;
@@ -108,19 +114,22 @@ ColumnParts EncodeStrings(uint32_t row_count, const VectorSource& source) {
     uint64_t code = 0;
     source([&](duckdb::Vector& vector, size_t count) {
         vector.Flatten(count);
-        const auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(vector);
+        const ValueBytes values(vector);
         const auto& validity = duckdb::FlatVector::Validity(vector);
         for (size_t index = 0; index < count; ++index) {
             if (!validity.RowIsValid(index)) {
                 parts.null_rows.push_back(parts.codes.size());
-            } else if (const std::string_view text(strings[index].GetData(), strings[index].GetSize());
-                       parts.GetEntryCount() == 0 || parts.GetEntry(code) != text) {
-                code = assign_code(text);
+            } else if (parts.GetEntryCount() == 0 || parts.GetEntry(code) != values[index]) {
+                code = assign_code(values[index]);
             }
             parts.codes.push_back(code);
         }
     });
     parts.header.frame.null_code = parts.GetEntryCount();
+    parts.fingerprints.resize(parts.GetEntryCount() + 1, kMaxFingerprint);
+    for (uint64_t index = 0; index < parts.GetEntryCount(); ++index) {
+        parts.fingerprints[index] = ComputeFingerprint(parts.GetEntry(index));
+    }
     return parts;
 }
 
@@ -139,16 +148,20 @@ ColumnParts EncodeBatches(const duckdb::LogicalType& type, const VectorSource& s
 }
 
 ColumnParts EncodeParts(const duckdb::LogicalType& type, uint32_t row_count, const VectorSource& source) {
-    if (type.InternalType() == duckdb::PhysicalType::VARCHAR) {
-        return EncodeStrings(row_count, source);
+    if (type.IsNested()) {
+        return EncodeBatches(type, source);
     }
-    auto parts = IsWordType(type) ? EncodeWords(row_count, source) : std::nullopt;
-    return parts ? std::move(*parts) : EncodeBatches(type, source);
+    auto parts = IsWordType(type) || IsWideInteger(type) ? EncodeWords(row_count, source) : std::nullopt;
+    return parts ? std::move(*parts) : EncodeDictionary(row_count, source);
 }
 
 /// Returns the run index of the ascending `codes`, with no more buckets than rows, and sets `header.bucket_shift`.
 std::vector<uint64_t> BuildRunIndex(const std::vector<uint64_t>& codes, ImageHeader& header) {
-    while ((header.frame.null_code >> header.bucket_shift) > codes.size()) {
+    // The codes of any column of unique strings ascend. Such a column gets a smaller index.
+    const bool has_short_runs =
+        header.encoding == ColumnEncoding::kDictionary && header.frame.null_code > codes.size() / 2;
+    const uint64_t max_bucket_count = has_short_runs ? codes.size() / 16 : codes.size();
+    while ((header.frame.null_code >> header.bucket_shift) > max_bucket_count) {
         ++header.bucket_shift;
     }
     std::vector<uint64_t> bucket_starts((header.frame.null_code >> header.bucket_shift) + 2);
@@ -172,6 +185,7 @@ ColumnImage WriteImage(const ColumnParts& parts, const std::vector<uint64_t>& bu
     header.codes = allocate_section(parts.codes);
     header.bucket_starts = allocate_section(bucket_starts);
     header.heap_offsets = allocate_section(parts.heap_offsets);
+    header.fingerprints = allocate_section(parts.fingerprints);
     header.heap_offset = byte_count;
 
     ColumnImage image(byte_count + parts.heap.size(), '\0');
@@ -179,6 +193,7 @@ ColumnImage WriteImage(const ColumnParts& parts, const std::vector<uint64_t>& bu
     PackValues(parts.codes, header.codes.bit_width, image.data() + header.codes.offset);
     PackValues(bucket_starts, header.bucket_starts.bit_width, image.data() + header.bucket_starts.offset);
     PackValues(parts.heap_offsets, header.heap_offsets.bit_width, image.data() + header.heap_offsets.offset);
+    PackValues(parts.fingerprints, header.fingerprints.bit_width, image.data() + header.fingerprints.offset);
     parts.heap.copy(image.data() + header.heap_offset, parts.heap.size());
     return image;
 }

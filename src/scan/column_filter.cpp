@@ -3,6 +3,7 @@
 #include <duckdb/common/error_data.hpp>
 
 #include <algorithm>
+#include <numeric>
 
 namespace splitplan {
 namespace {
@@ -21,8 +22,8 @@ int64_t GetMaximumValue(const FrameOfReference& frame) { return frame.DecodeValu
 /// Requires `value` >= `frame.base`.
 uint64_t GetDistance(const FrameOfReference& frame, int64_t value) { return static_cast<uint64_t>(value) - frame.base; }
 
-size_t SelectMatches(const VectorArray<uint32_t>& ordinals, size_t count, uint32_t* indexes) {
-    return SelectValuesInRange({ordinals.data(), count}, 0, kNoMatch - 1, indexes);
+bool IsRunIndexCheaper(const EncodedColumn& column, size_t key_count) {
+    return key_count * (column.HasExactRunIndex() ? kRowsPerExactLookup : kRowsPerBucketSearch) <= column.GetRowCount();
 }
 
 class RangeFilter final : public ColumnFilter {
@@ -68,7 +69,7 @@ public:
 
     FilterOutcome BindColumn(const EncodedColumn& column) override {
         if (column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
-            return FilterOutcome::kSomeRows;
+            return FilterOutcome::kNotApplicable;
         }
         const FrameOfReference& frame = column.GetFrame();
         if (frame.null_code == 0) {
@@ -94,12 +95,11 @@ public:
         IntegerVector values;
         column.ReadIntegers(selection, values);
         index_.LookUpIntegers({&values}, selection.count, buffer.data());
-        return SelectMatches(buffer, selection.count, indexes);
+        return SelectMatches({buffer.data(), selection.count}, indexes);
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        const uint64_t rows_per_key = column.HasExactRunIndex() ? kRowsPerExactLookup : kRowsPerBucketSearch;
-        if (keys_in_range_.size() * rows_per_key > column.GetRowCount()) {
+        if (!IsRunIndexCheaper(column, keys_in_range_.size())) {
             return false;
         }
         const FrameOfReference frame = column.GetFrame();
@@ -125,52 +125,45 @@ private:
     std::span<const int64_t> keys_in_range_;
 };
 
-/// Evaluates a predicate on the dictionary if it is small enough. Otherwise a key filter evaluates it on each row.
-class ValueFilter final : public ColumnFilter {
+/// Evaluates a predicate on the dictionary's *candidates*: the entries whose fingerprint occurs in `index`, or without
+/// an index all entries and NULL.
+class DictionaryFilter final : public ColumnFilter {
 public:
-    ValueFilter(const duckdb::LogicalType& type, ValuePredicate predicate, const KeyIndex* index)
+    DictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate, const KeyIndex* index)
         : predicate_(std::move(predicate)), index_(index) {
         values_.Initialize(duckdb::Allocator::DefaultAllocator(), {type});
     }
 
     FilterOutcome BindColumn(const EncodedColumn& column) override {
-        const uint64_t entry_count = column.GetFrame().null_code;
-        const uint64_t rows_per_entry = index_ != nullptr ? kKeyFilterRowsPerEntry : kPredicateRowsPerEntry;
-        bitmap_.clear();
-        if (column.GetEncoding() != ColumnEncoding::kDictionary ||
-            entry_count * rows_per_entry > column.GetRowCount()) {
-            return index_ != nullptr ? FilterOutcome::kSomeRows : FilterOutcome::kNotApplicable;
+        if (column.GetEncoding() != ColumnEncoding::kDictionary || values_.data[0].GetType().IsFloating()) {
+            return FilterOutcome::kNotApplicable;
         }
-        const uint64_t code_count = entry_count + (column.HasNulls() ? 1 : 0);
-        try {
-            EvaluateDictionary(column, code_count);
-        } catch (const duckdb::Exception& exception) {
-            if (index_ != nullptr || duckdb::Exception::InvalidatesDatabase(duckdb::ErrorData(exception).Type())) {
-                throw;
-            }
-            return FilterOutcome::kNotApplicable;  // Other operators can still remove every row with the failing value.
+        const uint64_t code_count = column.GetFrame().null_code + (column.HasNulls() ? 1 : 0);
+        if (!TryFindCandidates(column, code_count) || !TryEvaluateCandidates(column)) {
+            return FilterOutcome::kNotApplicable;
         }
         if (matches_.empty()) {
             return FilterOutcome::kNoRows;
+        }
+        bitmap_.assign((code_count / 32) + 1, {});
+        for (const Match& match : matches_) {
+            SetBit(bitmap_, match.code);
         }
         return matches_.size() == code_count ? FilterOutcome::kAllRows : FilterOutcome::kSomeRows;
     }
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
-        alignas(64) VectorArray<uint32_t> buffer;
-        if (!bitmap_.empty()) {
-            UnpackCodes(column.GetCodes(), selection, buffer.data());
-            return SelectCodesInBitmap({buffer.data(), selection.count}, kNoMatch, bitmap_, 0, indexes);
+        if (matches_.back().code - matches_.front().code == matches_.size() - 1) {
+            return SelectCodesInRange(column.GetCodes(), selection, matches_.front().code, matches_.back().code,
+                                      indexes);
         }
-        values_.Reset();
-        values_.SetCardinality(selection.count);
-        column.ReadVector(selection, values_.data[0]);
-        predicate_(values_, buffer.data());
-        return SelectMatches(buffer, selection.count, indexes);
+        alignas(64) VectorArray<uint32_t> codes;
+        UnpackCodes(column.GetCodes(), selection, codes.data());
+        return SelectCodesInBitmap({codes.data(), selection.count}, kNoMatch, bitmap_, 0, indexes);
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        if (bitmap_.empty()) {
+        if (!IsRunIndexCheaper(column, matches_.size())) {
             return false;
         }
         for (const auto [code, result] : matches_) {
@@ -188,31 +181,59 @@ private:
         uint32_t result = 0;
     };
 
-    void EvaluateDictionary(const EncodedColumn& column, size_t code_count) {
-        bitmap_.resize((code_count / 32) + 1);
-        matches_.clear();
-        VectorArray<uint32_t> codes;
-        VectorArray<uint32_t> results;
-        for (size_t first_code = 0; first_code < code_count; first_code += kVectorSize) {
-            values_.Reset();
-            values_.SetCardinality(std::min(kVectorSize, code_count - first_code));
-            FillSequence(first_code, values_.size(), codes.data());
-            column.ReadDictionary({codes.data(), values_.size()}, values_.data[0]);
-            predicate_(values_, results.data());
-            for (size_t index = 0; index < values_.size(); ++index) {
-                if (results[index] != kNoMatch) {
-                    bitmap_[codes[index] / 32].bits |= 1U << (codes[index] % 32);
-                    matches_.push_back({.code = codes[index], .result = results[index]});
-                }
+    /// Returns false if there are too many.
+    bool TryFindCandidates(const EncodedColumn& column, uint64_t code_count) {
+        if (index_ == nullptr) {
+            candidates_.resize(code_count * kPredicateRowsPerEntry <= column.GetRowCount() ? code_count : 0);
+            std::iota(candidates_.begin(), candidates_.end(), 0);
+            return !candidates_.empty();
+        }
+        candidates_.clear();
+        alignas(64) VectorArray<uint32_t> fingerprints;
+        VectorArray<uint32_t> indexes;
+        const uint64_t entry_count = column.GetFrame().null_code;
+        for (uint32_t first_code = 0; first_code < entry_count; first_code += kVectorSize) {
+            const size_t count = std::min(kVectorSize, entry_count - first_code);
+            UnpackCodes(column.GetFingerprints(), {.rows = &first_code, .count = count, .is_contiguous = true},
+                        fingerprints.data());
+            const size_t candidate_count = index_->SelectFingerprints({fingerprints.data(), count}, indexes.data());
+            for (const uint32_t index : std::span(indexes).first(candidate_count)) {
+                candidates_.push_back(first_code + index);
             }
         }
+        return candidates_.size() * kKeyFilterRowsPerEntry <= column.GetRowCount();
+    }
+
+    bool TryEvaluateCandidates(const EncodedColumn& column) try {
+        matches_.clear();
+        VectorArray<uint32_t> results;
+        VectorArray<uint32_t> indexes;
+        for (size_t begin = 0; begin < candidates_.size(); begin += kVectorSize) {
+            const auto codes = std::span(candidates_).subspan(begin, std::min(kVectorSize, candidates_.size() - begin));
+            values_.Reset();
+            values_.SetCardinality(codes.size());
+            column.ReadDictionary(codes, values_.data[0]);
+            predicate_(values_, results.data());
+            const size_t match_count = SelectMatches({results.data(), codes.size()}, indexes.data());
+            for (const uint32_t index : std::span(indexes).first(match_count)) {
+                matches_.push_back({.code = codes[index], .result = results[index]});
+            }
+        }
+        return true;
+    } catch (const duckdb::Exception& exception) {
+        const auto type = duckdb::ErrorData(exception).Type();
+        if (type == duckdb::ExceptionType::INTERNAL || duckdb::Exception::InvalidatesDatabase(type)) {
+            throw;
+        }
+        return false;  // Other operators can still remove every row with the failing value.
     }
 
     ValuePredicate predicate_;
     const KeyIndex* index_;
     duckdb::DataChunk values_;
-    std::vector<RankWord> bitmap_;  ///< Empty unless the dictionary has been evaluated.
+    std::vector<uint32_t> candidates_;
     std::vector<Match> matches_;
+    std::vector<RankWord> bitmap_;
 };
 
 }  // namespace
@@ -225,11 +246,11 @@ std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index, const duckd
     if (index.HasIntegerKeys()) {
         return std::make_unique<IntegerKeyFilter>(index);
     }
-    return std::make_unique<ValueFilter>(type, std::bind_front(&KeyIndex::LookUpVectors, &index), &index);
+    return std::make_unique<DictionaryFilter>(type, std::bind_front(&KeyIndex::LookUpVectors, &index), &index);
 }
 
 std::unique_ptr<ColumnFilter> CreateDictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate) {
-    return std::make_unique<ValueFilter>(type, std::move(predicate), nullptr);
+    return std::make_unique<DictionaryFilter>(type, std::move(predicate), nullptr);
 }
 
 }  // namespace splitplan

@@ -9,12 +9,12 @@
 namespace splitplan {
 
 /// Part of every cache key. Increment it when the layout or the batch format changes.
-inline constexpr uint32_t kColumnImageVersion = 1;
+inline constexpr uint32_t kColumnImageVersion = 2;
 
 enum class ColumnEncoding : uint8_t {
     kFrameOfReference,  ///< A code per row; see FrameOfReference.
-    kDictionary,        ///< A code per row, which is the index of a heap entry. Entries need not be distinct.
-    kBatches,           ///< No codes. Each heap entry is an encoded batch. For nested and 16-byte types.
+    kDictionary,        ///< A code per row, the index of a heap entry with its ValueBytes. Entries can repeat.
+    kBatches,           ///< No codes. Each heap entry is an encoded batch. For nested types.
 };
 
 /// Locates a PackedArray within the image.
@@ -35,6 +35,7 @@ struct ImageHeader {
     /// The run index, present if the codes ascend: entry i is the first row for which `code >> bucket_shift` >= i.
     ImageSection bucket_starts;
     ImageSection heap_offsets;  ///< The boundaries of the heap entries.
+    ImageSection fingerprints;  ///< One per dictionary entry, then kMaxFingerprint.
     uint64_t heap_offset = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "scan/encoded_column.hpp"
 
+#include <hwy/cache_control.h>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include <algorithm>
@@ -65,27 +66,34 @@ void EncodedColumn::ReadVector(RowSelection selection, duckdb::Vector& output) c
 }
 
 void EncodedColumn::ReadIntegers(RowSelection selection, IntegerVector& output) const {
-    if (header_.encoding == ColumnEncoding::kFrameOfReference) {
-        output.has_null_flags = header_.has_nulls || selection.has_null_row;
-        DecodeIntegers(GetCodes(), header_.frame, selection, output);
-    } else {
-        duckdb::Vector vector(flat_values_->GetType());
-        ReadVector(selection, vector);
-        WidenVector(vector, selection.count, output);
-    }
+    output.has_null_flags = header_.has_nulls || selection.has_null_row;
+    DecodeIntegers(GetCodes(), header_.frame, selection, output);
 }
 
 void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vector& output) const {
-    auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
+    constexpr size_t kPrefetchEntryCount = 16;
+    const PackedArray heap_offsets = GetSection(header_.heap_offsets);
+    IntegerVector offsets;
+    DecodeIntegers(heap_offsets, {}, {.rows = codes.data(), .count = codes.size()}, offsets);
+    std::fill_n(offsets.values.data() + codes.size(), kPrefetchEntryCount, 0);
+
+    const char* heap = image_.data() + header_.heap_offset;
+    const bool is_string = output.GetType().InternalType() == duckdb::PhysicalType::VARCHAR;
     for (size_t index = 0; index < codes.size(); ++index) {
+        hwy::Prefetch(heap + offsets.values[index + kPrefetchEntryCount]);
+        const char* bytes = heap + offsets.values[index];
+        const size_t byte_count = heap_offsets.GetValue(codes[index] + 1) - offsets.values[index];
         if (codes[index] == header_.frame.null_code) {
             duckdb::FlatVector::Validity(output).SetInvalid(index);
+        } else if (is_string) {
+            std::construct_at(duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output) + index, bytes, byte_count);
         } else {
-            const std::string_view text = GetHeapEntry(codes[index]);
-            strings[index] = duckdb::string_t(text.data(), text.size());
+            std::memcpy(output.GetData() + (index * byte_count), bytes, byte_count);
         }
     }
-    duckdb::StringVector::AddBuffer(output, duckdb::make_buffer<ColumnReferenceBuffer>(shared_from_this()));
+    if (is_string) {
+        duckdb::StringVector::AddBuffer(output, duckdb::make_buffer<ColumnReferenceBuffer>(shared_from_this()));
+    }
 }
 
 uint32_t EncodedColumn::SearchBucket(uint64_t code) const {

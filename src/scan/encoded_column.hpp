@@ -23,7 +23,7 @@ public:
 
     /// Decodes the selected rows into `output`, which must be flat and have no NULLs. It keeps this column alive.
     void ReadVector(RowSelection selection, duckdb::Vector& output) const;
-    /// Requires a word type.
+    /// Requires the encoding kFrameOfReference.
     void ReadIntegers(RowSelection selection, IntegerVector& output) const;
 
     /// Returns true if rows have codes that UnpackCodes can read. Equal codes imply equal values.
@@ -33,8 +33,9 @@ public:
     [[nodiscard]] PackedArray GetCodes() const { return GetSection(header_.codes); }
     [[nodiscard]] const FrameOfReference& GetFrame() const { return header_.frame; }
 
-    /// Like ReadVector, for the strings of a kDictionary column that `codes` stand for.
+    /// Like ReadVector, for the values of a kDictionary column that `codes` stand for.
     void ReadDictionary(std::span<const uint32_t> codes, duckdb::Vector& output) const;
+    [[nodiscard]] PackedArray GetFingerprints() const { return GetSection(header_.fingerprints); }
     [[nodiscard]] std::string_view GetHeapEntry(uint64_t index) const {
         const PackedArray offsets = GetSection(header_.heap_offsets);
         const uint64_t begin = offsets.GetValue(index);

@@ -10,34 +10,44 @@
 
 namespace splitplan {
 
-InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches)
-    : types_(types) {
-    uint64_t capacity = kVectorSize;
+InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types) : types_(types) {
     for (const auto& type : types) {
-        columns_.emplace_back(type, capacity);
+        columns_.emplace_back(type, kVectorSize);
     }
+}
+
+InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches)
+    : InputRelation(types) {
     duckdb::DataChunk chunk;
     chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
     for (const std::string& batch : batches) {
         BatchDecoder decoder(types, batch);
         while (decoder.ReadChunk(chunk)) {
-            const uint64_t new_row_count = row_count_ + chunk.size();
-            if (new_row_count > kMaxColumnRowCount) {
-                throw Error(ErrorCode::kLimitExceeded, "an input has more than {} rows; filter it", kMaxColumnRowCount);
-            }
-            for (size_t index = 0; index < columns_.size(); ++index) {
-                if (new_row_count > capacity) {
-                    columns_[index].Resize(row_count_, std::bit_ceil(new_row_count));
-                }
-                duckdb::VectorOperations::Copy(chunk.data[index], columns_[index], chunk.size(), 0, row_count_);
-            }
-            capacity = std::max(capacity, std::bit_ceil(new_row_count));
-            row_count_ = new_row_count;
+            AppendChunk(chunk);
         }
     }
-    for (duckdb::Vector& column : columns_) {
-        column_bytes_ += MeasureVectorBytes(column, row_count_);
+}
+
+InputRelation::InputRelation(const duckdb::ColumnDataCollection& rows) : InputRelation(rows.Types()) {
+    for (duckdb::DataChunk& chunk : rows.Chunks()) {
+        AppendChunk(chunk);
     }
+}
+
+void InputRelation::AppendChunk(duckdb::DataChunk& chunk) {
+    const uint64_t new_row_count = row_count_ + chunk.size();
+    if (new_row_count > kMaxColumnRowCount) {
+        throw Error(ErrorCode::kLimitExceeded, "an input has more than {} rows; filter it", kMaxColumnRowCount);
+    }
+    const uint64_t capacity = std::max(kVectorSize, std::bit_ceil(row_count_));
+    for (size_t index = 0; index < columns_.size(); ++index) {
+        if (new_row_count > capacity) {
+            columns_[index].Resize(row_count_, std::bit_ceil(new_row_count));
+        }
+        duckdb::VectorOperations::Copy(chunk.data[index], columns_[index], chunk.size(), 0, row_count_);
+        column_bytes_ += MeasureVectorBytes(chunk.data[index], chunk.size());
+    }
+    row_count_ = new_row_count;
 }
 
 uint64_t InputRelation::GetMemoryBytes() const {

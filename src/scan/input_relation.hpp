@@ -1,7 +1,7 @@
 // A decoded upload or broadcast, shared by a worker's tasks, with the key sets and join indexes derived from it.
 #pragma once
 
-#include <duckdb/common/types/data_chunk.hpp>
+#include <duckdb/common/types/column/column_data_collection.hpp>
 
 #include <memory>
 #include <string>
@@ -18,6 +18,7 @@ class InputRelation {
 public:
     /// Throws INVALID_BATCH, and LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
     InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches);
+    explicit InputRelation(const duckdb::ColumnDataCollection& rows);
 
     [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return types_; }
     [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
@@ -35,6 +36,9 @@ public:
                                                                         uint32_t column_index) const;
 
 private:
+    explicit InputRelation(const duckdb::vector<duckdb::LogicalType>& types);
+    void AppendChunk(duckdb::DataChunk& chunk);
+
     duckdb::vector<duckdb::LogicalType> types_;
     duckdb::vector<duckdb::Vector> columns_;
     uint64_t row_count_ = 0;

@@ -10,6 +10,7 @@ constexpr uint64_t kSmallBitmapBits = 1 << 22;
 constexpr uint64_t kMaxBitmapBitsPerKey = 128;
 constexpr uint64_t kMaxBitmapBits = 1 << 30;
 constexpr uint64_t kBloomBitsPerKey = 16;
+constexpr uint64_t kMinBloomBits = 1 << 14;
 
 }  // namespace
 
@@ -28,21 +29,12 @@ IntegerKeySet::IntegerKeySet(std::span<const int64_t> keys) {
 void IntegerKeySet::BuildBitmap(std::span<const int64_t> keys, int64_t minimum, uint64_t range) {
     bitmap_.resize(((range + 1) / 32) + 1);
     for (const int64_t key : keys) {
-        const auto bit = static_cast<uint64_t>(key - minimum);
-        bitmap_[bit / 32].bits |= 1U << (bit % 32);
+        SetBit(bitmap_, key - minimum);
     }
-    uint32_t key_count = 0;
-    for (RankWord& word : bitmap_) {
-        word.rank = key_count;
-        key_count += std::popcount(word.bits);
-    }
-    sorted_keys_.resize(key_count);
-    VectorArray<uint32_t> ranks;
-    for (size_t begin = 0; begin < keys.size(); begin += kVectorSize) {
-        const auto slice = keys.subspan(begin, std::min(kVectorSize, keys.size() - begin));
-        LookUpRanks(slice, minimum, bitmap_, ranks.data());
-        for (size_t index = 0; index < slice.size(); ++index) {
-            sorted_keys_[ranks[index]] = slice[index];
+    for (size_t index = 0; index < bitmap_.size(); ++index) {
+        bitmap_[index].rank = sorted_keys_.size();
+        for (uint32_t bits = bitmap_[index].bits; bits != 0; bits &= bits - 1) {
+            sorted_keys_.push_back(minimum + static_cast<int64_t>(index * 32) + std::countr_zero(bits));
         }
     }
 }
@@ -52,37 +44,47 @@ void IntegerKeySet::BuildHashTable(std::span<const int64_t> keys) {
     std::ranges::sort(sorted_keys_);
     sorted_keys_.erase(std::ranges::unique(sorted_keys_).begin(), sorted_keys_.end());
     sorted_keys_.shrink_to_fit();
-    bloom_words_.resize(std::bit_ceil((sorted_keys_.size() * kBloomBitsPerKey / 64) + 1));
-    bloom_shift_ = 64 - std::countr_zero(bloom_words_.size() * 64);
+    bloom_filter_.resize(
+        std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) /
+        32);
     sparse_ranks_.reserve(sorted_keys_.size());
     for (const int64_t key : sorted_keys_) {
         sparse_ranks_.emplace(key, sparse_ranks_.size());
-        const uint64_t bit = GetBloomBit(key);
-        bloom_words_[bit / 64] |= uint64_t{1} << (bit % 64);
+        VectorArray<uint32_t> bits;
+        HashKeys({&key, 1}, std::countr_zero(bloom_filter_.size() * 32), bits.data());
+        SetBit(bloom_filter_, bits[0]);
     }
-}
-
-uint64_t IntegerKeySet::GetBloomBit(int64_t key) const {
-    return (static_cast<uint64_t>(key) * 0x9E3779B97F4A7C15) >> bloom_shift_;  // Fibonacci hashing.
 }
 
 void IntegerKeySet::LookUpKeys(std::span<const int64_t> keys, uint32_t* ranks) const {
-    if (!bitmap_.empty()) {
-        LookUpRanks(keys, sorted_keys_.front(), bitmap_, ranks);
-        return;
-    }
-    for (size_t index = 0; index < keys.size(); ++index) {
-        ranks[index] = kNoMatch;
-        const uint64_t bit = GetBloomBit(keys[index]);
-        if (((bloom_words_[bit / 64] >> (bit % 64)) & 1) != 0) {
-            const auto entry = sparse_ranks_.find(keys[index]);
-            ranks[index] = entry == sparse_ranks_.end() ? kNoMatch : entry->second;
+    for (size_t begin = 0; begin < keys.size(); begin += kVectorSize) {
+        const auto slice = keys.subspan(begin, std::min(kVectorSize, keys.size() - begin));
+        if (bitmap_.empty()) {
+            LookUpSparseKeys(slice, ranks + begin);
+        } else {
+            LookUpRanks(slice, sorted_keys_.front(), bitmap_, ranks + begin);
         }
     }
 }
 
+void IntegerKeySet::LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ranks) const {
+    VectorArray<uint32_t> bits;
+    VectorArray<uint32_t> indexes;
+    HashKeys(keys, std::countr_zero(bloom_filter_.size() * 32), bits.data());
+    const std::span candidates(
+        indexes.data(), SelectCodesInBitmap({bits.data(), keys.size()}, kNoMatch, bloom_filter_, 0, indexes.data()));
+    for (const uint32_t index : candidates) {
+        sparse_ranks_.prefetch(keys[index]);
+    }
+    std::fill_n(ranks, keys.size(), kNoMatch);
+    for (const uint32_t index : candidates) {
+        const auto entry = sparse_ranks_.find(keys[index]);
+        ranks[index] = entry == sparse_ranks_.end() ? kNoMatch : entry->second;
+    }
+}
+
 uint64_t IntegerKeySet::GetMemoryBytes() const {
-    return GetSortedKeys().size_bytes() + GetBitmap().size_bytes() + std::span(bloom_words_).size_bytes() +
+    return GetSortedKeys().size_bytes() + GetBitmap().size_bytes() + std::span(bloom_filter_).size_bytes() +
            (sparse_ranks_.capacity() * (sizeof(*sparse_ranks_.begin()) + 1));
 }
 

@@ -25,13 +25,12 @@ public:
 private:
     void BuildBitmap(std::span<const int64_t> keys, int64_t minimum, uint64_t range);
     void BuildHashTable(std::span<const int64_t> keys);
-    [[nodiscard]] uint64_t GetBloomBit(int64_t key) const;
+    void LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ranks) const;
 
     std::vector<int64_t> sorted_keys_;
     std::vector<RankWord> bitmap_;
     absl::flat_hash_map<int64_t, uint32_t> sparse_ranks_;
-    std::vector<uint64_t> bloom_words_;
-    int bloom_shift_ = 0;
+    std::vector<RankWord> bloom_filter_;
 };
 
 }  // namespace splitplan

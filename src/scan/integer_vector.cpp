@@ -14,25 +14,43 @@ void VisitWordType(const duckdb::LogicalType& type, const Function& function) {
     switch (type.InternalType()) {
         case BOOL:
         case UINT8:
-            return function(uint8_t{});
+            function(uint8_t{});
+            break;
         case INT8:
-            return function(int8_t{});
+            function(int8_t{});
+            break;
         case UINT16:
-            return function(uint16_t{});
+            function(uint16_t{});
+            break;
         case INT16:
-            return function(int16_t{});
+            function(int16_t{});
+            break;
         case UINT32:
-            return function(uint32_t{});
+            function(uint32_t{});
+            break;
         case INT32:
         case FLOAT:
-            return function(int32_t{});
+            function(int32_t{});
+            break;
         case INT64:
         case UINT64:
         case DOUBLE:
-            return function(int64_t{});
+            function(int64_t{});
+            break;
         default:
             throw Error(ErrorCode::kInternal, "type={} does not fit in 8 bytes", type.ToString());
     }
+}
+
+bool TryTruncateWideIntegers(duckdb::Vector& vector, size_t row_count, IntegerVector& output) {
+    const auto* values = duckdb::FlatVector::GetData<duckdb::hugeint_t>(vector);
+    for (size_t index = 0; index < row_count; ++index) {
+        output.values[index] = static_cast<int64_t>(values[index].lower);
+        if (values[index].upper != output.values[index] >> 63 && !duckdb::FlatVector::IsNull(vector, index)) {
+            return false;
+        }
+    }
+    return true;
 }
 
 }  // namespace
@@ -48,11 +66,19 @@ bool IsIntegerOrdered(const duckdb::LogicalType& type) {
            type.id() != duckdb::LogicalTypeId::TIME_TZ;
 }
 
-void WidenVector(duckdb::Vector& vector, size_t row_count, IntegerVector& output) {
+bool IsWideInteger(const duckdb::LogicalType& type) {
+    return type.InternalType() == duckdb::PhysicalType::INT128 && type.IsNumeric();
+}
+
+bool TryWidenVector(duckdb::Vector& vector, size_t row_count, IntegerVector& output) {
     vector.Flatten(row_count);
-    VisitWordType(vector.GetType(), [&]<typename Word>(Word) {
-        std::copy_n(duckdb::FlatVector::GetDataUnsafe<Word>(vector), row_count, output.values.data());
-    });
+    if (IsWordType(vector.GetType())) {
+        VisitWordType(vector.GetType(), [&]<typename Word>(Word) {
+            std::copy_n(duckdb::FlatVector::GetDataUnsafe<Word>(vector), row_count, output.values.data());
+        });
+    } else if (!IsWideInteger(vector.GetType()) || !TryTruncateWideIntegers(vector, row_count, output)) {
+        return false;
+    }
     const auto& validity = duckdb::FlatVector::Validity(vector);
     output.has_null_flags = !validity.AllValid();
     if (output.has_null_flags) {
@@ -62,14 +88,21 @@ void WidenVector(duckdb::Vector& vector, size_t row_count, IntegerVector& output
             output.values[index] *= static_cast<int64_t>(is_valid);
         }
     }
+    return true;
 }
 
 void NarrowVector(const IntegerVector& integers, size_t row_count, duckdb::Vector& output) {
-    VisitWordType(output.GetType(), [&]<typename Word>(Word) {
+    if (IsWideInteger(output.GetType())) {
         std::transform(integers.values.data(), integers.values.data() + row_count,
-                       duckdb::FlatVector::GetDataUnsafe<Word>(output),
-                       [](int64_t value) { return static_cast<Word>(value); });
-    });
+                       duckdb::FlatVector::GetData<duckdb::hugeint_t>(output),
+                       [](int64_t value) { return duckdb::hugeint_t(value >> 63, value); });
+    } else {
+        VisitWordType(output.GetType(), [&]<typename Word>(Word) {
+            std::transform(integers.values.data(), integers.values.data() + row_count,
+                           duckdb::FlatVector::GetDataUnsafe<Word>(output),
+                           [](int64_t value) { return static_cast<Word>(value); });
+        });
+    }
     if (integers.has_null_flags) {
         auto& validity = duckdb::FlatVector::Validity(output);
         validity.EnsureWritable();

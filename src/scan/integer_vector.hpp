@@ -29,10 +29,13 @@ bool IsWordType(const duckdb::LogicalType& type);
 /// Returns true if, in addition, the integers compare as the SQL values do: dates and narrow decimals, but not floats.
 bool IsIntegerOrdered(const duckdb::LogicalType& type);
 
-/// Converts `row_count` values of a word type.
-void WidenVector(duckdb::Vector& vector, size_t row_count, IntegerVector& output);
+/// Returns true for HUGEINT and for decimals of 16 bytes, whose values usually fit in an IntegerVector.
+bool IsWideInteger(const duckdb::LogicalType& type);
 
-/// Inverts WidenVector. `output` must be flat and have no NULLs.
+/// Flattens `vector` and converts it. Returns false if a value does not fit, which cannot happen for a word type.
+bool TryWidenVector(duckdb::Vector& vector, size_t row_count, IntegerVector& output);
+
+/// Inverts TryWidenVector. `output` must be flat and have no NULLs.
 void NarrowVector(const IntegerVector& integers, size_t row_count, duckdb::Vector& output);
 
 }  // namespace splitplan

@@ -162,11 +162,24 @@ size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, 
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap,
                  uint32_t* HWY_RESTRICT ranks) {
     const uint64_t last_bit = (bitmap.size() * 32) - 1;
+    alignas(64) std::array<uint32_t, kVectorSize + kGatherPrefetchRows> bits;
     for (size_t index = 0; index < keys.size(); ++index) {
-        const uint64_t bit = std::min(static_cast<uint64_t>(keys[index]) - static_cast<uint64_t>(base), last_bit);
+        bits[index] = std::min(static_cast<uint64_t>(keys[index]) - static_cast<uint64_t>(base), uint64_t{last_bit});
+    }
+    std::fill_n(bits.data() + keys.size(), kGatherPrefetchRows, 0);
+    for (size_t index = 0; index < keys.size(); ++index) {
+        hwy::Prefetch(&bitmap[bits[index + kGatherPrefetchRows] / 32]);
+        const uint32_t bit = bits[index];
         const RankWord word = bitmap[bit / 32];
         const uint32_t bits_through_key = word.bits << (31 - (bit % 32));
         ranks[index] = (word.rank + std::popcount(bits_through_key) - 1) | ((bits_through_key >> 31) - 1);
+    }
+}
+
+void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* HWY_RESTRICT hashes) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+        hashes[index] =
+            (static_cast<uint64_t>(keys[index]) * 0x9E3779B97F4A7C15) >> (64 - bit_count);  // Fibonacci hashing.
     }
 }
 
@@ -269,6 +282,11 @@ size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, u
 HWY_EXPORT(LookUpRanks);
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks) {
     HWY_DYNAMIC_DISPATCH(LookUpRanks)(keys, base, bitmap, ranks);
+}
+
+HWY_EXPORT(HashKeys);
+void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes) {
+    HWY_DYNAMIC_DISPATCH(HashKeys)(keys, bit_count, hashes);
 }
 
 HWY_EXPORT(ExpandRuns);

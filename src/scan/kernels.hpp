@@ -17,7 +17,7 @@ inline constexpr uint32_t kMaxColumnRowCount = 1 << 28;
 struct RowSelection {
     const uint32_t* rows = nullptr;
     size_t count = 0;
-    bool is_contiguous = false;  ///< rows[i] == rows[0] + i.
+    bool is_contiguous = false;  ///< rows[i] == rows[0] + i. UnpackCodes then reads only rows[0].
     bool has_null_row = false;   ///< A row can equal the column's row count, which reads as NULL.
 };
 
@@ -45,6 +45,8 @@ struct RankWord {
     uint32_t rank = 0;
 };
 
+inline void SetBit(std::span<RankWord> bitmap, uint64_t bit) { bitmap[bit / 32].bits |= 1U << (bit % 32); }
+
 /// The result of looking up a key that is absent or NULL.
 inline constexpr uint32_t kNoMatch = UINT32_MAX;
 
@@ -66,8 +68,16 @@ size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, 
 /// Writes the indexes of the `values` in [`minimum`, `maximum`]. Returns their count.
 size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes);
 
+/// Writes the indexes of the `ordinals` that are not kNoMatch. Returns their count.
+inline size_t SelectMatches(std::span<const uint32_t> ordinals, uint32_t* indexes) {
+    return SelectValuesInRange(ordinals, 0, kNoMatch - 1, indexes);
+}
+
 /// Writes the rank of bit `key - base`, or kNoMatch if that bit is absent or clear. The last bit must be clear.
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks);
+
+/// Writes the upper `bit_count` bits, at most 32, of a hash of each key.
+void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes);
 
 /// Moves up to `capacity` rows from the front of `runs` to `rows`, with their key ordinals. Returns their count.
 size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ordinals);

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "scan/input_relation.hpp"
+#include "scan/value_bytes.hpp"
 
 namespace splitplan {
 namespace {
@@ -31,18 +32,17 @@ void VisitKeyBytes(duckdb::DataChunk& keys, const Function& function) {
     for (duckdb::Vector& column : keys.data) {
         validity.Combine(duckdb::FlatVector::Validity(column), keys.size());
     }
-    const bool is_text =
-        keys.ColumnCount() == 1 && keys.data[0].GetType().InternalType() == duckdb::PhysicalType::VARCHAR;
-    auto bytes = is_text ? duckdb::Vector(keys.data[0]) : duckdb::Vector(duckdb::LogicalType::BLOB);
-    if (!is_text) {
+    const bool is_normalized = keys.ColumnCount() == 1 && !keys.data[0].GetType().IsFloating();
+    auto bytes = is_normalized ? duckdb::Vector(keys.data[0]) : duckdb::Vector(duckdb::LogicalType::BLOB);
+    if (!is_normalized) {
         const duckdb::OrderModifiers modifiers(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST);
         duckdb::CreateSortKeyHelpers::CreateSortKey(
             keys, duckdb::vector<duckdb::OrderModifiers>(keys.ColumnCount(), modifiers), bytes);
     }
-    const auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(bytes);
+    const ValueBytes values(bytes);
     for (size_t index = 0; index < keys.size(); ++index) {
         if (validity.RowIsValid(index)) {
-            function(index, std::string_view(strings[index].GetData(), strings[index].GetSize()));
+            function(index, values[index]);
         }
     }
 }
@@ -74,7 +74,7 @@ bool KeyIndex::TryMeasureDomains(const InputRelation& input, const std::vector<u
     for (const uint32_t column_index : key_columns) {
         KeyDomain domain;
         VisitKeyChunks(input, {column_index}, [&](duckdb::DataChunk& keys, uint64_t /*first_row*/) {
-            WidenVector(keys.data[0], keys.size(), integers);
+            TryWidenVector(keys.data[0], keys.size(), integers);
             for (size_t index = 0; index < keys.size(); ++index) {
                 if (!integers.IsNull(index)) {
                     domain.minimum = std::min(domain.minimum, integers.values[index]);
@@ -117,7 +117,7 @@ std::vector<uint32_t> KeyIndex::IndexIntegers(const InputRelation& input, const 
     VisitKeyChunks(input, key_columns, [&](duckdb::DataChunk& keys, uint64_t first_row) {
         IntegerColumns integer_keys;
         for (size_t column = 0; column < columns.size(); ++column) {
-            WidenVector(keys.data[column], keys.size(), columns[column]);
+            TryWidenVector(keys.data[column], keys.size(), columns[column]);
             integer_keys.push_back(&columns[column]);
         }
         const IntegerVector& packed = PackKeys(integer_keys, keys.size(), buffer);
@@ -148,6 +148,13 @@ std::vector<uint32_t> KeyIndex::IndexBytes(const InputRelation& input, const std
             rows.push_back(first_row + index);
         });
     });
+    constexpr size_t kBitsPerKey = 16;
+    const size_t bit_count =
+        std::clamp<size_t>(std::bit_ceil(byte_key_ordinals_.size() * kBitsPerKey), 1 << 14, kMaxFingerprint + 1);
+    fingerprint_bitmap_.resize(bit_count / 32);
+    for (const auto& [key, ordinal] : byte_key_ordinals_) {
+        SetBit(fingerprint_bitmap_, ComputeFingerprint(key) % bit_count);
+    }
     return ordinals;
 }
 
@@ -178,15 +185,35 @@ void KeyIndex::LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint
 
 void KeyIndex::LookUpVectors(duckdb::DataChunk& keys, uint32_t* ordinals) const {
     std::fill_n(ordinals, keys.size(), kNoMatch);
-    VisitKeyBytes(keys, [&](size_t index, std::string_view key) {
-        if (const auto entry = byte_key_ordinals_.find(key); entry != byte_key_ordinals_.end()) {
-            ordinals[index] = entry->second;
-        }
-    });
+    VisitKeyBytes(keys, [&](size_t index, std::string_view key) { ordinals[index] = FindOrdinal(key); });
+}
+
+size_t KeyIndex::SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const {
+    const uint32_t mask = (fingerprint_bitmap_.size() * 32) - 1;
+    for (uint32_t& fingerprint : fingerprints) {
+        fingerprint &= mask;
+    }
+    return SelectCodesInBitmap(fingerprints, kNoMatch, fingerprint_bitmap_, 0, indexes);
+}
+
+void KeyIndex::LookUpEntries(const EncodedColumn& column, std::span<const uint32_t> codes,
+                             std::span<uint32_t> code_ordinals) const {
+    VectorArray<uint32_t> fingerprints;
+    VectorArray<uint32_t> indexes;
+    UnpackCodes(column.GetFingerprints(), {.rows = codes.data(), .count = codes.size()}, fingerprints.data());
+    const size_t candidate_count = SelectFingerprints({fingerprints.data(), codes.size()}, indexes.data());
+    for (const uint32_t index : std::span(indexes).first(candidate_count)) {
+        code_ordinals[codes[index]] = FindOrdinal(column.GetHeapEntry(codes[index]));
+    }
+}
+
+uint32_t KeyIndex::FindOrdinal(std::string_view key) const {
+    const auto entry = byte_key_ordinals_.find(key);
+    return entry == byte_key_ordinals_.end() ? kNoMatch : entry->second;
 }
 
 uint64_t KeyIndex::GetMemoryBytes() const {
-    return integer_keys_.GetMemoryBytes() + key_heap_.AllocationSize() +
+    return std::span(fingerprint_bitmap_).size_bytes() + integer_keys_.GetMemoryBytes() + key_heap_.AllocationSize() +
            (byte_key_ordinals_.capacity() * (sizeof(*byte_key_ordinals_.begin()) + 1)) +
            ((first_entries_.size() + entry_rows_.size()) * sizeof(uint32_t));
 }

@@ -4,6 +4,7 @@
 #include <duckdb/common/types/data_chunk.hpp>
 #include <duckdb/common/types/string_heap.hpp>
 
+#include "scan/encoded_column.hpp"
 #include "scan/integer_key_set.hpp"
 
 namespace splitplan {
@@ -26,6 +27,12 @@ public:
     void LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* ordinals) const;
     /// `keys` must have the types of the key columns.
     void LookUpVectors(duckdb::DataChunk& keys, uint32_t* ordinals) const;
+    /// Writes the indexes of the `fingerprints` that can belong to a key, and returns their count. It overwrites
+    /// `fingerprints`. Requires one key column that is neither integer-ordered nor floating-point.
+    size_t SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const;
+    /// For each of the dictionary entries `codes` that is a key, sets `code_ordinals[code]`. Like SelectFingerprints.
+    void LookUpEntries(const EncodedColumn& column, std::span<const uint32_t> codes,
+                       std::span<uint32_t> code_ordinals) const;
     /// Requires one integer key column.
     [[nodiscard]] const IntegerKeySet& GetIntegerKeys() const { return integer_keys_; }
 
@@ -56,6 +63,7 @@ private:
     bool TryMeasureDomains(const InputRelation& input, const std::vector<uint32_t>& key_columns);
     /// Returns one integer per row. It is NULL if a column is NULL or outside its domain.
     const IntegerVector& PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const;
+    [[nodiscard]] uint32_t FindOrdinal(std::string_view key) const;
     void OrderEntries(const std::vector<uint32_t>& rows, const std::vector<uint32_t>& ordinals, size_t key_count);
 
     bool has_integer_keys_ = false;
@@ -64,6 +72,7 @@ private:
     IntegerKeySet integer_keys_;
     duckdb::StringHeap key_heap_;
     absl::flat_hash_map<std::string_view, uint32_t> byte_key_ordinals_;
+    std::vector<RankWord> fingerprint_bitmap_;
     std::vector<uint32_t> first_entries_;
     std::vector<uint32_t> entry_rows_;
 };

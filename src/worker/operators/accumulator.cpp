@@ -7,8 +7,6 @@
 namespace splitplan {
 namespace {
 
-bool IsWideInteger(const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::INT128; }
-
 int64_t GetInitialState(AccumulatorKind kind) {
     if (kind == AccumulatorKind::kMinimum) {
         return INT64_MAX;
@@ -47,27 +45,16 @@ bool Accumulator::LoadArgument() {
     if (!definition_.argument_slot) {
         return true;
     }
-    if (IsWordType(batch_.GetType(*definition_.argument_slot))) {
-        input_ = &batch_.GetIntegers(*definition_.argument_slot);
+    const Slot slot = *definition_.argument_slot;
+    if (const IntegerVector* integers = batch_.TryGetIntegers(slot)) {
+        input_ = integers;
         return true;
     }
-    duckdb::Vector& argument = batch_.GetVector(*definition_.argument_slot);
-    const size_t row_count = batch_.GetRowCount();
-    argument.Flatten(row_count);
-    const auto& validity = duckdb::FlatVector::Validity(argument);
-    for (size_t index = 0; index < row_count; ++index) {
+    const auto& validity = duckdb::FlatVector::Validity(batch_.GetVector(slot));
+    for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
         buffer_.null_flags[index] = static_cast<uint8_t>(!validity.RowIsValid(index));
     }
-    bool fits_state = true;
-    if (definition_.kind == AccumulatorKind::kIntegerSum) {
-        const auto* values = duckdb::FlatVector::GetData<duckdb::hugeint_t>(argument);
-        for (size_t index = 0; index < row_count; ++index) {
-            const auto low_word = static_cast<int64_t>(values[index].lower);
-            buffer_.values[index] = buffer_.IsNull(index) ? 0 : low_word;
-            fits_state &= buffer_.IsNull(index) || values[index].upper == low_word >> 63;
-        }
-    }
-    return fits_state;
+    return false;
 }
 
 void Accumulator::ApplyFilter(const IntegerVector& filter) {
@@ -138,15 +125,7 @@ void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> row_c
         buffer_.values[index] = is_count ? value_count : states_[first_group + index];
         buffer_.null_flags[index] = static_cast<uint8_t>(value_count == 0);
     }
-    duckdb::Vector& output = batch_.OverwriteVector(definition_.output_slot);
-    if (!IsWideInteger(output.GetType())) {
-        NarrowVector(buffer_, row_counts.size(), output);
-        return;
-    }
-    for (size_t index = 0; index < row_counts.size(); ++index) {
-        duckdb::FlatVector::GetData<duckdb::hugeint_t>(output)[index] = buffer_.values[index];
-        duckdb::FlatVector::Validity(output).Set(index, !buffer_.IsNull(index));
-    }
+    NarrowVector(buffer_, row_counts.size(), batch_.OverwriteVector(definition_.output_slot));
 }
 
 void Accumulator::ClearGroups() {

@@ -43,8 +43,15 @@ struct MergeCountsOperation {
     static bool IgnoreNull() { return true; }
 };
 
+std::string GetCanonicalName(const BoundAggregateExpression& call) {
+    static const std::map<std::string, std::string> kEquivalentNames = {
+        {"count_if", "sum"}, {"countif", "sum"}, {"bool_and", "min"}, {"bool_or", "max"}};
+    const auto entry = kEquivalentNames.find(call.function.name);
+    return entry == kEquivalentNames.end() ? call.function.name : entry->second;
+}
+
 std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpression& call) {
-    const std::string& name = call.function.name;
+    const std::string name = GetCanonicalName(call);
     if (call.IsDistinct() || call.order_bys || call.IsVolatile() || call.children.size() > 1) {
         return std::nullopt;
     }
@@ -84,7 +91,7 @@ duckdb::unique_ptr<duckdb::Expression> BindMerge(duckdb::ClientContext& context,
             ? duckdb::AggregateFunction::UnaryAggregate<int64_t, int64_t, int64_t, MergeCountsOperation>(
                   LogicalType::BIGINT, LogicalType::BIGINT)
             : duckdb::Catalog::GetSystemCatalog(context)
-                  .GetEntry<duckdb::AggregateFunctionCatalogEntry>(context, DEFAULT_SCHEMA, call.function.name)
+                  .GetEntry<duckdb::AggregateFunctionCatalogEntry>(context, DEFAULT_SCHEMA, GetCanonicalName(call))
                   .functions.GetFunctionByArguments(context, {partial->return_type});
     duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> arguments;
     arguments.push_back(std::move(partial));

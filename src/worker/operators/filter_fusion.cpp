@@ -20,15 +20,8 @@ struct IntegerRange {
 
 /// Returns nullopt unless `expression` is an integer-ordered constant that has a predecessor and a successor.
 std::optional<int64_t> MatchConstant(const Expression& expression) {
-    if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT ||
-        !IsIntegerOrdered(expression.return_type)) {
-        return std::nullopt;
-    }
-    duckdb::Vector constant(expression.Cast<duckdb::BoundConstantExpression>().value);
-    IntegerVector integers;
-    WidenVector(constant, 1, integers);
-    const int64_t value = integers.values[0];
-    return integers.IsNull(0) || value == INT64_MIN || value == INT64_MAX ? std::nullopt : std::optional(value);
+    const auto value = MatchConstantWord(expression);
+    return IsIntegerOrdered(expression.return_type) && value != INT64_MIN && value != INT64_MAX ? value : std::nullopt;
 }
 
 std::optional<IntegerRange> MatchNotNull(const Expression& expression) {
@@ -87,6 +80,50 @@ std::optional<IntegerRange> MatchRange(const Expression& predicate) {
     return std::nullopt;
 }
 
+/// Appends the pairs of operands of `predicate` if it is a disjunction of equalities.
+bool TryCollectEqualities(const Expression& predicate,
+                          std::vector<std::pair<const Expression*, const Expression*>>& equalities) {
+    if (predicate.GetExpressionType() == duckdb::ExpressionType::COMPARE_EQUAL) {
+        const auto& comparison = predicate.Cast<duckdb::BoundComparisonExpression>();
+        equalities.emplace_back(comparison.left.get(), comparison.right.get());
+        return true;
+    }
+    return predicate.GetExpressionType() == duckdb::ExpressionType::CONJUNCTION_OR &&
+           std::ranges::all_of(predicate.Cast<duckdb::BoundConjunctionExpression>().children,
+                               [&](const auto& operand) { return TryCollectEqualities(*operand, equalities); });
+}
+
+/// Matches the two forms that DuckDB's optimizer gives to `column IN (...)`: a mark, and equalities with constants.
+std::optional<KeyCondition> MatchKeyCondition(ScanPipeline& pipeline, const Expression& predicate) {
+    if (predicate.GetExpressionClass() == ExpressionClass::BOUND_REF) {
+        const auto mark = pipeline.GetMarkConditions().find(predicate.Cast<duckdb::BoundReferenceExpression>().index);
+        return mark != pipeline.GetMarkConditions().end() ? std::optional(mark->second) : std::nullopt;
+    }
+    std::vector<std::pair<const Expression*, const Expression*>> equalities;
+    if (!TryCollectEqualities(predicate, equalities)) {
+        return std::nullopt;
+    }
+    const Expression& key = *equalities.at(0).first;
+    const Expression& column = SkipWideningCasts(key);
+    const auto compares_key_with_constant = [&](const auto& equality) {
+        return equality.first->Equals(key) && equality.second->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT;
+    };
+    if (column.GetExpressionClass() != ExpressionClass::BOUND_REF || !KeyIndex::SupportsType(key.return_type) ||
+        equalities.size() > kVectorSize || !std::ranges::all_of(equalities, compares_key_with_constant)) {
+        return std::nullopt;
+    }
+    duckdb::ColumnDataCollection constants(duckdb::Allocator::DefaultAllocator(), {key.return_type});
+    duckdb::DataChunk chunk;
+    constants.InitializeScanChunk(chunk);
+    chunk.SetCardinality(equalities.size());
+    for (size_t index = 0; index < equalities.size(); ++index) {
+        chunk.SetValue(0, index, equalities[index].second->Cast<duckdb::BoundConstantExpression>().value);
+    }
+    constants.Append(chunk);
+    return KeyCondition{.slot = column.Cast<duckdb::BoundReferenceExpression>().index,
+                        .index = &pipeline.AddConstantInput(constants).GetKeyIndex({0})};
+}
+
 /// An expression with the executor that refers to it.
 struct PredicateExecutor {
     PredicateExecutor(duckdb::ClientContext& context, duckdb::unique_ptr<Expression> predicate)
@@ -137,7 +174,29 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
     if (const auto range = MatchRange(predicate); range && pipeline.IsScannedColumn(range->slot)) {
         return &pipeline.GetSelector().AddFilter(range->slot, CreateRangeFilter(range->minimum, range->maximum));
     }
+    if (const auto keys = MatchKeyCondition(pipeline, predicate); keys && pipeline.IsScannedColumn(keys->slot)) {
+        return pipeline.GetSelector().AddKeyFilter(keys->slot, *keys->index);
+    }
     return TryAddDictionaryFilter(pipeline, predicate.Copy());
+}
+
+ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+    ScanBatch& batch = pipeline.GetBatch();
+    if (!MatchOperation(*predicate)) {
+        const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
+        return [&batch, executor](uint32_t* indexes) {
+            return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
+        };
+    }
+    return [&batch, slot = batch.AddComputedColumn(std::move(predicate))](uint32_t* indexes) {
+        const IntegerVector& results = batch.GetIntegers(slot);
+        size_t row_count = 0;
+        for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+            indexes[row_count] = index;
+            row_count += static_cast<size_t>(results.values[index] != 0);
+        }
+        return row_count;
+    };
 }
 
 /// Returns a filter that passes at least the timestamps on the ascending `dates`.
@@ -185,14 +244,12 @@ void FusePredicate(ScanPipeline& pipeline, const Expression& predicate) {
         }
         return;
     }
-    const auto executor =
-        std::make_shared<PredicateExecutor>(pipeline.GetContext(), pipeline.ResolveExpression(predicate));
-    const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *executor->expression);
-    pipeline.AddPredicate([executor, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
-        if (outcome != nullptr && *outcome != FilterOutcome::kNotApplicable) {
-            return batch.GetRowCount();
-        }
-        return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
+    auto resolved_predicate = pipeline.ResolveExpression(predicate);
+    const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *resolved_predicate);
+    const auto select_rows = CreateRowPredicate(pipeline, std::move(resolved_predicate));
+    pipeline.AddPredicate([select_rows, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
+        const bool is_applied = outcome != nullptr && *outcome != FilterOutcome::kNotApplicable;
+        return is_applied ? batch.GetRowCount() : select_rows(indexes);
     });
 }
 

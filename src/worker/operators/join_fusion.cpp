@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
+#include <duckdb/planner/operator/logical_column_data_get.hpp>
 
 #include <algorithm>
 
@@ -27,14 +28,22 @@ struct BuildSide {
     }
 };
 
-std::optional<BuildSide> MatchBuildSide(const ScanTask& task, duckdb::LogicalOperator& plan) {
+const InputRelation* FindInput(ScanPipeline& pipeline, const duckdb::LogicalOperator& plan) {
+    if (plan.type == duckdb::LogicalOperatorType::LOGICAL_CHUNK_GET) {  // The constants of a long IN list.
+        return &pipeline.AddConstantInput(*plan.Cast<duckdb::LogicalColumnDataGet>().collection);
+    }
+    const auto* leaf = dynamic_cast<const LogicalInput*>(&plan);
+    const auto& inputs = pipeline.GetTask().inputs;
+    const auto input = leaf != nullptr ? inputs.find(leaf->input_id) : inputs.end();
+    return leaf != nullptr && input != inputs.end() && input->second->GetTypes() == leaf->column_types
+               ? input->second.get()
+               : nullptr;
+}
+
+std::optional<BuildSide> MatchBuildSide(ScanPipeline& pipeline, duckdb::LogicalOperator& plan) {
     const auto bindings = plan.GetColumnBindings();
-    if (const auto* leaf = dynamic_cast<const LogicalInput*>(&plan)) {
-        const auto input = task.inputs.find(leaf->input_id);
-        if (input == task.inputs.end() || input->second->GetTypes() != leaf->column_types) {
-            return std::nullopt;
-        }
-        BuildSide build_side{.input = input->second.get()};
+    if (const InputRelation* input = FindInput(pipeline, plan)) {
+        BuildSide build_side{.input = input};
         for (uint32_t index = 0; index < bindings.size(); ++index) {
             build_side.column_indexes[bindings[index]] = index;
         }
@@ -43,7 +52,7 @@ std::optional<BuildSide> MatchBuildSide(const ScanTask& task, duckdb::LogicalOpe
     if (plan.type != duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
         return std::nullopt;
     }
-    auto build_side = MatchBuildSide(task, *plan.children[0]);
+    auto build_side = MatchBuildSide(pipeline, *plan.children[0]);
     for (size_t index = 0; build_side && index < bindings.size(); ++index) {
         const auto column_index = build_side->FindColumn(*plan.expressions[index]);
         if (!column_index) {
@@ -123,24 +132,35 @@ const KeyIndex* FindJoinIndex(JoinType join_type, const JoinKeys& keys, const In
     return is_inexact ? nullptr : &index;
 }
 
-JoinProbe CreateProbe(ScanPipeline& pipeline, JoinType join_type, const JoinKeys& keys, const KeyIndex& index) {
+std::vector<Slot> AddKeyColumns(ScanPipeline& pipeline, const JoinKeys& keys, const KeyIndex& index) {
     std::vector<Slot> key_slots;
     for (const duckdb::Expression* expression : keys.probe_expressions) {
         const Slot slot = pipeline.AddExpression(*expression);
         key_slots.push_back(index.HasIntegerKeys() ? pipeline.GetBatch().GetUncastSlot(slot) : slot);
     }
-    if ((join_type == JoinType::INNER || join_type == JoinType::SEMI) && key_slots.size() == 1 &&
-        pipeline.IsScannedColumn(key_slots[0])) {
-        pipeline.GetSelector().AddKeyFilter(key_slots[0], index);
+    return key_slots;
+}
+
+void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vector<Slot>& key_slots,
+                      const JoinKeys& keys, const InputRelation& input) {
+    for (size_t index = 0; index < key_slots.size(); ++index) {
+        const Slot slot = pipeline.GetBatch().GetUncastSlot(key_slots[index]);
+        if (!pipeline.IsScannedColumn(slot)) {
+            continue;
+        }
+        if (join_type == JoinType::INNER || join_type == JoinType::SEMI) {
+            pipeline.GetSelector().AddKeyFilter(slot, input.GetKeyIndex({keys.build_columns[index]}));
+        } else if (key_slots.size() == 1) {
+            pipeline.GetSelector().RequestKeyOrdinals(slot, input.GetKeyIndex(keys.build_columns));
+        }
     }
-    return {pipeline, index, std::move(key_slots)};
 }
 
 }  // namespace
 
 bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, size_t scan_child_index) {
     const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
-    const auto build_side = MatchBuildSide(pipeline.GetTask(), *join.children[1 - scan_child_index]);
+    const auto build_side = MatchBuildSide(pipeline, *join.children[1 - scan_child_index]);
     if (!pipeline.GetTask().options.use_lookup_joins || join_type == JoinType::INVALID || !build_side ||
         join.predicate || !join.mark_types.empty() || HasVolatileCondition(join)) {
         return false;
@@ -152,9 +172,13 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
         return false;
     }
 
-    const JoinProbe probe = CreateProbe(pipeline, join_type, keys, *index);
+    const std::vector<Slot> key_slots = AddKeyColumns(pipeline, keys, *index);
+    PushKeysIntoScan(pipeline, join_type, key_slots, keys, input);
+    const JoinProbe probe(pipeline, *index, key_slots);
     if (join_type == JoinType::MARK) {
-        pipeline.BindColumn({join.mark_index, 0}, probe.AddMarkJoin());
+        const Slot mark_slot = probe.AddMarkJoin();
+        pipeline.BindColumn({join.mark_index, 0}, mark_slot);
+        pipeline.GetMarkConditions()[mark_slot] = {.slot = key_slots[0], .index = index};
     } else if (join_type == JoinType::SEMI || join_type == JoinType::ANTI) {
         probe.AddFilteringJoin(/*keeps_unmatched_rows=*/join_type == JoinType::ANTI);
     } else {

@@ -109,7 +109,7 @@ void JoinProbe::LookUpKeys(uint32_t* ordinals) const {
             keys.push_back(&batch.GetIntegers(slot));
         }
         index_.LookUpIntegers(keys, batch.GetRowCount(), ordinals);
-    } else {
+    } else if (!TryLookUpCodes(ordinals)) {
         duckdb::DataChunk keys;
         for (const Slot slot : key_slots_) {
             keys.data.emplace_back(batch.GetVector(slot));
@@ -117,6 +117,38 @@ void JoinProbe::LookUpKeys(uint32_t* ordinals) const {
         keys.SetCardinality(batch.GetRowCount());
         index_.LookUpVectors(keys, ordinals);
     }
+}
+
+bool JoinProbe::TryLookUpCodes(uint32_t* ordinals) const {
+    constexpr uint32_t kUnknownOrdinal = kNoMatch - 1;
+    ScanBatch& batch = pipeline_.GetBatch();
+    const Slot slot = key_slots_[0];
+    if (key_slots_.size() > 1 || batch.GetExpression(slot) != nullptr || batch.GetType(slot).IsFloating()) {
+        return false;
+    }
+    const EncodedColumn& column = batch.GetStorage(slot);
+    if (column.GetEncoding() != ColumnEncoding::kDictionary || column.GetFrame().null_code > column.GetRowCount() / 2) {
+        return false;
+    }
+    std::vector<uint32_t>& code_ordinals = dictionary_->ordinals;
+    if (dictionary_->column.get() != &column) {
+        dictionary_->column = column.shared_from_this();
+        code_ordinals.assign(column.GetFrame().null_code, kUnknownOrdinal);
+        code_ordinals.push_back(kNoMatch);
+    }
+    const std::span codes(ordinals, batch.GetRowCount());
+    UnpackCodes(column.GetCodes(), batch.GetSelection(slot), codes.data());
+    VectorArray<uint32_t> new_codes;
+    size_t new_code_count = 0;
+    for (const uint32_t code : codes) {
+        if (code_ordinals[code] == kUnknownOrdinal) {
+            code_ordinals[code] = kNoMatch;
+            new_codes[new_code_count++] = code;
+        }
+    }
+    index_.LookUpEntries(column, {new_codes.data(), new_code_count}, code_ordinals);
+    std::ranges::transform(codes, ordinals, [&](uint32_t code) { return code_ordinals[code]; });
+    return true;
 }
 
 size_t JoinProbe::AddMatchingJoin(bool keeps_unmatched_rows) const {
@@ -131,7 +163,7 @@ size_t JoinProbe::AddMatchingJoin(bool keeps_unmatched_rows) const {
         const std::span entries(batch.GetRows(source_index), batch.GetRowCount());
         probe.LookUpKeys(entries.data());
         if (!keeps_unmatched_rows) {
-            return SelectValuesInRange(entries, 0, kNoMatch - 1, indexes);
+            return SelectMatches(entries, indexes);
         }
         for (uint32_t& entry : entries) {
             entry = std::min(entry, uint32_t{null_row});
@@ -147,7 +179,7 @@ void JoinProbe::AddFilteringJoin(bool keeps_unmatched_rows) const {
         const std::span ordinals(buffer.data(), batch.GetRowCount());
         probe.LookUpKeys(ordinals.data());
         return keeps_unmatched_rows ? SelectValuesInRange(ordinals, kNoMatch, kNoMatch, indexes)
-                                    : SelectValuesInRange(ordinals, 0, kNoMatch - 1, indexes);
+                                    : SelectMatches(ordinals, indexes);
     });
 }
 

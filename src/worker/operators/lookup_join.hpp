@@ -23,9 +23,19 @@ public:
     void LookUpKeys(uint32_t* ordinals) const;
 
 private:
+    /// The ordinals of a dictionary's entries, each looked up on first use.
+    struct DictionaryOrdinals {
+        std::shared_ptr<const EncodedColumn> column;
+        std::vector<uint32_t> ordinals;
+    };
+
+    /// Returns false unless the key is one column whose dictionary is smaller than its rows.
+    bool TryLookUpCodes(uint32_t* ordinals) const;
+
     ScanPipeline& pipeline_;
     const KeyIndex& index_;
     std::vector<Slot> key_slots_;
+    std::shared_ptr<DictionaryOrdinals> dictionary_ = std::make_shared<DictionaryOrdinals>();
 };
 
 }  // namespace splitplan

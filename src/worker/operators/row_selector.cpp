@@ -20,10 +20,18 @@ const FilterOutcome& RowSelector::AddFilter(Slot slot, std::unique_ptr<ColumnFil
     return filters_.back().outcome;
 }
 
-void RowSelector::AddKeyFilter(Slot slot, const KeyIndex& index) {
-    if (task_.options.use_key_filters &&
-        std::ranges::none_of(filters_, [&](const Filter& filter) { return filter.IsKeyFilter(slot, index); })) {
-        AddFilter(slot, CreateKeyFilter(index, batch_.GetType(slot)));
+const FilterOutcome* RowSelector::AddKeyFilter(Slot slot, const KeyIndex& index) {
+    if (!task_.options.use_key_filters) {
+        return nullptr;
+    }
+    const auto filter =
+        std::ranges::find_if(filters_, [&](const Filter& added) { return added.IsKeyFilter(slot, index); });
+    return filter != filters_.end() ? &filter->outcome : &AddFilter(slot, CreateKeyFilter(index, batch_.GetType(slot)));
+}
+
+void RowSelector::RequestKeyOrdinals(Slot slot, const KeyIndex& index) {
+    if (!ordinal_filter_.predicate) {
+        ordinal_filter_ = {.slot = slot, .predicate = CreateKeyFilter(index, batch_.GetType(slot))};
     }
 }
 
@@ -48,6 +56,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     runs_ = {{.begin = 0, .end = row_count}};
     if (task_.options.use_run_index) {
         ChooseRunFilter();
+        SplitRunsByKey(row_count);
     }
     remaining_runs_ = runs_;
 }
@@ -55,9 +64,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
 void RowSelector::ChooseRunFilter() {
     uint64_t minimum_row_count = UINT64_MAX;
     for (const Filter* filter : active_filters_) {
-        const EncodedColumn& column = batch_.GetStorage(filter->slot);
-        candidate_runs_.clear();
-        if (!column.HasRunIndex() || !filter->predicate->TryFindRuns(column, candidate_runs_)) {
+        if (!TryFindRuns(*filter)) {
             continue;
         }
         uint64_t row_count = 0;
@@ -71,6 +78,30 @@ void RowSelector::ChooseRunFilter() {
         }
     }
     std::erase(active_filters_, run_filter_);
+}
+
+bool RowSelector::TryFindRuns(const Filter& filter) {
+    const EncodedColumn& column = batch_.GetStorage(filter.slot);
+    candidate_runs_.clear();
+    return column.HasRunIndex() && filter.predicate->TryFindRuns(column, candidate_runs_);
+}
+
+void RowSelector::SplitRunsByKey(uint32_t row_count) {
+    if (run_filter_ != nullptr || !ordinal_filter_.predicate) {
+        return;
+    }
+    const EncodedColumn& column = batch_.GetStorage(ordinal_filter_.slot);
+    if (!column.HasRunIndex() || ordinal_filter_.predicate->BindColumn(column) != FilterOutcome::kSomeRows ||
+        !TryFindRuns(ordinal_filter_)) {
+        return;
+    }
+    run_filter_ = &ordinal_filter_;
+    runs_ = {{.begin = 0, .end = row_count, .key_ordinal = kNoMatch}};
+    for (const RowRun& run : candidate_runs_) {
+        runs_.back().end = run.begin;
+        runs_.push_back(run);
+        runs_.push_back({.begin = run.end, .end = row_count, .key_ordinal = kNoMatch});
+    }
 }
 
 bool RowSelector::ReadBatch() {

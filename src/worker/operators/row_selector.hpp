@@ -20,9 +20,12 @@ public:
 
     /// `slot` must be a scanned column. The result holds the filter's outcome for the current row group.
     const FilterOutcome& AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter);
-    /// Has no effect if the same filter has been added.
-    void AddKeyFilter(Slot slot, const KeyIndex& index);
-    /// Returns the ordinal in `index` of `slot` for each row of the batch, or nullptr if they are unknown.
+    /// Like AddFilter, but adds each filter once. Returns nullptr if key filters are disabled.
+    const FilterOutcome* AddKeyFilter(Slot slot, const KeyIndex& index);
+    /// Removes no rows, but lets FindKeyOrdinals use the run index of `slot` if no filter uses a run index.
+    void RequestKeyOrdinals(Slot slot, const KeyIndex& index);
+    /// Returns the ordinal in `index` of `slot`, or kNoMatch, for each row of the batch, or nullptr if they are
+    /// unknown.
     [[nodiscard]] const uint32_t* FindKeyOrdinals(Slot slot, const KeyIndex& index) const;
 
     /// Takes the place of StartRowGroup.
@@ -46,6 +49,9 @@ private:
     };
 
     void ChooseRunFilter();
+    /// Sets `candidate_runs_`.
+    bool TryFindRuns(const Filter& filter);
+    void SplitRunsByKey(uint32_t row_count);
     /// Removes the failing rows among the `count` rows from `first_index` of the batch. Returns the remaining count.
     size_t FilterCandidates(size_t first_index, size_t count);
 
@@ -53,6 +59,7 @@ private:
     ScanTask& task_;
     std::deque<Filter> filters_;
     std::vector<Filter*> active_filters_;
+    Filter ordinal_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;
     std::vector<RowRun> candidate_runs_;

@@ -6,20 +6,6 @@
 
 namespace splitplan {
 
-const duckdb::Expression& SkipWideningCasts(const duckdb::Expression& expression) {
-    if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) {
-        return expression;
-    }
-    const duckdb::Expression& operand = *expression.Cast<duckdb::BoundCastExpression>().child;
-    const duckdb::LogicalType& source = operand.return_type;
-    const duckdb::LogicalType& target = expression.return_type;
-    const bool is_widening =
-        source.IsIntegral() && target.IsIntegral() && IsIntegerOrdered(target) &&
-        duckdb::GetTypeIdSize(source.InternalType()) < duckdb::GetTypeIdSize(target.InternalType()) &&
-        (target.IsSigned() || source.IsUnsigned());
-    return is_widening ? SkipWideningCasts(operand) : expression;
-}
-
 size_t ScanBatch::AddSource(bool has_null_row) {
     sources_.emplace_back().has_null_row = has_null_row;
     return sources_.size() - 1;
@@ -47,6 +33,14 @@ Slot ScanBatch::AddComputedColumn(duckdb::unique_ptr<duckdb::Expression> express
     const duckdb::Expression& operand = SkipWideningCasts(*expression);
     if (operand.GetExpressionClass() == duckdb::ExpressionClass::BOUND_REF) {
         columns_[slot].uncast_slot = GetUncastSlot(operand.Cast<duckdb::BoundReferenceExpression>().index);
+    }
+    columns_[slot].operation = use_vector_arithmetic_ ? MatchOperation(*expression) : std::nullopt;
+    if (columns_[slot].operation) {
+        duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](duckdb::unique_ptr<duckdb::Expression>& child) {
+            const Slot operand_slot = AddComputedColumn(std::move(child));
+            columns_[slot].operand_slots.push_back(operand_slot);
+            child = duckdb::make_uniq<duckdb::BoundReferenceExpression>(GetType(operand_slot), operand_slot);
+        });
     }
     columns_[slot].expression = std::move(expression);
     return slot;
@@ -95,14 +89,22 @@ duckdb::Vector& ScanBatch::OverwriteVector(Slot slot) {
 }
 
 duckdb::Vector& ScanBatch::GetVector(Slot slot) {
+    const Column& column = columns_[slot];
+    const bool prefers_integers = column.integers_version == version_ || !column.operand_slots.empty();
+    const IntegerVector* integers = prefers_integers ? TryGetIntegers(slot) : nullptr;
+    if (integers != nullptr && column.vector_version != version_) {
+        NarrowVector(*integers, row_count_, OverwriteVector(slot));
+    }
+    return ComputeVector(slot);
+}
+
+duckdb::Vector& ScanBatch::ComputeVector(Slot slot) {
     Column& column = columns_[slot];
     if (column.vector_version == version_) {
         return vectors_.data[slot];
     }
     duckdb::Vector& vector = OverwriteVector(slot);
-    if (column.integers_version == version_ || column.uncast_slot != slot) {
-        NarrowVector(GetIntegers(slot), row_count_, vector);
-    } else if (column.expression) {
+    if (column.expression) {
         if (!column.executor) {
             column.executor = std::make_unique<duckdb::ExpressionExecutor>(context_, *column.expression);
         }
@@ -113,21 +115,35 @@ duckdb::Vector& ScanBatch::GetVector(Slot slot) {
     return vector;
 }
 
-const IntegerVector& ScanBatch::GetIntegers(Slot slot) {
+const IntegerVector* ScanBatch::TryGetIntegers(Slot slot) {
     slot = GetUncastSlot(slot);
     Column& column = columns_[slot];
     if (column.integers_version != version_) {
         if (!column.integers) {
             column.integers = std::make_unique_for_overwrite<IntegerVector>();
         }
-        if (column.storage || column.load_storage) {
-            GetStorage(slot).ReadIntegers(GetSelection(slot), *column.integers);
-        } else {
-            WidenVector(GetVector(slot), row_count_, *column.integers);
-        }
+        column.has_integers = TryComputeIntegers(slot, *column.integers);
         column.integers_version = version_;
     }
-    return *column.integers;
+    return column.has_integers ? column.integers.get() : nullptr;
+}
+
+bool ScanBatch::TryComputeIntegers(Slot slot, IntegerVector& output) {
+    const Column& column = columns_[slot];
+    if (!column.expression && GetStorage(slot).GetEncoding() == ColumnEncoding::kFrameOfReference) {
+        column.storage->ReadIntegers(GetSelection(slot), output);
+        return true;
+    }
+    if (column.operation) {
+        const bool is_constant = column.operand_slots.empty();
+        const IntegerVector* left = is_constant ? &output : TryGetIntegers(column.operand_slots.front());
+        const IntegerVector* right = is_constant ? &output : TryGetIntegers(column.operand_slots.back());
+        if (left != nullptr && right != nullptr &&
+            TryEvaluateOperation(*column.operation, *left, *right, row_count_, output)) {
+            return true;
+        }
+    }
+    return TryWidenVector(ComputeVector(slot), row_count_, output);
 }
 
 duckdb::DataChunk& ScanBatch::GetArguments(const duckdb::Expression& expression) {

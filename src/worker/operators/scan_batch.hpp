@@ -7,14 +7,12 @@
 #include <deque>
 
 #include "scan/encoded_column.hpp"
+#include "worker/operators/operation_matching.hpp"
 
 namespace splitplan {
 
 /// Identifies a column of a ScanBatch. Expressions refer to it with a BoundReferenceExpression.
 using Slot = size_t;
-
-/// Returns the operand of the casts at the root of `expression` that preserve every integer.
-const duckdb::Expression& SkipWideningCasts(const duckdb::Expression& expression);
 
 /// A row of the batch is one row number in each *source*: the scanned row group and the index of each join. A column is
 /// either stored in a source or computed from other columns. Its values are cached until the rows change.
@@ -23,7 +21,8 @@ class ScanBatch {
 public:
     using StorageLoader = std::function<std::shared_ptr<const EncodedColumn>()>;
 
-    explicit ScanBatch(duckdb::ClientContext& context) : context_(context) {}
+    ScanBatch(duckdb::ClientContext& context, bool use_vector_arithmetic)
+        : context_(context), use_vector_arithmetic_(use_vector_arithmetic) {}
 
     /// Returns the index of the new source. See RowSelection for `has_null_row`.
     size_t AddSource(bool has_null_row);
@@ -55,8 +54,10 @@ public:
     void KeepRows(std::span<const uint32_t> indexes);
 
     duckdb::Vector& GetVector(Slot slot);
+    /// Returns nullptr if a value does not fit; the column's vector is then flat.
+    const IntegerVector* TryGetIntegers(Slot slot);
     /// Requires a word type.
-    const IntegerVector& GetIntegers(Slot slot);
+    const IntegerVector& GetIntegers(Slot slot) { return *TryGetIntegers(slot); }
     /// Returns an empty flat vector whose content becomes the column's values for the current rows.
     duckdb::Vector& OverwriteVector(Slot slot);
     /// Returns a chunk, indexed by slot, in which the columns that `expression` refers to are current.
@@ -76,13 +77,21 @@ private:
         std::shared_ptr<const EncodedColumn> storage;
         duckdb::unique_ptr<duckdb::Expression> expression;
         std::unique_ptr<duckdb::ExpressionExecutor> executor;
+        std::optional<Operation> operation;  ///< Equivalent to `expression`.
+        std::vector<Slot> operand_slots;
         std::unique_ptr<duckdb::VectorCache> vector_buffer;
         std::unique_ptr<IntegerVector> integers;
+        bool has_integers = false;
         uint64_t vector_version = 0;
         uint64_t integers_version = 0;
     };
 
+    /// Returns the values that the storage or DuckDB yields.
+    duckdb::Vector& ComputeVector(Slot slot);
+    bool TryComputeIntegers(Slot slot, IntegerVector& output);
+
     duckdb::ClientContext& context_;
+    bool use_vector_arithmetic_;
     std::deque<Source> sources_;
     std::deque<Column> columns_;
     duckdb::DataChunk vectors_;

@@ -42,7 +42,11 @@ bool HasVolatileExpression(const duckdb::vector<duckdb::unique_ptr<duckdb::Expre
 }
 
 ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const LogicalRemoteScan& scan)
-    : context_(context), task_(task), reader_(task), batch_(context), selector_(batch_, task) {
+    : context_(context),
+      task_(task),
+      reader_(task),
+      batch_(context, task.options.use_vector_arithmetic),
+      selector_(batch_, task) {
     for (size_t index = 0; index < scan.bindings.size(); ++index) {
         if (scan.column_ids[index] != LogicalRemoteScan::kPlaceholderColumnId) {
             reader_.AddColumn(scan.column_ids[index], scan.column_types[index]);

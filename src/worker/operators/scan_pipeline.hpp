@@ -12,6 +12,12 @@ namespace splitplan {
 /// Such expressions, like random(), are never fused.
 bool HasVolatileExpression(const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions);
 
+/// The predicate `slot IN (keys of index)`.
+struct KeyCondition {
+    Slot slot = 0;
+    const KeyIndex* index = nullptr;
+};
+
 /// Built from the scan upward, one logical operator at a time, and then read once. Not thread-safe.
 class ScanPipeline {
 public:
@@ -38,6 +44,13 @@ public:
     /// Ensures that `slot` is evaluated for all rows of the last step, so that later steps cannot hide its errors.
     void RequireEvaluation(Slot slot) { unevaluated_slots_.push_back(slot); }
 
+    /// Returns an input that lives as long as the pipeline.
+    const InputRelation& AddConstantInput(const duckdb::ColumnDataCollection& rows) {
+        return constant_inputs_.emplace_back(rows);
+    }
+    /// The conditions that the columns of mark joins hold, by slot.
+    [[nodiscard]] std::map<Slot, KeyCondition>& GetMarkConditions() { return mark_conditions_; }
+
     [[nodiscard]] ScanStep& GetLastStep() { return steps_.empty() ? selector_ : *steps_.back(); }
     /// Like GetLastStep, for a step that removes rows. It first appends the evaluations that are required.
     ScanStep& PrepareLastStep();
@@ -53,6 +66,8 @@ private:
 
     duckdb::ClientContext& context_;
     ScanTask& task_;
+    std::deque<InputRelation> constant_inputs_;
+    std::map<Slot, KeyCondition> mark_conditions_;
     RowGroupReader reader_;
     ScanBatch batch_;
     RowSelector selector_;

@@ -17,6 +17,7 @@ struct ScanOptions {
     bool use_run_index = true;
     bool use_encoded_filters = true;
     bool use_lookup_joins = true;
+    bool use_vector_arithmetic = true;
     bool use_dense_aggregation = true;
     bool use_top_n_threshold = true;
 };

@@ -4,14 +4,13 @@
 
 #include <random>
 
+#include "unit/error_matchers.hpp"
 #include "unit/scan/segment_directory.hpp"
 
 namespace splitplan::test {
 namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
-
-auto ThrowsCode(ErrorCode code) { return testing::Throws<Error>(testing::Property(&Error::GetCode, code)); }
 
 class ColumnCacheTest : public testing::Test {
 protected:
@@ -141,11 +140,11 @@ TEST_F(ColumnCacheTest, ReportsStoreFaultsWithoutCachingThem) {
         cache.RequestColumn(segment, {.column_id = 1, .type = duckdb::LogicalType::BIGINT}).get();
     };
     store.intercept_response = [](uint64_t, std::string&) { throw Error(ErrorCode::kUnavailable, "injected"); };
-    EXPECT_THAT(read_column, ThrowsCode(ErrorCode::kUnavailable));
+    EXPECT_THAT(read_column, ThrowsErrorCode(ErrorCode::kUnavailable));
     store.intercept_response = [](uint64_t, std::string& bytes) { bytes.pop_back(); };
-    EXPECT_THAT(read_column, ThrowsCode(ErrorCode::kCorruptObject));
+    EXPECT_THAT(read_column, ThrowsErrorCode(ErrorCode::kCorruptObject));
     store.intercept_response = [](uint64_t offset, std::string& bytes) { bytes[5000] ^= offset == 0 ? 1 : 0; };
-    EXPECT_THAT(read_column, ThrowsCode(ErrorCode::kCorruptObject));
+    EXPECT_THAT(read_column, ThrowsErrorCode(ErrorCode::kCorruptObject));
     store.intercept_response = [](uint64_t, std::string&) {};
     ExpectLargeSegment(cache, segment);
 }
@@ -154,7 +153,7 @@ TEST_F(ColumnCacheTest, RejectsRowCountsThatDifferFromTheFooter) {
     auto segment = WriteLargeSegment();
     segment.set_row_group_row_counts(3, 200000);
     ColumnCache cache(store, options);
-    EXPECT_THAT([&] { ExpectLargeSegment(cache, segment); }, ThrowsCode(ErrorCode::kCorruptObject));
+    EXPECT_THAT([&] { ExpectLargeSegment(cache, segment); }, ThrowsErrorCode(ErrorCode::kCorruptObject));
 }
 
 TEST_F(ColumnCacheTest, ToleratesDamagedCacheFiles) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "unit/error_matchers.hpp"
 #include "unit/worker/scan_harness.hpp"
 
 namespace splitplan::test {
@@ -19,6 +20,7 @@ constexpr auto kCreateTables = R"(
            ['1', '22', 'x', 'a label of over twelve bytes', ''][draw(i, 6, 5) + 1] AS label, 'key-' || k AS code,
            md5((i % 9000)::VARCHAR) AS token, TIMESTAMP '1969-12-10' + to_minutes(20 * draw(i, 7, 3000)) AS moment,
            DATE '1969-12-10' + draw(i, 8, 40) AS day, draw(i, 9, 2) = 0 AS flag, k::FLOAT AS real_k,
+           md5(k::VARCHAR)::UUID AS uuid,
            [-9223372036854775808, 9223372036854775807, 0, -1][draw(i, 10, 4) + 1]::BIGINT AS extreme,
            (if(first_id = 0, '', '-') || ['nan', '0.0', 'inf'][draw(i, 11, 3) + 1])::DOUBLE AS special,
            v::DECIMAL(30, 2) * CASE WHEN i % 5000 = 7 THEN 100000000000000000000 ELSE 1 END AS wide,
@@ -79,7 +81,7 @@ protected:
         SCOPED_TRACE(sql);
         EXPECT_TRUE(reference.Query(sql)->HasError());
         EXPECT_THAT([&] { harness->ExecutePlan(harness->PlanQuery(sql), {}, [](duckdb::DataChunk&) {}); },
-                    testing::Throws<Error>(testing::Property(&Error::GetCode, ErrorCode::kQueryFailed)));
+                    ThrowsErrorCode(ErrorCode::kQueryFailed));
     }
 
     duckdb::DuckDB database;
@@ -126,6 +128,12 @@ TEST_P(ScanResultsTest, ReducesRowsBeforeAggregatesAndTopN) {
     }
 }
 
+TEST_P(ScanResultsTest, ReadsInputsOfSeveralVectors) {
+    RunSql(reference, "CREATE TABLE large AS FROM generate_rows(1, 9000)");
+    ExpectCorrectResult("SELECT f.id, b.v, b.code, b.nested, b.uuid FROM facts f JOIN large b USING (token)");
+    ExpectCorrectResult("SELECT f.id, b.v, b.code, b.nested, b.uuid FROM facts f FULL JOIN large b USING (id)");
+}
+
 TEST_P(ScanResultsTest, SumsBeyond64Bits) {
     ExpectCorrectResult("SELECT g, sum(extreme), sum(sparse), count(v), min(v) FILTER (flag) FROM facts GROUP BY 1");
     ExpectCorrectResult("SELECT flag, sum(wide), sum(wide) FILTER (g = 1) FROM facts GROUP BY 1");
@@ -145,6 +153,9 @@ TEST_P(ScanResultsTest, AppliesKeyFiltersBelowUnfusedJoins) {
 
 TEST_P(ScanResultsTest, FailsOnlyForRowsThatReachAnExpression) {
     ExpectQueryFailure("SELECT sum(extreme * 2) FROM facts");
+    ExpectQueryFailure("SELECT sum(v::TINYINT + v::TINYINT) FROM facts");
+    ExpectQueryFailure("SELECT sum(amount::DECIMAL(5, 3)) FROM facts");
+    ExpectQueryFailure("SELECT sum(g - g::UTINYINT * g) FROM facts");
     ExpectQueryFailure("SELECT label::INTEGER, count(*) FROM facts GROUP BY 1");
     ExpectQueryFailure("SELECT count(*) FROM facts WHERE label::INTEGER > 1");
     ExpectQueryFailure("SELECT (id // 90)::TINYINT FROM facts ORDER BY id LIMIT 1");
@@ -206,10 +217,11 @@ private:
         if (DrawBoolean(5)) {
             return "";
         }
-        std::string condition = Choose(
-            {"f.k = #k", "f.k = #long_k", "f.long_k = #k", "f.stepped = #k", "f.k = #g", "f.stepped = #stepped",
-             "f.sparse = #sparse", "f.code = #code", "f.token = #token", "f.id = #id", "f.real_k = #real_k",
-             "f.k + 1 = #v", "f.k = #v * 2", "f.k IS NOT DISTINCT FROM #k", "f.wide = #wide", "f.deadline = #moment"});
+        std::string condition =
+            Choose({"f.k = #k", "f.k = #long_k", "f.long_k = #k", "f.stepped = #k", "f.k = #g", "f.stepped = #stepped",
+                    "f.sparse = #sparse", "f.code = #code", "f.token = #token", "f.id = #id", "f.uuid = #uuid",
+                    "f.label = #label", "f.real_k = #real_k", "f.k + 1 = #v", "f.k = #v * 2",
+                    "f.k IS NOT DISTINCT FROM #k", "f.wide = #wide", "f.deadline = #moment"});
         if (DrawBoolean(3)) {
             condition +=
                 Choose({" AND f.g = #g", " AND f.label = #label", " AND f.moment::DATE = #day", " AND f.v < #v",
@@ -220,21 +232,53 @@ private:
     }
 
     std::string GeneratePredicate() {
+        if (DrawBoolean(5)) {
+            return GenerateNumber() + Choose({" < ", " <= ", " > ", " >= ", " = ", " <> "}) + GenerateNumber();
+        }
         if (DrawBoolean(2)) {
             return std::format(
                 "{} {} {}",
                 ChooseExpression({"#k", "#stepped", "#sparse", "#amount", "#extreme", "#id", "#v::BIGINT", "#ratio"}),
                 Choose({"<", "<=", ">", ">=", "=", "<>", "BETWEEN -50 AND"}), static_cast<int>(random_() % 500) - 120);
         }
-        return ChooseExpression({"#label = 'x'", "#label IS NULL", "#label IN ('', '22') OR #label IS NULL",
-                                 "#code LIKE '%1'", "#token < '8'", "#flag OR #v > 40", "#k IS NOT NULL",
-                                 "#moment >= DATE '1970-01-01'", "#deadline < DATE '1970-01-03'",
+        return ChooseExpression({"#label = 'x'",
+                                 "#label IS NULL",
+                                 "#label IN ('', '22') OR #label IS NULL",
+                                 "#code LIKE '%1'",
+                                 "#token < '8'",
+                                 "#flag OR #v > 40",
+                                 "#k IS NOT NULL",
+                                 "#k IN (7, NULL, -3)",
+                                 "#k::BIGINT IN (5, 5000000000)",
+                                 "#token = md5('17')",
+                                 "#uuid = md5('3')::UUID",
+                                 "#special = '-0.0'",
+                                 "#code NOT IN ('key-1', 'key-2', 'a', 'b', 'c', 'd')",
+                                 "#special > #ratio",
+                                 "#special <= f.special",
+                                 "#moment >= DATE '1970-01-01'",
+                                 "#deadline < DATE '1970-01-03'",
                                  "#k NOT IN (SELECT k FROM " + ChooseInput() + ")",
                                  "#flag OR #code IN (SELECT code FROM " + ChooseInput() + ")",
-                                 "#extreme IN (SELECT extreme FROM few)", "#k IN (1, 2, 3, 5, 8, 13, 21, 34)"});
+                                 "#extreme IN (SELECT extreme FROM few)",
+                                 "#k IN (1, 2, 3, 5, 8, 13, 21, 34)"});
+    }
+
+    std::string GenerateNumber() {
+        const auto generate_operand = [&] {
+            return ChooseExpression({"#k", "#v", "#g::SMALLINT", "#amount", "#ratio", "#id", "#amount::DOUBLE",
+                                     "#wide::DOUBLE", "#extreme::HUGEINT", "#sparse::DOUBLE", "#v::DECIMAL(20, 3)", "3",
+                                     "0.25"});
+        };
+        // Adding 0 turns -0.0 into 0.0, which would otherwise be an arbitrary choice within a group.
+        return std::format("({} {} {} + (f.id - f.id))", generate_operand(), Choose({"+", "-", "*"}),
+                           generate_operand());
     }
 
     std::string GenerateValue() {
+        if (DrawBoolean(5)) {
+            return GenerateNumber();
+        }
         return ChooseExpression({"#g",
                                  "#label",
                                  "#k",
@@ -247,6 +291,8 @@ private:
                                  "#wide",
                                  "#extreme",
                                  "#amount",
+                                 "#uuid",
+                                 "#deadline::DATE",
                                  "coalesce(#label, 'none')",
                                  "#v % 3 + #g",
                                  "#moment::DATE",

@@ -1,0 +1,39 @@
+// Vectorized arithmetic on IntegerVectors, for batches in which it provably equals DuckDB's.
+#pragma once
+
+#include "scan/integer_vector.hpp"
+
+namespace splitplan {
+
+enum class Opcode : uint8_t {
+    kConstant,  ///< Yields `constant`.
+    kScale,     ///< Multiplies an integer by `constant`.
+    kAdd,
+    kSubtract,
+    kMultiply,
+    kFloorDivide,  ///< Divides an integer by `constant`.
+    kToDouble,     ///< Divides an integer by `constant`, with a DOUBLE result.
+    kAddDoubles,
+    kSubtractDoubles,
+    kMultiplyDoubles,
+    kCompare,  ///< `constant` is the sum of the outcomes that yield true.
+    kCompareDoubles,
+};
+
+/// The outcomes of a comparison.
+inline constexpr int64_t kLessOutcome = 1;
+inline constexpr int64_t kEqualOutcome = 2;
+inline constexpr int64_t kGreaterOutcome = 4;
+
+struct Operation {
+    Opcode opcode = Opcode::kConstant;
+    int64_t constant = 1;
+    int64_t max_magnitude = INT64_MAX;  ///< Of an integer result.
+};
+
+/// A unary operation takes its operand as both `left` and `right`. Returns false, and the caller must use DuckDB,
+/// unless the operands' magnitudes exclude an overflow and a difference in rounding.
+bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
+                          size_t row_count, IntegerVector& output);
+
+}  // namespace splitplan
