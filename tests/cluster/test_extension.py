@@ -1,5 +1,6 @@
 """The extension's session behavior: ATTACH, snapshots, schema changes, round trips, cancellation and failover."""
 
+import signal
 import subprocess
 import threading
 
@@ -158,21 +159,28 @@ def test_result_streams_with_backpressure(large_table, client):
     assert 0 < get_last_query(client)["rows_downloaded"] < 1000000
 
 
-def test_interrupt_cancels_a_running_query(cluster, large_table):
-    with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
+@pytest.mark.parametrize("thread_count", [1, 4])
+@pytest.mark.parametrize("uses_signal", [False, True])
+def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_count, uses_signal):
+    def list_running_queries():
+        return client.execute("FROM splitplan_queries()").fetchall()
 
-        def interrupt_after_upload():
-            wait_until(lambda: proxy.bytes_uploaded > 100000)
+    def interrupt_running_query():
+        wait_until(list_running_queries)
+        if uses_signal:
+            signal.raise_signal(signal.SIGINT)
+        else:
             connection.interrupt()
 
-        thread = threading.Thread(target=interrupt_after_upload)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with cluster.connect_client(threads=thread_count) as connection:
+        thread = threading.Thread(target=interrupt_running_query)
         thread.start()
-        with pytest.raises(duckdb.InterruptException):
-            connection.execute(
-                f"SELECT max(hash(id, h)) FROM wh.{large_table}, (SELECT hash(range) h FROM range(99999))"
-            )
+        with pytest.raises((duckdb.InterruptException, RuntimeError), match=r"(?i)interrupt"):
+            connection.execute(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)")
         thread.join()
         assert count_rows(connection, large_table) == 3000000
+        wait_until(lambda: not list_running_queries())
 
 
 def test_query_restarts_after_its_connection_fails(cluster, large_table):

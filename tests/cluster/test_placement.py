@@ -21,8 +21,9 @@ REMOTE_TABLES = {
     "sites": "SELECT i::INTEGER AS site_id, (i // 3)::INTEGER AS parent_id, 'site-' || i AS name FROM range(2000) r(i)",
 }
 PLAN_SQL = """
-    SELECT nullif(hash(i, 2) % 2500, hash(0::BIGINT, 2) % 2500) AS site_id, 'secret-label-' || nullif(i % 7, 5) AS label,
-           'secret-note-' || md5(i::VARCHAR) AS note, i * 3 % 100 AS quota, DATE '2026-01-01' + (i % 3)::INTEGER AS day
+    SELECT nullif(hash(i, 2) % 2500, hash(0::BIGINT, 2) % 2500) AS site_id,
+           'secret-label-' || nullif(i % 7, 5) AS label, 'secret-note-' || md5(i::VARCHAR) AS note,
+           i * 3 % 100 AS quota, DATE '2026-01-01' + (i % 3)::INTEGER AS day
     FROM range(600) r(i)"""
 TAGS_SQL = """
     CREATE TABLE tags(site_id INTEGER, priority ENUM('low', 'high', 'critical'), nickname VARCHAR COLLATE NOCASE,
@@ -216,8 +217,8 @@ JOIN = "wh.events e {} JOIN large l USING (site_id)"
         ),
         (
             "eager_aggregation",
-            f"""SELECT label, kind, grouping(kind), sum(amount + event_id), max(amount + event_id) FROM {JOIN.format("")}
-                GROUP BY ROLLUP (label, kind) HAVING count(*) > 5 ORDER BY 4 DESC LIMIT 30""",
+            f"""SELECT label, kind, grouping(kind), sum(amount + event_id), max(amount + event_id)
+                FROM {JOIN.format("")} GROUP BY ROLLUP (label, kind) HAVING count(*) > 5 ORDER BY 4 DESC LIMIT 30""",
         ),
         ("relation", f"SELECT label, count(*) FILTER (amount > quota) FROM {JOIN.format('')} GROUP BY 1"),
         ("relation", f"SELECT label, sum(quota) FROM {JOIN.format('')} GROUP BY 1"),

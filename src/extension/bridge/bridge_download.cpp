@@ -65,8 +65,7 @@ public:
         if (!state.reader) {
             state.reader = OpenReader(context.client);
         }
-        return state.reader->ReadChunk(chunk) ? duckdb::SourceResultType::HAVE_MORE_OUTPUT
-                                              : duckdb::SourceResultType::FINISHED;
+        return state.reader->ReadChunk(chunk, input.interrupt_state);
     }
 
     ExplainParameters ExtraSourceParams(duckdb::GlobalSourceState& global_state,

@@ -22,18 +22,22 @@ FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragm
     }
 }
 
-duckdb::DataChunk* FragmentReader::ReadPlanChunk() {
+duckdb::DataChunk* FragmentReader::ReadPlanChunk(const duckdb::InterruptState& task) {
     if (remote_result_ != nullptr) {
-        return remote_result_->ReadChunk();
+        return remote_result_->ReadChunk([task] { task.Callback(); });
     }
     return local_result_->Scan(local_scan_, local_chunk_) ? &local_chunk_ : nullptr;
 }
 
-bool FragmentReader::ReadChunk(duckdb::DataChunk& chunk) {
-    auto* plan_chunk = ReadPlanChunk();
+duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task) {
+    auto* plan_chunk = ReadPlanChunk(task);
     if (plan_chunk == nullptr) {
-        return false;
+        return duckdb::SourceResultType::FINISHED;
     }
+    if (plan_chunk->size() == 0) {
+        return duckdb::SourceResultType::BLOCKED;
+    }
+
     chunk.SetCardinality(*plan_chunk);
     for (size_t index = 0; index < chunk.ColumnCount(); ++index) {
         if (const auto& source = fragment_.downloads[index].opaque_source) {
@@ -43,7 +47,7 @@ bool FragmentReader::ReadChunk(duckdb::DataChunk& chunk) {
             chunk.data[index].Reference(plan_chunk->data[index]);
         }
     }
-    return true;
+    return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
 }
 
 }  // namespace splitplan

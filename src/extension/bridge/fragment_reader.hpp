@@ -1,6 +1,8 @@
 // Runs a remote fragment on materialized local inputs.
 #pragma once
 
+#include <duckdb/parallel/interrupt.hpp>
+
 #include "extension/bridge/fragment_runner.hpp"
 
 namespace splitplan {
@@ -13,13 +15,13 @@ public:
     FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
                    const std::vector<SharedRows>& inputs);
 
-    /// Fills the empty `chunk`. Returns false at the end of the result.
-    bool ReadChunk(duckdb::DataChunk& chunk);
+    /// Fills the empty `chunk`. Instead of waiting for the cluster, it returns BLOCKED and signals `task` later.
+    duckdb::SourceResultType ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task);
     [[nodiscard]] QueryStatistics GetStatistics() const { return runner_.GetStatistics(); }
 
 private:
-    /// Returns the next output chunk of the fragment's plan, or nullptr at the end.
-    duckdb::DataChunk* ReadPlanChunk();
+    /// Returns the next output chunk of the fragment's plan, as RemoteResult::ReadChunk does.
+    duckdb::DataChunk* ReadPlanChunk(const duckdb::InterruptState& task);
 
     const RemoteFragment& fragment_;
     FragmentRunner runner_;

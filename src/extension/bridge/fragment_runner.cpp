@@ -42,7 +42,12 @@ FragmentRunner::FragmentRunner(duckdb::ClientContext& context, const RemoteFragm
       connection_state_(ConnectionState::Get(context)),
       query_number_(context.transaction.GetActiveQuery()) {}
 
-FragmentRunner::~FragmentRunner() { connection_state_->AddStatistics(query_number_, GetStatistics()); }
+FragmentRunner::~FragmentRunner() {
+    if (result_) {
+        result_->Cancel();
+    }
+    connection_state_->AddStatistics(query_number_, GetStatistics());
+}
 
 RemoteResult& FragmentRunner::OpenRemoteResult(duckdb::LogicalOperator& plan,
                                                const std::vector<SharedUpload>& uploads) {
@@ -56,7 +61,7 @@ SharedRows FragmentRunner::RunRemotePlan(duckdb::LogicalOperator& plan, const st
     RemoteTransaction::Get(context_, fragment_.catalog_name).RetainPin(context_);
     auto& result = OpenRemoteResult(plan, uploads);
     auto rows = std::make_shared<duckdb::ColumnDataCollection>(context_, plan.types);
-    while (auto* chunk = result.ReadChunk()) {
+    while (auto* chunk = result.ReadChunk(nullptr)) {
         rows->Append(*chunk);
     }
     return rows;

@@ -42,9 +42,13 @@ RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment&
     chunk_.Initialize(context, plan.types);
 }
 
-duckdb::DataChunk* RemoteResult::ReadChunk() {
+duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready) {
     while (!decoder_ || !decoder_->ReadChunk(chunk_)) {
         decoder_.reset();
+        if (on_ready && !query_.PollBatch(on_ready)) {
+            chunk_.Reset();
+            return &chunk_;
+        }
         auto batch = ReadBatch();
         if (!batch) {
             query_.CheckRowCount(row_count_);

@@ -20,8 +20,11 @@ public:
     RemoteResult(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
                  const std::vector<SharedUpload>& uploads);
 
-    /// Returns nullptr at the end of the result. The chunk is valid until the next call.
-    duckdb::DataChunk* ReadChunk();
+    /// Returns nullptr at the end of the result. The chunk is valid until the next call. If `on_ready` is set and no
+    /// rows have
+    /// arrived, the chunk is empty and another thread calls `on_ready` later; otherwise the call blocks.
+    duckdb::DataChunk* ReadChunk(const std::function<void()>& on_ready);
+    void Cancel() { query_.Cancel(); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
 
 private:

@@ -5,8 +5,8 @@
 namespace splitplan {
 
 ExecuteStream::ExecuteStream(const std::shared_ptr<grpc::Channel>& channel, std::string endpoint,
-                             const InterruptFlag& interrupted)
-    : endpoint_(std::move(endpoint)), interrupted_(interrupted) {
+                             std::function<bool()> is_interrupted)
+    : endpoint_(std::move(endpoint)), is_interrupted_(std::move(is_interrupted)) {
     // The headers travel with the first request, so starting the call is not an operation of its own.
     context_.set_initial_metadata_corked(true);
     stream_ = proto::QueryService::Stub(channel).AsyncExecute(&context_, &queue_, this);
@@ -39,16 +39,15 @@ proto::ExecuteResponse ExecuteStream::ReadResponse() {
 }
 
 bool ExecuteStream::WaitForOperation() {
-    constexpr std::chrono::milliseconds kInterruptPollInterval{50};
     void* tag = nullptr;
     bool has_succeeded = false;
     while (queue_.AsyncNext(&tag, &has_succeeded, std::chrono::system_clock::now() + kInterruptPollInterval) ==
            grpc::CompletionQueue::TIMEOUT) {
-        if (interrupted_) {
+        if (is_interrupted_()) {
             context_.TryCancel();
         }
     }
-    CheckInterrupt(interrupted_);
+    CheckInterrupt(is_interrupted_());
     return has_succeeded;
 }
 

@@ -12,7 +12,7 @@ namespace splitplan {
 class ExecuteStream {
 public:
     ExecuteStream(const std::shared_ptr<grpc::Channel>& channel, std::string endpoint,
-                  const InterruptFlag& interrupted);
+                  std::function<bool()> is_interrupted);
     ExecuteStream(const ExecuteStream&) = delete;
     ExecuteStream& operator=(const ExecuteStream&) = delete;
     ~ExecuteStream();
@@ -27,7 +27,7 @@ private:
     bool WaitForOperation();
 
     std::string endpoint_;
-    const InterruptFlag& interrupted_;
+    std::function<bool()> is_interrupted_;
     grpc::CompletionQueue queue_;
     grpc::ClientContext context_;
     std::unique_ptr<grpc::ClientAsyncReaderWriter<proto::ExecuteRequest, proto::ExecuteResponse>> stream_;

@@ -24,9 +24,35 @@ RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQue
     }
 }
 
+bool RemoteQuery::PollBatch(std::function<void()> on_ready) {
+    if (reception_.valid() || next_batch_index_ < chunk_.batches_size() || result_row_count_) {
+        return true;
+    }
+    std::packaged_task<void()> receive([this] { ReceiveWithFailover(); });
+    reception_ = receive.get_future();
+    // The thread cannot be joined: `on_ready` takes a lock of DuckDB's executor, which destroys the query under that
+    // lock.
+    std::thread([receive = std::move(receive), on_ready = std::move(on_ready)]() mutable {
+        receive();
+        on_ready();
+    }).detach();
+    return false;
+}
+
+void RemoteQuery::Cancel() {
+    is_cancelled_ = true;
+    if (reception_.valid()) {
+        reception_.wait();
+    }
+}
+
 std::optional<std::string> RemoteQuery::ReadBatch() {
-    if (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
-        ReceiveWithFailover();
+    PollBatch([] {});
+    if (reception_.valid()) {
+        while (reception_.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
+            CheckInterrupt(interrupted_);
+        }
+        reception_.get();
     }
     if (next_batch_index_ == chunk_.batches_size()) {
         return std::nullopt;
@@ -45,7 +71,7 @@ void RemoteQuery::ReceiveWithFailover() {
     std::exception_ptr final_error;
     session_->GetConnection().CallWithFailover(
         [&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
-            CheckInterrupt(interrupted_);
+            CheckInterrupt(IsInterrupted());
             try {
                 if (!stream_) {
                     StartCall(channel, endpoint);
@@ -80,7 +106,7 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
         }
     }
 
-    stream_ = std::make_unique<ExecuteStream>(channel, endpoint, interrupted_);
+    stream_ = std::make_unique<ExecuteStream>(channel, endpoint, [this] { return IsInterrupted(); });
     if (SendRequest(request)) {
         ++statistics_.round_trip_count;
         statistics_.execution.set_retry_count(sent_plan_count_++);

@@ -1,6 +1,8 @@
 // The client side of the Execute protocol.
 #pragma once
 
+#include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,15 +28,26 @@ public:
     RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start, std::vector<SharedUpload> uploads,
                 const InterruptFlag& interrupted);
 
+    RemoteQuery(const RemoteQuery&) = delete;
+    RemoteQuery& operator=(const RemoteQuery&) = delete;
+    ~RemoteQuery() { Cancel(); }
+
+    /// Returns true if ReadBatch would not block. Otherwise starts to receive, and another thread calls `on_ready` when
+    /// that ends, possibly after the query has been destroyed.
+    bool PollBatch(std::function<void()> on_ready);
     /// Returns nullopt once the result is complete.
     std::optional<std::string> ReadBatch();
     /// Throws INVALID_BATCH unless the complete result has `row_count` rows.
     void CheckRowCount(uint64_t row_count) const;
     /// Replaces the plan of a query that failed before its first batch. The next ReadBatch starts it again.
     void ReplacePlan(std::string plan) { start_.set_plan(std::move(plan)); }
+    /// Ends the receiving that PollBatch started, if any.
+    void Cancel();
+    /// Must not be called while the query is receiving.
     [[nodiscard]] const QueryStatistics& GetStatistics() const { return statistics_; }
 
 private:
+    [[nodiscard]] bool IsInterrupted() const { return interrupted_ || is_cancelled_; }
     void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
     bool SendRequest(const proto::ExecuteRequest& request);
     void SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests);
@@ -46,6 +59,9 @@ private:
     proto::StartQuery start_;
     std::vector<SharedUpload> uploads_;
     const InterruptFlag& interrupted_;
+    InterruptFlag is_cancelled_ = false;
+    /// While it is pending, the receiving thread owns every other member.
+    std::future<void> reception_;
     std::unique_ptr<ExecuteStream> stream_;
     uint32_t sent_plan_count_ = 0;
     proto::Pin pin_;

@@ -4,7 +4,7 @@
 
 namespace splitplan {
 
-void CheckInterrupt(const InterruptFlag& interrupted) {
+void CheckInterrupt(bool interrupted) {
     if (interrupted) {
         throw duckdb::InterruptException();
     }

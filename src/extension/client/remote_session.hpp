@@ -16,8 +16,10 @@ namespace splitplan {
 /// True once the user has cancelled the statement, as with Ctrl-C.
 using InterruptFlag = std::atomic<bool>;
 
+inline constexpr std::chrono::milliseconds kInterruptPollInterval{50};
+
 /// Throws duckdb::InterruptException if `interrupted` is set.
-void CheckInterrupt(const InterruptFlag& interrupted);
+void CheckInterrupt(bool interrupted);
 
 /// Shared by every connection of the DuckDB instance that attached the cluster. Thread-safe.
 class RemoteSession {
