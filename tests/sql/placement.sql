@@ -36,6 +36,8 @@ SELECT coalesce(p.label, 'a'), coalesce(p.label, 'b'), count(*) FROM wh.events L
 SELECT coalesce(p.label, 'none'), count(*) FROM wh.events LEFT JOIN (FROM plan WHERE quota < 0) p USING (site_id) GROUP BY ALL;
 -- derived_group ordered private
 SELECT upper(p.label), p.note LIKE '%7', count(*) FROM wh.events LEFT JOIN plan p USING (site_id) GROUP BY ALL ORDER BY ALL;
+-- derived_from_common_subexpression private
+SELECT upper(p.label) || 'a', upper(p.label) || p.note FROM wh.sites JOIN plan p USING (site_id);
 -- derived_above_aggregate private
 SELECT p.label || '!', count(*) FROM wh.events JOIN plan p USING (site_id) GROUP BY p.label HAVING count(*) > 5;
 -- derived_above_two_joins private

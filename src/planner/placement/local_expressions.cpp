@@ -127,7 +127,12 @@ private:
         }
         input.bindings.emplace_back(projection_indexes_[input.input_id], local_input->expressions.size());
         input.column_types.push_back(expression.return_type);
-        local_input->expressions.push_back(expression.Copy());
+        // The expression can read columns that were added earlier, which the same projection computes.
+        local_input->expressions.push_back(
+            ReplaceReferences(expression, [&](const duckdb::BoundColumnRefExpression& reference) {
+                const bool is_added = reference.binding.table_index == input.bindings.back().table_index;
+                return is_added ? local_input->expressions[reference.binding.column_index]->Copy() : reference.Copy();
+            }));
         fragment_.uploads[input.input_id].push_back({.name = expression.ToString(), .type = expression.return_type});
         return input.bindings.back();
     }
