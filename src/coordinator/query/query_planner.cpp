@@ -12,6 +12,22 @@ namespace {
 
 constexpr uint64_t kPlanningMemoryBytes = 1ULL << 30U;
 
+/// Returns the number of integers between the least and the greatest bound of a column, if it has integer bounds.
+std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t column_id) {
+    int64_t minimum = INT64_MAX;
+    int64_t maximum = INT64_MIN;
+    for (const proto::Segment& segment : scan.segments) {
+        for (const proto::ColumnRange& range : segment.column_ranges()) {
+            if (range.column_id() == column_id && range.minimum().has_integer() && range.maximum().has_integer()) {
+                minimum = std::min(minimum, range.minimum().integer());
+                maximum = std::max(maximum, range.maximum().integer());
+            }
+        }
+    }
+    const uint64_t width = static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum);
+    return minimum <= maximum && width < UINT64_MAX ? std::optional(width + 1) : std::nullopt;
+}
+
 }  // namespace
 
 QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) { GetValidInstance(); }
@@ -20,6 +36,9 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
     StagePlannerOptions options = options_;
     options.uploads.assign(start.uploads().begin(), start.uploads().end());
     options.count_scan_rows = [&](const proto::StageScan& scan) { return scans.ResolveScan(scan).row_count; };
+    options.estimate_distinct_count = [&](const proto::StageScan& scan, uint32_t column_id) {
+        return MeasureIntegerRange(scans.ResolveScan(scan), column_id);
+    };
     options.worker_count = std::max(worker_count, 1U);
     try {
         duckdb::Connection connection(*GetValidInstance());
