@@ -9,7 +9,9 @@ namespace splitplan {
 namespace {
 
 /// gRPC's synchronous API does not notify a handler of cancellation.
-constexpr std::chrono::milliseconds kCancellationPollInterval{25};
+constexpr std::chrono::milliseconds kCancellationPollInterval{50};
+/// Results that finish within this time share one socket write. The last result of a call is never delayed.
+constexpr std::chrono::milliseconds kResultBatchingDelay{3};
 
 /// One RunTasks call. Tasks refer to it, so RunTasks returns only after each has queued its result.
 class RunTasksCall {
@@ -28,14 +30,17 @@ public:
         } else {
             SubmitTasks();
         }
-        for (int remaining_count = stage_.request.tasks_size(); remaining_count > 0;) {
-            bool is_cancelled = false;
-            if (const auto result = WaitForResult(); !result) {
-                is_cancelled = context.IsCancelled();
-            } else if (--remaining_count > 0) {
-                is_cancelled = !writer.Write(*result);
-            } else {
-                writer.WriteLast(*result, {});
+        for (int unsent_count = stage_.request.tasks_size(); unsent_count > 0;) {
+            const auto results = WaitForResults();
+            bool is_cancelled = results.empty() && context.IsCancelled();
+            for (const proto::TaskResult& result : results) {
+                if (--unsent_count == 0) {
+                    writer.WriteLast(result, {});
+                } else if (&result == &results.back()) {
+                    is_cancelled = !writer.Write(result);
+                } else {
+                    writer.Write(result, grpc::WriteOptions().set_buffer_hint());
+                }
             }
             if (is_cancelled && stop_source_.request_stop()) {
                 stage_.worker.scheduler.PromoteCancelledTasks();
@@ -62,24 +67,28 @@ private:
         result.set_attempt_id(task.attempt_id());
         const std::scoped_lock lock(mutex_);
         results_.push_back(std::move(result));
-        result_queued_.notify_one();
+        ++finished_count_;
+        if (results_.size() == 1 || AreAllTasksFinished()) {
+            result_queued_.notify_one();
+        }
     }
 
-    std::optional<proto::TaskResult> WaitForResult() {
+    std::vector<proto::TaskResult> WaitForResults() {
         std::unique_lock lock(mutex_);
-        if (!result_queued_.wait_for(lock, kCancellationPollInterval, [this] { return !results_.empty(); })) {
-            return std::nullopt;
+        if (result_queued_.wait_for(lock, kCancellationPollInterval, [this] { return !results_.empty(); })) {
+            result_queued_.wait_for(lock, kResultBatchingDelay, [this] { return AreAllTasksFinished(); });
         }
-        auto result = std::move(results_.front());
-        results_.pop_front();
-        return result;
+        return std::exchange(results_, {});
     }
+
+    [[nodiscard]] bool AreAllTasksFinished() const { return finished_count_ == stage_.request.tasks_size(); }
 
     std::stop_source stop_source_;
     StageContext stage_;
     std::mutex mutex_;
     std::condition_variable result_queued_;
-    std::deque<proto::TaskResult> results_;
+    std::vector<proto::TaskResult> results_;
+    int finished_count_ = 0;
 };
 
 }  // namespace
@@ -102,14 +111,18 @@ grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const p
     });
 }
 
-grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request, proto::WarmCacheResponse* response) {
+grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
+                                      proto::WarmCacheResponse* response) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
         const std::scoped_lock lock(warming_mutex_);
         for (const proto::Split& split : request->splits()) {
             for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
                 for (const proto::ColumnSchema& column : request->columns()) {
-                    worker_.column_cache.PrefetchColumn(split.segment(), {.row_group_index = split.first_row_group() + offset, .column_id = column.column_id(), .type = duckdb::TransformStringToLogicalType(column.type())});
+                    worker_.column_cache.PrefetchColumn(split.segment(),
+                                                        {.row_group_index = split.first_row_group() + offset,
+                                                         .column_id = column.column_id(),
+                                                         .type = duckdb::TransformStringToLogicalType(column.type())});
                 }
             }
         }
