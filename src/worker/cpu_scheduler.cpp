@@ -80,6 +80,20 @@ void CpuScheduler::PromoteCancelledTasks() {
     DispatchTasks();
 }
 
+void CpuScheduler::ReclaimStalledSlots() {
+    const std::scoped_lock lock(mutex_);
+    const auto stall_time = steady_clock::now() - options_.stall_timeout;
+    for (Thread& thread : threads_) {
+        if (thread.running_task != nullptr && thread.running_task->slice_start_time_ <= stall_time &&
+            stalled_task_count_ < options_.slot_count) {
+            thread.running_task = nullptr;
+            ++stalled_task_count_;
+            ++free_slot_count_;
+        }
+    }
+    DispatchTasks();
+}
+
 void CpuScheduler::RunThread(Thread& thread) {
     std::unique_lock lock(mutex_);
     while (true) {
@@ -88,8 +102,8 @@ void CpuScheduler::RunThread(Thread& thread) {
             return;
         }
         ScheduledTask& task = *thread.running_task;
-        lock.unlock();
         task.slice_start_time_ = steady_clock::now();
+        lock.unlock();
         std::exchange(task.function_, nullptr)(task);
         lock.lock();
         ReleaseSlot(task);
@@ -119,6 +133,7 @@ void CpuScheduler::DispatchTasks() {
             ++started_task_count_;
         }
         --free_slot_count_;
+        task->slice_start_time_ = steady_clock::now();
         task->thread_->running_task = task;
         task->thread_->slot_granted.notify_one();
     }
@@ -137,8 +152,11 @@ CpuScheduler::Thread& CpuScheduler::AcquireThread() {
 
 void CpuScheduler::ReleaseSlot(ScheduledTask& task) {
     run_queue_.ChargeService(*task.group_, steady_clock::now() - task.slice_start_time_);
-    task.thread_->running_task = nullptr;
-    ++free_slot_count_;
+    if (std::exchange(task.thread_->running_task, nullptr) != nullptr) {
+        ++free_slot_count_;
+    } else {
+        --stalled_task_count_;
+    }
 }
 
 void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock) {

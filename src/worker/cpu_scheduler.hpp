@@ -56,6 +56,9 @@ public:
                      const std::stop_token& stop_token);
     /// Gives the highest priority to the waiting tasks whose stop token is set, so that they can exit.
     void PromoteCancelledTasks();
+    /// Takes the slot of each task that has not yielded for `stall_timeout`, such as one that sorts a large run. The
+    /// task keeps running until its next yield point. At most `slot_count` tasks run without a slot.
+    void ReclaimStalledSlots();
 
 private:
     friend class ScheduledTask;
@@ -76,6 +79,7 @@ private:
     std::deque<ScheduledTask*> cancelled_tasks_;
     uint32_t free_slot_count_;
     uint32_t started_task_count_ = 0;
+    uint32_t stalled_task_count_ = 0;
     bool is_stopping_ = false;
     std::vector<Thread*> idle_threads_;
     std::list<Thread> threads_;

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <unistd.h>
+#include <duckdb/common/allocator.hpp>
 
 #include <new>
 #include <sstream>
@@ -13,16 +14,31 @@ namespace {
 
 constinit thread_local int64_t thread_heap_bytes = 0;
 
-}  // namespace
-
-int64_t GetThreadHeapBytes() { return thread_heap_bytes; }
-
 uint64_t GetAnonymousResidentBytes() {
     uint64_t virtual_pages = 0;
     uint64_t resident_pages = 0;
     uint64_t file_pages = 0;
     std::istringstream(ReadFile("/proc/self/statm")) >> virtual_pages >> resident_pages >> file_pages;
     return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+int64_t GetThreadHeapBytes() { return thread_heap_bytes; }
+
+void ConfigureMalloc(uint32_t thread_count) {
+    mallopt(M_ARENA_MAX, static_cast<int>(4 * thread_count));
+    mallopt(M_MMAP_THRESHOLD, 4 << 20);
+    mallopt(M_TRIM_THRESHOLD, 8 << 20);
+}
+
+bool TryShrinkResidentMemory(uint64_t limit_bytes) {
+    if (GetAnonymousResidentBytes() <= limit_bytes) {
+        return true;
+    }
+    duckdb::Allocator::FlushAll();
+    malloc_trim(0);
+    return GetAnonymousResidentBytes() <= limit_bytes;
 }
 
 }  // namespace splitplan

@@ -1,4 +1,4 @@
-// Measures the memory that DuckDB's memory limit does not cover, such as the state of median, mode and string_agg.
+// The memory that DuckDB's limit does not cover: the state of aggregates such as median, and allocators' free memory.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,11 @@ namespace splitplan {
 /// A task runs on one thread, so the change during a task is the task's own.
 int64_t GetThreadHeapBytes();
 
-/// Returns the process's resident memory that is not backed by files.
-uint64_t GetAnonymousResidentBytes();
+/// Bounds the free memory that malloc keeps, which otherwise grows with the number of threads, running or not.
+void ConfigureMalloc(uint32_t thread_count);
+
+/// Returns the free memory of malloc and of DuckDB's allocator to the kernel if the anonymous resident memory exceeds
+/// `limit_bytes`. Returns false if it still does afterwards.
+bool TryShrinkResidentMemory(uint64_t limit_bytes);
 
 }  // namespace splitplan

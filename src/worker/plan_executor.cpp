@@ -4,8 +4,9 @@
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/prepared_statement_data.hpp>
-#include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
+
+#include "planner/plan_statement.hpp"
 
 namespace splitplan {
 namespace {
@@ -39,14 +40,18 @@ void CheckResult(const duckdb::BaseQueryResult& result) {
 PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory)
     : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory)) {}
 
-void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks) {
+void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks, SpillMode spill_mode) {
+    has_exhausted_memory_ = false;
     try {
         if (!connection_) {
             connection_ = std::make_unique<duckdb::Connection>(*database_);
         }
+        connection_->context->config.enable_optimizer = true;
+        connection_->context->config.force_external = spill_mode == SpillMode::kEager;
         ApplyPlanSettings(*connection_->context, settings);
         RunTransaction(callbacks);
     } catch (const std::exception& exception) {
+        has_exhausted_memory_ = duckdb::ErrorData(exception).Type() == duckdb::ExceptionType::OUT_OF_MEMORY;
         is_reusable_ = ConvertExecutionError(exception).GetCode() != ErrorCode::kInternal;
         if (connection_) {
             connection_->Interrupt();  // Closing a connection otherwise runs its queued pipelines to completion.
@@ -66,9 +71,7 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.
-    auto plan = callbacks.create_plan(context);
-    plan->ResolveOperatorTypes();
-    const auto pending = context.PendingQuery(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)), false);
+    const auto pending = context.PendingQuery(MakePlanStatement(callbacks.create_plan(context)), false);
     CheckResult(*pending);
     while (!duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask())) {
         callbacks.yield_cpu();

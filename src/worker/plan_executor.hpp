@@ -21,16 +21,24 @@ struct PlanCallbacks {
     std::function<void()> yield_cpu;
 };
 
+enum class SpillMode : uint8_t {
+    kAtLimit,  ///< Faster, but a hash table that doubles just below the memory limit fails the plan.
+    kEager,    ///< Operators use their out-of-core algorithms from the start.
+};
+
 /// One DuckDB instance, with its own memory limit and spill directory. Not thread-safe.
 class PlanExecutor {
 public:
     PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory);
 
     /// Throws Error. All operator state is destroyed before the method returns or throws.
-    void ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks);
+    void ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks,
+                     SpillMode spill_mode = SpillMode::kAtLimit);
     [[nodiscard]] uint64_t GetUsedMemoryBytes() const;
     /// Returns false after an internal error, which can leave the instance in any state.
     [[nodiscard]] bool IsReusable() const { return is_reusable_; }
+    /// After ExecutePlan throws, returns true if the plan reached the memory limit.
+    [[nodiscard]] bool HasExhaustedMemory() const { return has_exhausted_memory_; }
 
 private:
     void RunTransaction(const PlanCallbacks& callbacks);
@@ -38,6 +46,7 @@ private:
     std::unique_ptr<duckdb::DuckDB> database_;
     std::unique_ptr<duckdb::Connection> connection_;
     bool is_reusable_ = true;
+    bool has_exhausted_memory_ = false;
 };
 
 /// Reuses executors, because creating one costs far more than a small task. Thread-safe.

@@ -19,6 +19,7 @@ struct SchedulerOptions {
     uint32_t max_started_task_count = 24;
     uint32_t max_queued_task_count = 200'000;
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
+    std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
     /// A group leaves level n after `first_level_service * level_ratio^n` of service per slot.
     std::chrono::nanoseconds first_level_service = std::chrono::milliseconds(4);
     uint32_t level_ratio = 16;

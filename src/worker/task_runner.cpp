@@ -50,16 +50,28 @@ public:
 
     void ExecuteTask() {
         CheckCancellation();
-        OutputWriter output(stage_.worker.batch_storage, stage_.request, task_);
         executor_ = stage_.worker.executors.AcquireExecutor();
-        executor_->ExecutePlan(stage_.request.settings(),
-                               {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
-                                .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &output),
-                                .yield_cpu = scan_task_.yield_cpu});
-        *result_.mutable_units() = output.FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
+        try {
+            ProduceUnits(SpillMode::kAtLimit);
+        } catch (const Error&) {
+            if (!executor_->HasExhaustedMemory()) {
+                throw;
+            }
+            ProduceUnits(SpillMode::kEager);
+        }
     }
 
 private:
+    void ProduceUnits(SpillMode spill_mode) {
+        OutputWriter output(stage_.worker.batch_storage, stage_.request, task_);
+        executor_->ExecutePlan(stage_.request.settings(),
+                               {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
+                                .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &output),
+                                .yield_cpu = scan_task_.yield_cpu},
+                               spill_mode);
+        *result_.mutable_units() = output.FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
+    }
+
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
         if (stage_.request.stage().has_scan()) {
@@ -108,8 +120,8 @@ private:
         }
         // The heap is counted twice, because a growing array needs room for its own copy.
         const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
-        if (heap_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() / 2 &&
-            GetAnonymousResidentBytes() + heap_bytes > limit_bytes) {
+        if (heap_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() &&
+            !TryShrinkResidentMemory(limit_bytes - std::min(heap_bytes, limit_bytes))) {
             throw Error(ErrorCode::kLimitExceeded,
                         "a task holds byte_count={} that cannot spill (as for mode, quantile or string_agg) and cannot "
                         "grow within the worker's memory_limit_bytes={}; use smaller groups or raise that limit",

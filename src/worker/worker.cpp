@@ -7,6 +7,7 @@
 #include "catalog/membership.hpp"
 #include "rpc/server.hpp"
 #include "worker/compaction/compaction_service.hpp"
+#include "worker/heap_usage.hpp"
 #include "worker/worker_service.hpp"
 
 namespace splitplan {
@@ -14,6 +15,7 @@ namespace {
 
 /// Calls that are still running after this time are cancelled, and coordinators retry them on other workers.
 constexpr std::chrono::seconds kDrainTimeout{5};
+constexpr std::chrono::milliseconds kMonitorInterval{25};
 
 /// Each retained task output that has spilled holds a file descriptor.
 void RaiseOpenFileLimit() {
@@ -30,6 +32,11 @@ void RunWorker(const proto::NodeConfig& config) {
     const auto object_store = CreateS3ObjectStore(config.object_store());
     WorkerResources worker(config, *object_store);
     const proto::WorkerConfig& limits = worker.config.worker();
+    ConfigureMalloc(limits.thread_count());
+    const PeriodicTask monitor("resource monitor", kMonitorInterval, [&] {
+        worker.scheduler.ReclaimStalledSlots();
+        TryShrinkResidentMemory(limits.memory_limit_bytes() / 8 * 7);
+    });
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);
     CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);

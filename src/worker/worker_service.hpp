@@ -15,7 +15,8 @@ public:
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
     grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                 proto::ReleaseQueriesResponse* response) override;
-    grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request, proto::WarmCacheResponse* response) override;
+    grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
+                           proto::WarmCacheResponse* response) override;
 
 private:
     WorkerResources& worker_;

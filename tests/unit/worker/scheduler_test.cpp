@@ -90,6 +90,17 @@ TEST(CpuSchedulerTest, PreemptsRunningTask) {
     scheduler.SubmitTasks("alice", "short", {[&](ScheduledTask&) { EXPECT_TRUE(stop_source.request_stop()); }}, {});
 }
 
+TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
+    std::latch both_running(2);
+    const auto wait_for_other = [&](ScheduledTask&) { both_running.arrive_and_wait(); };
+    {
+        CpuScheduler scheduler({.stall_timeout = 0ms});
+        scheduler.SubmitTasks("alice", "0", TaskFunctions(2, wait_for_other), {});
+        scheduler.ReclaimStalledSlots();
+    }
+    EXPECT_TRUE(both_running.try_wait());
+}
+
 TEST(CpuSchedulerTest, RefusesOverloadAndRunsCancelledTasksFirst) {
     std::latch submitted(1);
     std::stop_source stop_source;

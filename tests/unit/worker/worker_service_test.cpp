@@ -200,6 +200,14 @@ TEST_F(WorkerServiceTest, ReportsFailuresAndKeepsServing) {
     EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(0, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
 }
 
+TEST_F(WorkerServiceTest, StreamsWindowAggregates) {
+    // The query succeeds only if the window operator streams, which DuckDB allows only with enable_optimizer on.
+    const auto request = MakeRequest(0,
+                                     "SELECT (sum(range) OVER (ROWS UNBOUNDED PRECEDING))::UBIGINT FROM "
+                                     "range(1000000000000) WHERE range < 1000000 OR error('read too far') LIMIT 4");
+    EXPECT_THAT(ReadValues(producer_.RunTasks(request).at(0)), testing::ElementsAre(0, 1, 3, 6));
+}
+
 TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
     auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
     endless_request.add_tasks()->set_task_index(1);
