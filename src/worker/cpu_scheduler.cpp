@@ -84,9 +84,9 @@ void CpuScheduler::ReclaimStalledSlots() {
     const std::scoped_lock lock(mutex_);
     const auto stall_time = steady_clock::now() - options_.stall_timeout;
     for (Thread& thread : threads_) {
-        if (thread.running_task != nullptr && thread.running_task->slice_start_time_ <= stall_time &&
-            stalled_task_count_ < options_.slot_count) {
-            thread.running_task = nullptr;
+        if (thread.running_task != nullptr && !thread.is_stalled &&
+            thread.running_task->slice_start_time_ <= stall_time && stalled_task_count_ < options_.slot_count) {
+            thread.is_stalled = true;
             ++stalled_task_count_;
             ++free_slot_count_;
         }
@@ -152,7 +152,8 @@ CpuScheduler::Thread& CpuScheduler::AcquireThread() {
 
 void CpuScheduler::ReleaseSlot(ScheduledTask& task) {
     run_queue_.ChargeService(*task.group_, steady_clock::now() - task.slice_start_time_);
-    if (std::exchange(task.thread_->running_task, nullptr) != nullptr) {
+    task.thread_->running_task = nullptr;
+    if (!std::exchange(task.thread_->is_stalled, false)) {
         ++free_slot_count_;
     } else {
         --stalled_task_count_;

@@ -26,7 +26,8 @@ private:
 
     struct Thread {
         std::condition_variable slot_granted;
-        ScheduledTask* running_task = nullptr;  ///< Set while the thread holds a CPU slot.
+        ScheduledTask* running_task = nullptr;  ///< Set while the thread is allowed to run.
+        bool is_stalled = false;                ///< The thread runs although its slot was reclaimed.
         std::jthread handle;
     };
 
