@@ -6,6 +6,7 @@ Usage: PYTHONPATH=tests python -m fuzzer.runner --first-seed 100 --seed-count 20
 
 import argparse
 import functools
+import json
 import multiprocessing
 import os
 import random
@@ -14,7 +15,7 @@ import tempfile
 import threading
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import duckdb
@@ -99,16 +100,23 @@ class FuzzDatabase:
         return "equal"
 
 
+def generate_cluster_arguments(generator, directory):
+    """Low thresholds make the small tables take the plans of large ones: shuffles and many tasks. 0 is the default."""
+    names = ("max_broadcast_bytes", "max_gather_rows", "max_in_memory_median_rows")
+    settings = {name: generator.choice([0, 1, 2000]) for name in names}
+    settings["row_cost_factor"] = generator.choice([0, 1000, 100_000])
+    settings_path = directory / "settings.json"
+    settings_path.write_text(json.dumps({"coordinator": settings}))
+    return "--workers", generator.randint(1, 5), "--worker-threads", 2, "--settings", settings_path
+
+
 @contextmanager
 def create_fuzz_database(generator):
-    with (
-        tempfile.TemporaryDirectory(prefix="splitplan-fuzz-") as directory,
-        run_cluster(
-            Path(directory) / "cluster", "--workers", generator.randint(1, 5), "--worker-threads", 2
-        ) as cluster,
-        CountingProxy(cluster.endpoint) as proxy,
-    ):
-        yield FuzzDatabase(generator, cluster, proxy, Path(directory))
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitplan-fuzz-")))
+        cluster_arguments = generate_cluster_arguments(generator, directory)
+        cluster = stack.enter_context(run_cluster(directory / "cluster", *cluster_arguments))
+        yield FuzzDatabase(generator, cluster, stack.enter_context(CountingProxy(cluster.endpoint)), directory)
 
 
 def run_seed(seed, query_indexes):
