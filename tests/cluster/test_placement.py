@@ -27,7 +27,8 @@ PLAN_SQL = """
     FROM range(600) r(i)"""
 TAGS_SQL = """
     CREATE TABLE tags(site_id INTEGER, priority ENUM('low', 'high', 'critical'), nickname VARCHAR COLLATE NOCASE,
-                      score DOUBLE, duration INTERVAL, items INTEGER[], point STRUCT(x INTEGER, y VARCHAR), pair INT[2]);
+                      score DOUBLE, duration INTERVAL, items INTEGER[], point STRUCT(x INTEGER, y VARCHAR),
+                      pair INTEGER[2]);
     INSERT INTO tags
     SELECT i * 3, ['low', 'high', 'critical', NULL][i % 4 + 1], ['a', 'B', 'A', 'b', 'C'][i % 5 + 1],
            ['0', '-0', 'nan', '1.5', NULL][i % 5 + 1], ['1 month', '30 days', '1 day'][i % 3 + 1],
@@ -190,6 +191,7 @@ LARGE_INPUT_SQL = """
     SELECT nullif(hash(i) % 500 * 5, 10)::INTEGER AS site_id, (hash(i, 3) % 1000000)::INTEGER AS sparse_id,
            'label-' || nullif(hash(i, 4) % 20, 3) AS label, (hash(i, 5) % 100)::INTEGER AS quota
     FROM range(200000) r(i)"""
+EARLY_EVENTS = "(FROM wh.events WHERE amount < 3)"
 JOIN = "wh.events e {} JOIN large l USING (site_id)"
 
 
@@ -199,9 +201,22 @@ JOIN = "wh.events e {} JOIN large l USING (site_id)"
         ("distinct_keys", "SELECT count(*) FROM wh.events WHERE site_id IN (SELECT site_id FROM large)"),
         ("distinct_keys", "SELECT site_id NOT IN (SELECT site_id FROM large), count(*) FROM wh.events GROUP BY 1"),
         ("distinct_keys", f"SELECT count(*) FROM {JOIN.format('ANTI')}"),
-        ("reverse_reduction", "SELECT s.name, l.label FROM wh.sites s JOIN large l ON s.site_id = l.sparse_id"),
-        ("reverse_reduction", "SELECT name, label FROM wh.sites LEFT JOIN large ON name = 'site-' || sparse_id"),
-        ("relation", "SELECT count(name), count(label) FROM wh.sites s FULL JOIN large ON s.site_id = sparse_id"),
+        (
+            "local_join",
+            "SELECT count(parent_id), count(label) FROM wh.sites s FULL JOIN large ON s.site_id = sparse_id",
+        ),
+        ("local_join", "SELECT label, sum(quota * parent_id) FROM wh.sites JOIN large USING (site_id) GROUP BY 1"),
+        (
+            "local_join",
+            """SELECT priority, count(*) FROM large l LEFT JOIN tags USING (site_id)
+               WHERE EXISTS (FROM wh.sites s WHERE s.site_id = l.site_id AND parent_id + quota > 50) GROUP BY 1""",
+        ),
+        ("reverse_reduction", f"SELECT code, label FROM {EARLY_EVENTS} JOIN large ON event_id = sparse_id"),
+        (
+            "reverse_reduction",
+            f"SELECT max(code), min(label) FROM {EARLY_EVENTS} LEFT JOIN large ON hex(event_id) = hex(sparse_id)",
+        ),
+        ("relation", f"SELECT max(code), count(label) FROM {EARLY_EVENTS} FULL JOIN large ON event_id = sparse_id"),
         ("eager_aggregation", f"SELECT label, kind, count(*), avg(amount) FROM {JOIN.format('')} GROUP BY ALL"),
         (
             "eager_aggregation",

@@ -134,9 +134,17 @@ WITH c AS NOT MATERIALIZED (SELECT site_id, parent_id FROM wh.sites) SELECT coun
 WITH RECURSIVE up(site_id, depth) AS (
     SELECT site_id, 0 FROM tags UNION ALL SELECT s.parent_id, depth + 1 FROM up JOIN wh.sites s USING (site_id) WHERE s.site_id > 0)
 SELECT depth, count(*) FROM up GROUP BY 1;
--- union
+-- union private
 SELECT kind FROM wh.events UNION SELECT label FROM plan;
--- except
+-- union_all ordered private
+SELECT name FROM wh.sites UNION ALL SELECT note FROM plan UNION ALL SELECT max(code) FROM wh.events ORDER BY 1;
+-- union_of_two_remote_children
+SELECT code[:2] FROM wh.events UNION ALL SELECT label FROM plan UNION SELECT code[3:4] FROM wh.events;
+-- union_under_aggregate
+SELECT max(code) FROM (SELECT code FROM wh.events UNION ALL SELECT note FROM plan);
+-- equal_upload_bytes_with_different_types
+SELECT count(*) FROM wh.events WHERE site_id IN (SELECT -1) OR (site_id::UINTEGER | 4294967280::UINTEGER) IN (SELECT 4294967295::UINTEGER);
+-- except private
 SELECT site_id FROM plan EXCEPT SELECT site_id FROM wh.events WHERE amount > 90;
 -- pivot
 PIVOT (SELECT p.label, e.kind, e.amount FROM wh.events e JOIN plan p USING (site_id)) ON kind USING sum(amount);

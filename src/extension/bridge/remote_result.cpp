@@ -4,9 +4,8 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/settings.hpp"
-#include "planner/plan_builder.hpp"
+#include "planner/placement/input_reduction.hpp"
 #include "planner/plan_codec.hpp"
-#include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
@@ -14,11 +13,9 @@ namespace {
 RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
                          const std::vector<SharedUpload>& uploads) {
     std::vector<SharedUpload> used_uploads;
-    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
-            used_uploads.push_back(uploads.at(input->input_id));
-        }
-    });
+    for (const uint32_t input_id : ListInputIds(plan)) {
+        used_uploads.push_back(uploads.at(input_id));
+    }
     plan.ResolveOperatorTypes();
     auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);
     proto::StartQuery start;

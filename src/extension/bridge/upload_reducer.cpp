@@ -46,37 +46,42 @@ public:
         : context_(context), fragment_(fragment), runner_(runner), uploads_(uploads), input_id_(input_id) {}
 
     SharedRows ReduceUpload() {
-        if (IsLarge(input_id_)) {
+        if (IsLarge()) {
             RemoveDuplicates();
         }
-        if (IsLarge(input_id_)) {
+        auto result = IsLarge() ? ExecuteLocally() : nullptr;
+        if (!result && IsLarge()) {
             RemoveUnmatchedRows();
         }
-        return IsLarge(input_id_) ? AggregateEagerly() : nullptr;
+        return !result && IsLarge() ? AggregateEagerly() : result;
     }
 
 private:
     [[nodiscard]] uint64_t GetUploadBytes() const { return uploads_[input_id_]->description.byte_count(); }
 
     /// An upload that the cluster already has costs nothing.
-    [[nodiscard]] bool IsLarge(uint32_t input_id) const {
-        const auto& description = uploads_[input_id]->description;
+    [[nodiscard]] bool IsLarge() const {
+        const auto& description = uploads_[input_id_]->description;
         return description.byte_count() > GetLargeUploadBytes(context_) &&
                !RemoteCatalog::Get(context_, fragment_.catalog_name).GetSession()->WasUploaded(description.digest());
     }
 
-    SharedRows DecodeRows() {
-        duckdb::vector<duckdb::LogicalType> types;
-        for (const auto& column : fragment_.uploads[input_id_]) {
-            types.push_back(column.GetRemoteType());
-        }
-        return DecodeUpload(context_, *uploads_[input_id_], types);
+    SharedRows RunLocalPlan(OperatorPointer plan, SharedRows downloaded_rows = nullptr) {
+        local_rows_[kDownloadedInputId] = std::move(downloaded_rows);
+        VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+            const auto* input = dynamic_cast<LogicalInput*>(&node);
+            if (input != nullptr && !local_rows_.contains(input->input_id)) {
+                local_rows_[input->input_id] = DecodeUpload(context_, *uploads_[input->input_id], input->column_types);
+            }
+        });
+        return runner_.RunLocalPlan(std::move(plan), local_rows_);
     }
 
     void ReplaceUploadIfSmaller(const duckdb::ColumnDataCollection& rows, const std::string& rewrite_name) {
         auto upload = EncodeRows(context_, input_id_, rows);
         if (upload->description.byte_count() < GetUploadBytes()) {
             uploads_[input_id_] = std::move(upload);
+            local_rows_.erase(input_id_);
             runner_.RecordUploadRewrite(rewrite_name);
         }
     }
@@ -112,30 +117,42 @@ private:
 
     void RemoveDuplicates() {
         if (auto plan = PlanDeduplication(context_, *fragment_.plan, input_id_)) {
-            ReplaceUploadIfSmaller(*runner_.RunLocalPlan(std::move(plan), {{input_id_, DecodeRows()}}),
-                                   "distinct_keys");
+            ReplaceUploadIfSmaller(*RunLocalPlan(std::move(plan)), "distinct_keys");
         }
     }
 
-    void RemoveUnmatchedRows() {
-        auto plans = PlanReverseReduction(context_, *fragment_.plan, input_id_);
-        const auto row_width = plans ? GetRowWidth(*plans->remote_keys) : std::nullopt;
-        if (!plans || !row_width) {
-            return;
+    /// Returns nullptr unless the result of `plan` is measured to be a small fraction of the upload.
+    SharedRows DownloadIfSmall(duckdb::LogicalOperator& plan) {
+        const auto row_width = GetRowWidth(plan);
+        if (!row_width) {
+            return nullptr;
         }
-        // The limit ends the measurement early if the remote side is too large.
+        // The limit ends the measurement early if the result is too large.
         const uint64_t max_bytes = GetUploadBytes() / kRequiredReduction;
         auto limit = duckdb::make_uniq<duckdb::LogicalLimit>(
             duckdb::BoundLimitNode::ConstantValue(static_cast<int64_t>(max_bytes / *row_width) + 1),
             duckdb::BoundLimitNode());
-        limit->AddChild(CopyPlan(context_, *plans->remote_keys));
-        if (MeasureResult(std::move(limit), *row_width, MakeConstant(1), uploads_).byte_count >= max_bytes) {
-            return;
+        limit->AddChild(CopyPlan(context_, plan));
+        const auto size = MeasureResult(std::move(limit), *row_width, MakeConstant(1), uploads_);
+        return size.byte_count < max_bytes ? runner_.RunRemotePlan(plan, uploads_) : nullptr;
+    }
+
+    SharedRows ExecuteLocally() {
+        auto plans = PlanLocalExecution(context_, *fragment_.plan, input_id_);
+        const auto remote_rows = plans ? DownloadIfSmall(*plans->remote_rows) : nullptr;
+        if (!plans || !remote_rows) {
+            return nullptr;
         }
-        const auto keys = runner_.RunRemotePlan(*plans->remote_keys, uploads_);
-        const auto rows = runner_.RunLocalPlan(std::move(plans->matching_rows),
-                                               {{input_id_, DecodeRows()}, {kDownloadedInputId, keys}});
-        ReplaceUploadIfSmaller(*rows, "reverse_reduction");
+        runner_.RecordUploadRewrite("local_join");
+        return RunLocalPlan(std::move(plans->result), remote_rows);
+    }
+
+    void RemoveUnmatchedRows() {
+        auto plans = PlanReverseReduction(context_, *fragment_.plan, input_id_);
+        const auto keys = plans ? DownloadIfSmall(*plans->remote_keys) : nullptr;
+        if (plans && keys) {
+            ReplaceUploadIfSmaller(*RunLocalPlan(std::move(plans->matching_rows), keys), "reverse_reduction");
+        }
     }
 
     SharedRows AggregateEagerly() {
@@ -144,10 +161,9 @@ private:
         if (!plans || !row_width) {
             return nullptr;
         }
-        const auto rows = DecodeRows();
+
         auto uploads = uploads_;
-        uploads[input_id_] = EncodeRows(context_, input_id_,
-                                        *runner_.RunLocalPlan(std::move(plans->distinct_keys), {{input_id_, rows}}));
+        uploads[input_id_] = EncodeRows(context_, input_id_, *RunLocalPlan(std::move(plans->distinct_keys)));
         // If the measurement rejects the rewrite, the keys were uploaded in vain.
         const uint64_t key_bytes = uploads[input_id_]->description.byte_count();
         if (key_bytes + std::max(key_bytes, GetLargeUploadBytes(context_)) >= GetUploadBytes()) {
@@ -163,8 +179,7 @@ private:
             return nullptr;
         }
         runner_.RecordUploadRewrite("eager_aggregation");
-        return runner_.RunLocalPlan(std::move(plans->result),
-                                    {{input_id_, rows}, {kDownloadedInputId, runner_.RunRemotePlan(partial, uploads)}});
+        return RunLocalPlan(std::move(plans->result), runner_.RunRemotePlan(partial, uploads));
     }
 
     duckdb::ClientContext& context_;
@@ -172,6 +187,7 @@ private:
     FragmentRunner& runner_;
     std::vector<SharedUpload>& uploads_;
     uint32_t input_id_;
+    std::map<uint32_t, SharedRows> local_rows_;  ///< The inputs of local plans, by input_id.
 };
 
 }  // namespace

@@ -4,6 +4,44 @@
 #include "planner/placement/input_join.hpp"
 
 namespace splitplan {
+namespace {
+
+bool ContainsScan(const OperatorPointer& plan) {
+    return ContainsOperator(*plan, [](auto& node) { return dynamic_cast<LogicalRemoteScan*>(&node) != nullptr; });
+}
+
+bool ReadsOuterRows(const duckdb::LogicalOperator& node) {
+    return node.type == duckdb::LogicalOperatorType::LOGICAL_DELIM_GET ||
+           node.type == duckdb::LogicalOperatorType::LOGICAL_CTE_REF;
+}
+
+}  // namespace
+
+std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan) {
+    std::set<uint32_t> input_ids;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            input_ids.insert(input->input_id);
+        }
+    });
+    return input_ids;
+}
+
+std::optional<LocalExecution> PlanLocalExecution(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
+                                                 uint32_t input_id) {
+    LocalExecution plans{.result = CopyPlan(context, plan)};
+    auto* subtree = &plans.result;
+    while (ListInputIds(**subtree).contains(input_id) || ContainsOperator(**subtree, ReadsOuterRows)) {
+        auto& children = (*subtree)->children;
+        if (std::ranges::count_if(children, ContainsScan) != 1) {
+            return std::nullopt;
+        }
+        subtree = &*std::ranges::find_if(children, ContainsScan);
+    }
+    OperatorPointer downloaded_rows = MakeInputForSubtree(**subtree, kDownloadedInputId);
+    plans.remote_rows = std::exchange(*subtree, std::move(downloaded_rows));
+    return plans;
+}
 
 OperatorPointer PlanDeduplication(duckdb::ClientContext& context, duckdb::LogicalOperator& plan, uint32_t input_id) {
     using enum duckdb::JoinType;

@@ -1,5 +1,7 @@
-// Plans that remove the rows of a large local input that cannot affect a remote plan's result.
+// Plans that avoid uploading some or all of the rows of a large local input.
 #pragma once
+
+#include <set>
 
 #include "planner/plan_builder.hpp"
 
@@ -8,9 +10,22 @@ namespace splitplan {
 /// In the local plan of a rewrite, the input that holds the result of its remote plan.
 inline constexpr uint32_t kDownloadedInputId = UINT32_MAX;
 
+std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan);
+
 /// If `plan` only tests the input `input_id` for matches, returns a local plan that yields its distinct rows. Otherwise
 /// returns nullptr.
 OperatorPointer PlanDeduplication(duckdb::ClientContext& context, duckdb::LogicalOperator& plan, uint32_t input_id);
+
+struct LocalExecution {
+    /// Remote: the largest subtree that has every remote scan but not the input.
+    OperatorPointer remote_rows;
+    /// Local: the rest of the plan.
+    OperatorPointer result;
+};
+
+/// Returns nullopt if no self-contained subtree of `plan` has every remote scan but not the input `input_id`.
+std::optional<LocalExecution> PlanLocalExecution(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
+                                                 uint32_t input_id);
 
 struct ReverseReduction {
     /// Remote: the join keys of the remote side, with duplicates.

@@ -197,9 +197,11 @@ private:
                 sources_[input->bindings[index]] = {.input_id = input->input_id, .column_index = index};
             }
         }
+        const bool is_join = node.type == duckdb::LogicalOperatorType::LOGICAL_EXCEPT ||
+                             node.type == duckdb::LogicalOperatorType::LOGICAL_INTERSECT;
         for (auto& child : node.children) {
             for (const auto& binding : child->GetColumnBindings()) {
-                ExposeColumn(binding, kComputed);
+                ExposeColumn(binding, is_join ? kJoinKey : kComputed);
             }
         }
     }

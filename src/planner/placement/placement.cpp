@@ -2,8 +2,11 @@
 
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
+#include <algorithm>
 #include <ranges>
 
 #include "planner/lateral_functions.hpp"
@@ -20,7 +23,26 @@
 namespace splitplan {
 namespace {
 
-using Plan = duckdb::unique_ptr<duckdb::LogicalOperator>;
+using Plan = OperatorPointer;
+using enum duckdb::LogicalOperatorType;
+
+Plan MakeDistinctRows(Plan child) {
+    auto distinct =
+        duckdb::make_uniq<duckdb::LogicalDistinct>(MakeOutputReferences(*child), duckdb::DistinctType::DISTINCT);
+    distinct->AddChild(std::move(child));
+    return distinct;
+}
+
+/// Returns true if `node` is a sort or a projection that outputs every row and column of its child.
+bool KeepsAllValues(duckdb::LogicalOperator& node) {
+    if (node.type != LOGICAL_PROJECTION) {
+        return node.type == LOGICAL_ORDER_BY && !node.HasProjectionMap();
+    }
+    return std::ranges::all_of(node.children[0]->GetColumnBindings(), [&](auto binding) {
+        return std::ranges::any_of(node.expressions,
+                                   [&](const auto& output) { return GetReferencedBinding(*output) == binding; });
+    });
+}
 
 /// DuckDB rewrites an IN list into a mark join whose result has the same binding as the list. Gives the list its own.
 void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
@@ -43,14 +65,17 @@ public:
     PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const BridgeFactory& make_bridge)
         : binder_(binder), sites_(binder.context, plan), names_(plan), make_bridge_(make_bridge) {}
 
-    /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root.
-    void CutSubtree(Plan& plan, duckdb::LogicalOperator* consumer) {
-        if (sites_.GetSite(*plan).empty()) {
-            for (auto& child : plan->children) {
-                CutSubtree(child, plan.get());
-            }
-        } else {
-            plan = MakeBridge(std::move(plan), DescribeConsumer(consumer));
+    /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root. `is_deduplicated`
+    /// is true if a local UNION removes duplicate rows, which then need not be downloaded.
+    void CutSubtree(Plan& plan, duckdb::LogicalOperator* consumer, bool is_deduplicated = false) {
+        if (!sites_.GetSite(*plan).empty() && (is_deduplicated || !AppendsLocalRows(*plan))) {
+            plan = MakeBridge(std::move(plan), consumer, is_deduplicated);
+            return;
+        }
+        const bool deduplicates_children =
+            plan->type == LOGICAL_UNION && (is_deduplicated || !plan->Cast<duckdb::LogicalSetOperation>().setop_all);
+        for (auto& child : plan->children) {
+            CutSubtree(child, plan.get(), deduplicates_children);
         }
     }
 
@@ -61,14 +86,30 @@ private:
         std::vector<Plan> local_ctes;  ///< Outermost first, without their bodies.
     };
 
+    /// Returns true if the output of `node` is that of a UNION with a local child. Running it on the client uploads
+    /// less and
+    /// downloads no more.
+    bool AppendsLocalRows(duckdb::LogicalOperator& node) const {
+        if (KeepsAllValues(node) || sites_.IsLocalCte(node)) {
+            return AppendsLocalRows(*node.children.back());
+        }
+        if (node.type != LOGICAL_UNION) {
+            return false;
+        }
+        const auto is_local = [&](const auto& child) { return sites_.GetSite(*child).empty(); };
+        // Two remote children of a deduplicating UNION could each download the same rows.
+        return std::ranges::any_of(node.children, is_local) ||
+               (node.Cast<duckdb::LogicalSetOperation>().setop_all &&
+                std::ranges::any_of(node.children, [&](const auto& child) { return AppendsLocalRows(*child); }));
+    }
+
     std::string DescribeConsumer(duckdb::LogicalOperator* consumer) const {
-        using enum duckdb::LogicalOperatorType;
         if (consumer == nullptr || consumer->type == LOGICAL_EXPLAIN || consumer->type == LOGICAL_PREPARE ||
             consumer->type == LOGICAL_EXECUTE) {
             return "";
         }
         return FindLocalReason(binder_.context, *consumer)
-            .value_or(consumer->GetName() + " shares its rows with a client-only function or another warehouse");
+            .value_or(consumer->GetName() + " also reads rows that stay on the client");
     }
 
     template <typename Column>
@@ -80,13 +121,13 @@ private:
         return columns;
     }
 
-    Plan MakeBridge(Plan plan, std::string local_reason) {
+    Plan MakeBridge(Plan plan, duckdb::LogicalOperator* consumer, bool is_deduplicated) {
         FragmentParts parts;
         parts.fragment.catalog_name = sites_.GetSite(*plan);
-        parts.fragment.local_reason = std::move(local_reason);
+        parts.fragment.local_reason = DescribeConsumer(consumer);
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
-        parts.fragment.plan = std::move(plan);
+        parts.fragment.plan = is_deduplicated ? MakeDistinctRows(std::move(plan)) : std::move(plan);
         ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs);
         AssignOpaqueIds(binder_.context, parts.fragment);
 
