@@ -1,5 +1,9 @@
 #include "base/logging.hpp"
 
+#include <absl/base/no_destructor.h>
+#include <absl/log/globals.h>
+#include <absl/log/initialize.h>
+#include <absl/log/log_sink_registry.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -31,12 +35,28 @@ public:
     [[nodiscard]] std::unique_ptr<formatter> clone() const override { return std::make_unique<JsonFormatter>(); }
 };
 
+/// Forwards gRPC's log. It owns the logger because gRPC's threads can log during static destruction.
+class AbseilLogSink final : public absl::LogSink {
+public:
+    void Send(const absl::LogEntry& entry) override {
+        const bool is_informational = entry.log_severity() == absl::LogSeverity::kInfo;
+        logger_->log(is_informational ? spdlog::level::debug : spdlog::level::warn, "{}", entry.text_message());
+    }
+
+private:
+    std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
+};
+
 }  // namespace
 
 void ConfigureServerLogging(const std::string& node_name) {
     spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
     spdlog::set_formatter(std::make_unique<JsonFormatter>());
     spdlog::cfg::load_env_levels();
+    absl::InitializeLog();
+    absl::SetStderrThreshold(absl::LogSeverity::kFatal);
+    static absl::NoDestructor<AbseilLogSink> sink;
+    absl::AddLogSink(sink.get());
 }
 
 }  // namespace splitplan

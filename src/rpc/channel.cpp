@@ -1,5 +1,6 @@
 #include "rpc/channel.hpp"
 
+#include <absl/log/globals.h>
 #include <absl/strings/str_split.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/support/client_interceptor.h>
@@ -22,7 +23,7 @@ using Header = std::pair<std::string, std::string>;
 
 constexpr KeepalivePolicy kNodeKeepalive{.interval = 2s, .timeout = 5s};
 /// A client's ping can queue behind an upload on a slow link.
-constexpr KeepalivePolicy kClientKeepalive{.interval = 3s, .timeout = 8s};
+constexpr KeepalivePolicy kClientKeepalive{.interval = 3s, .timeout = 10s};
 constexpr auto kInitialBackoff = 20ms;
 constexpr auto kMaxBackoff = 500ms;
 constexpr auto kFailoverTimeout = 30s;
@@ -108,6 +109,8 @@ std::shared_ptr<grpc::ChannelCredentials> CreateClientCredentials(const Address&
 }  // namespace
 
 ClusterConnection::ClusterConnection(const ClientOptions& options) {
+    // gRPC would print each failed handshake to the user's terminal; the call's error reports it.
+    absl::SetMinLogLevel(absl::LogSeverityAtLeast::kError);
     const std::vector<std::string> addresses = absl::StrSplit(
         GetOptionOrVariable(options.endpoints, "SPLITPLAN_ENDPOINT"), absl::ByAnyChar(", "), absl::SkipEmpty());
     if (addresses.empty()) {

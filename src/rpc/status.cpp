@@ -29,7 +29,7 @@ grpc::Status CreateStatus(const Error& error) {
 
 /// gRPC reports these failures as UNAVAILABLE.
 bool IsCertificateFailure(std::string_view message) {
-    return absl::StrContains(message, "CERTIFICATE_VERIFY_FAILED") ||
+    return absl::StrContains(message, "certificate verify failed") ||
            absl::StrContains(message, "is not in peer certificate");
 }
 

@@ -17,6 +17,8 @@ from harness.metrics import fetch_metrics
 STORAGE_ROLES = ["catalog", "object_store"]
 COMPUTE_ROLES = ["coordinator", "worker"]
 ROW_COUNT = 100_000
+ETCD_PEER_PORT = 7432
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
 def load_numbers(host):
@@ -35,7 +37,7 @@ def kill_host(host):
         host.kill_process(process["name"])
 
 
-def is_http2_served(host, port, client_certificate_path):
+def is_request_answered(host, port, client_certificate_path):
     context = ssl.create_default_context(cafile=host.ca_path)
     context.set_alpn_protocols(["h2"])
     if client_certificate_path:
@@ -43,7 +45,7 @@ def is_http2_served(host, port, client_certificate_path):
     with socket.create_connection((host.name, port), timeout=30) as connection:
         try:
             with context.wrap_socket(connection, server_hostname=host.name) as stream:
-                stream.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0")
+                stream.sendall(b"GET /version HTTP/1.0\r\n\r\n" if port == ETCD_PEER_PORT else HTTP2_PREFACE)
                 return stream.recv(1) != b""
         except (ssl.SSLError, ConnectionError):
             return False
@@ -81,14 +83,14 @@ def test_external_object_store(external_store_host):
 
 @pytest.mark.parametrize(
     ("host_index", "port"),
-    [(3, 7411), (3, 7421), (0, 7430), (0, 7431), (0, 7432)],
+    [(3, 7411), (3, 7421), (0, 7430), (0, 7431), (0, ETCD_PEER_PORT)],
     ids=["coordinator_internal", "worker", "etcd_client", "catalog_supervisor", "etcd_peer"],
 )
 def test_internal_port_requires_cluster_certificate(deployment, external_store_host, host_index, port):
     host = deployment.hosts[host_index]
-    assert is_http2_served(host, port, deployment.hosts[4].data_directory / "host.pem")
-    assert not is_http2_served(host, port, None)
-    assert not is_http2_served(host, port, external_store_host.data_directory / "host.pem")
+    assert is_request_answered(host, port, deployment.hosts[4].data_directory / "host.pem")
+    assert not is_request_answered(host, port, None)
+    assert not is_request_answered(host, port, external_store_host.data_directory / "host.pem")
 
 
 @pytest.mark.parametrize("has_token", [False, True])
@@ -177,7 +179,7 @@ def test_storage_host_returns_with_an_empty_disk(deployment):
     host = deployment.hosts[0]
     kill_host(host)
     shutil.rmtree(host.data_directory)
-    host.load_query("during_outage", "SELECT 42 AS n", "--create")
+    deployment.hosts[3].load_query("during_outage", "SELECT 42 AS n", "--create")
     host.start_processes()
     kill_host(deployment.hosts[1])
     with host.connect_client() as client:

@@ -5,6 +5,7 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import psutil
 import pytest
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "proto/catalog_member.grpc.pb.h"
 #include "rpc/address.hpp"
 #include "rpc/authentication.hpp"
@@ -88,6 +90,23 @@ TEST_F(RpcTest, PlaintextIsRefusedOffLoopback) {
     EXPECT_THAT([&] { StartClientServer(address, security, {}); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
     EXPECT_THAT([&] { StartInternalServer(address, security, {}); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
     EXPECT_THAT([&] { ChannelPool(security).GetChannel(address); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
+}
+
+TEST(KeepaliveTest, CallFailsBeforeItsDeadlineWhenPeerStopsResponding) {
+    const ReservedPort port;
+    ASSERT_EQ(listen(port.GetDescriptor(), 1), 0);
+    auto connection = std::async(std::launch::async, [&] {
+        constexpr std::array<char, 9> kEmptySettingsFrame{0, 0, 0, 4};
+        const int descriptor = accept4(port.GetDescriptor(), nullptr, nullptr, SOCK_CLOEXEC);
+        send(descriptor, kEmptySettingsFrame.data(), kEmptySettingsFrame.size(), 0);
+        return descriptor;
+    });
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + std::chrono::seconds(50));
+    proto::CatalogMemberState response;
+    proto::CatalogMemberService::Stub stub(ChannelPool({}).GetChannel(port.GetAddress()));
+    EXPECT_EQ(stub.GetMemberState(&context, {}, &response).error_code(), grpc::StatusCode::UNAVAILABLE);
+    close(connection.get());
 }
 
 TEST(AddressTest, ClassifiesLoopbackHosts) {
