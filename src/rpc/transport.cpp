@@ -1,8 +1,17 @@
 #include "rpc/transport.hpp"
 
+#include <openssl/crypto.h>
+
 #include "rpc/channel.hpp"
 
 namespace splitplan {
+namespace {
+
+/// gRPC's threads can still be closing TLS connections when the process exits, so OpenSSL must not free its global
+/// state then. This has an effect only before the first use of OpenSSL.
+[[gnu::constructor]] void DisableOpenSslExitHandler() { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+
+}  // namespace
 
 std::map<std::string, int> GetTransportArguments(const KeepalivePolicy& keepalive) {
     return {

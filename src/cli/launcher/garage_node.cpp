@@ -76,8 +76,12 @@ void GarageNode::InitializeServer() const {
     }
     if (node_.name() == stores_.front().name()) {
         UpdateLayout();
-        CreateKeyAndBucket();
+        if (!HasAnyNodeBucket()) {
+            CreateKeyAndBucket();
+        }
     }
+    // Garage does not sync its layout. The file exists once the node has received one.
+    File(directory_ / "metadata" / "cluster_layout", O_RDONLY).Sync();
 }
 
 /// Returns the Ed25519 seed followed by the public key.
@@ -150,23 +154,33 @@ void GarageNode::UpdateLayout() const {
     CallAdminApi(node_, "ApplyClusterLayout", {{"version", version + 1}});
 }
 
+/// Each node lists only its own replica, which is empty on a new disk. A second bucket would take over the name of the
+/// first, so this returns false only if every node answers.
+bool GarageNode::HasAnyNodeBucket() const {
+    std::exception_ptr failure;
+    for (const auto& store : stores_) {
+        try {
+            if (!CallAdminApi(store, "ListBuckets", nullptr).empty()) {
+                return true;
+            }
+        } catch (const Error&) {
+            failure = std::current_exception();
+        }
+    }
+    if (failure) {
+        std::rethrow_exception(failure);
+    }
+    return false;
+}
+
 void GarageNode::CreateKeyAndBucket() const {
     const auto config = GetHostSettings(topology_, node_.host()).object_store();
-    const auto marker_path = directory_ / "initialized";
-    if (std::filesystem::exists(marker_path)) {
-        return;
-    }
-    // A node lists its own replica, which is empty on a new disk, so another node is asked.
-    if (stores_.size() > 1 && !CallAdminApi(stores_.back(), "ListBuckets", nullptr).empty()) {
-        return;
-    }
     if (!ContainsId(CallAdminApi(node_, "ListKeys", nullptr), config.access_key_id())) {
         CallAdminApi(node_, "ImportKey",
                      {{"accessKeyId", config.access_key_id()}, {"secretAccessKey", config.secret_access_key()}});
     }
     RunProcess(CreateCommand({"key", "allow", "--create-bucket", config.access_key_id()}), "");
     CreateS3Bucket(config);
-    WriteFileAtomically(marker_path, "");
 }
 
 }  // namespace splitplan

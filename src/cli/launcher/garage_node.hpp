@@ -34,6 +34,7 @@ private:
     nlohmann::json CallAdminApi(const proto::Node& node, const std::string& method,
                                 const nlohmann::json& request) const;
     void UpdateLayout() const;
+    [[nodiscard]] bool HasAnyNodeBucket() const;
     void CreateKeyAndBucket() const;
 
     const proto::Topology& topology_;

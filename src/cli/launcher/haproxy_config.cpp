@@ -12,7 +12,6 @@ namespace {
 constexpr std::string_view kDefaults = R"(defaults
     mode tcp
     option tcpka
-    log stderr format iso daemon notice
     timeout connect 2s
     timeout check 3s
     timeout client 24h

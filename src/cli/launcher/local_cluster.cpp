@@ -116,8 +116,9 @@ std::string StartLocalCluster(const LocalClusterOptions& options) {
     const bool was_running = processes.IsAnyNodeRunning();
     try {
         LaunchHost(topology, processes, {.host = kHost, .inherited_descriptors = ports.GetDescriptors()});
-    } catch (const std::exception&) {
-        if (!was_running) {
+    } catch (const Error& error) {
+        // After a timeout the processes keep running, because `catalog restore` needs them.
+        if (!was_running && !error.IsRetryable()) {
             processes.StopAllNodes();
         }
         throw;
