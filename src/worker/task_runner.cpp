@@ -123,7 +123,7 @@ private:
         if (heap_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() &&
             !TryShrinkResidentMemory(limit_bytes - std::min(heap_bytes, limit_bytes))) {
             throw Error(ErrorCode::kLimitExceeded,
-                        "a task holds byte_count={} that cannot spill (as for mode, quantile or string_agg) and cannot "
+                        "a task holds byte_count={} that cannot spill (as for mode, quantile or windows) and cannot "
                         "grow within the worker's memory_limit_bytes={}; use smaller groups or raise that limit",
                         heap_bytes, limit_bytes);
         }
