@@ -81,6 +81,24 @@ def test_warm_query_takes_one_round_trip_and_omits_its_upload(table, client, tmp
     assert [entry["bytes_uploaded"] < 4096 for entry in statistics] == [False, True, True]
 
 
+def test_encoded_input_is_reused_only_while_it_is_valid(table, client, tmp_path):
+    def fetch_values(expression):
+        sql = f"""SELECT value FROM wh.{table}
+                  JOIN (SELECT id, {expression} AS value FROM '{tmp_path}/labels.csv') USING (id)"""
+        return {client.execute(sql).fetchall()[0][0] for _ in range(4)}
+
+    for label in ("a", "b"):
+        (tmp_path / "labels.csv").write_text(f"id,label,other\n1,{label},x\n")
+        assert [fetch_values(column) for column in ("label", "other")] == [{label}, {"x"}]
+    for time_zone, hour in (("UTC", 0), ("Asia/Tokyo", 9)):
+        client.execute(f"SET TimeZone = '{time_zone}'")
+        assert fetch_values("hour(to_timestamp(id))") == {hour}
+    counter = iter(range(100))
+    client.create_function("next_number", lambda _: next(counter), ["BIGINT"], "BIGINT")
+    for expression in ("next_number(id)", "random()", "list_transform([id], x -> x + random())[1]"):
+        assert len(fetch_values(expression)) == 4
+
+
 def test_transaction_reads_one_snapshot(cluster, table, client):
     client.execute("BEGIN")
     assert count_rows(client, table) == 100

@@ -85,9 +85,10 @@ def test_query_equals_plain_duckdb(hybrid, reference, flags, sql):
         hybrid.execute("SET splitplan_upload_policy = 'keys_only'")
         uploads = [operator["extra_info"] for operator in list_operators(hybrid, sql) if "UPLOAD" in operator["name"]]
         assert not re.search(r"(label|note) \((value|join key)\)", str(uploads))
-    result = fetch_result(hybrid, sql)
+    result = fetch_result(reference, sql)
     assert result.rows
-    assert_results_equal(result, fetch_result(reference, sql), is_ordered="ordered" in flags)
+    for _ in range(2):  # The second run reuses the encoded inputs.
+        assert_results_equal(fetch_result(hybrid, sql), result, is_ordered="ordered" in flags)
     if "intermediate" not in flags:
         assert get_last_query(hybrid)["bytes_downloaded"] <= compute_download_bound(result)
 

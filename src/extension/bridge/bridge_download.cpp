@@ -6,6 +6,7 @@
 #include "extension/bridge/bridge_upload.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/fragment_reader.hpp"
+#include "extension/bridge/input_cache.hpp"
 #include "extension/bridge/upload_policy.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 
@@ -50,8 +51,7 @@ public:
         CheckUploadPolicy(current.GetClientContext(), *fragment_);
         meta_pipeline.GetState().SetPipelineSource(current, *this);
         for (PhysicalOperator& upload : children) {
-            upload.sink_state.reset();
-            meta_pipeline.CreateChildMetaPipeline(current, upload).Build(upload.children[0]);
+            upload.Cast<PhysicalBridgeUpload>().BuildInputPipeline(current, meta_pipeline);
         }
     }
 
@@ -79,11 +79,11 @@ private:
         if (shares_pin_) {
             RemoteTransaction::Get(context, fragment_->catalog_name).RetainPin(context);
         }
-        std::vector<SharedRows> inputs;
+        std::vector<SharedInput> inputs;
         for (const PhysicalOperator& upload : children) {
-            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetRows());
+            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetInput(context));
         }
-        return std::make_unique<FragmentReader>(context, *fragment_, inputs);
+        return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs));
     }
 
     std::shared_ptr<RemoteFragment> fragment_;
@@ -111,8 +111,11 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
     std::vector<duckdb::PhysicalOperator*> uploads;
     uploads.reserve(children.size());
     for (size_t input_id = 0; input_id < children.size(); ++input_id) {
-        uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]),
-                                                              fragment_->uploads[input_id]));
+        const auto& columns = fragment_->uploads[input_id];
+        // Physical planning consumes the child's expressions.
+        auto cache_key = ComputeInputKey(context, *children[input_id], columns);
+        uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]), columns,
+                                                              std::move(cache_key)));
     }
     auto& download =
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));

@@ -2,8 +2,10 @@
 
 #include <duckdb/common/types/batched_data_collection.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/parallel/meta_pipeline.hpp>
 
 #include "extension/bridge/explain.hpp"
+#include "extension/bridge/input_cache.hpp"
 
 namespace splitplan {
 namespace {
@@ -30,15 +32,32 @@ struct UploadThreadState final : duckdb::LocalSinkState {
 }  // namespace
 
 PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context,
-                                           duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns)
+                                           duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns,
+                                           std::optional<std::string> cache_key)
     : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
       columns_(std::move(columns)),
+      cache_key_(std::move(cache_key)),
       preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
       uses_batch_index_(preserves_order_ && duckdb::PhysicalPlanGenerator::UseBatchIndex(context, child)) {
     children.push_back(child);
 }
 
-SharedRows PhysicalBridgeUpload::GetRows() const { return sink_state->Cast<UploadState>().rows; }
+void PhysicalBridgeUpload::BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline) {
+    sink_state.reset();
+    cached_input_ = cache_key_ ? GetInputCache(consumer.GetClientContext()).FindValue(*cache_key_) : nullptr;
+    if (!cached_input_) {
+        meta_pipeline.CreateChildMetaPipeline(consumer, *this).Build(children[0]);
+    }
+}
+
+SharedInput PhysicalBridgeUpload::GetInput(duckdb::ClientContext& context) const {
+    if (cached_input_) {
+        return cached_input_;
+    }
+    auto input =
+        std::make_shared<const EncodedInput>(EncodeInput(context, *sink_state->Cast<UploadState>().rows, columns_));
+    return cache_key_ ? GetInputCache(context).InsertValue(*cache_key_, input) : input;
+}
 
 duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
     auto parameters = DescribeUpload(columns_);

@@ -12,10 +12,12 @@ namespace splitplan {
 class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context, duckdb::PhysicalOperator& child,
-                         std::vector<UploadColumn> columns);
+                         std::vector<UploadColumn> columns, std::optional<std::string> cache_key);
 
-    /// Requires that the sink has been finalized.
-    [[nodiscard]] SharedRows GetRows() const;
+    /// Makes `consumer` wait for the child, unless its encoded output is cached.
+    void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
+    /// Can be called once `consumer` runs.
+    [[nodiscard]] SharedInput GetInput(duckdb::ClientContext& context) const;
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_UPLOAD"; }
     [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;
@@ -35,6 +37,8 @@ public:
 
 private:
     std::vector<UploadColumn> columns_;
+    std::optional<std::string> cache_key_;
+    SharedInput cached_input_;
     bool preserves_order_;
     bool uses_batch_index_;
 };

@@ -5,13 +5,12 @@
 namespace splitplan {
 
 FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
-                               const std::vector<SharedRows>& inputs)
-    : fragment_(fragment), runner_(context, fragment) {
+                               std::vector<SharedInput> inputs)
+    : fragment_(fragment), runner_(context, fragment), inputs_(std::move(inputs)) {
     std::vector<SharedUpload> uploads;
-    for (uint32_t input_id = 0; input_id < inputs.size(); ++input_id) {
-        auto input = EncodeInput(context, input_id, *inputs[input_id], fragment.uploads[input_id]);
-        uploads.push_back(std::move(input.upload));
-        dictionaries_.push_back(std::move(input.dictionaries));
+    uploads.reserve(inputs_.size());
+    for (const auto& input : inputs_) {
+        uploads.push_back(input->upload);
     }
     local_result_ = ReduceLargeUploads(context, fragment, runner_, uploads);
     if (local_result_) {
@@ -41,7 +40,7 @@ duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, con
     chunk.SetCardinality(*plan_chunk);
     for (size_t index = 0; index < chunk.ColumnCount(); ++index) {
         if (const auto& source = fragment_.downloads[index].opaque_source) {
-            const auto& dictionary = dictionaries_[source->input_id].at(source->column_index);
+            const auto& dictionary = inputs_[source->input_id]->dictionaries.at(source->column_index);
             dictionary.DecodeIds(plan_chunk->data[index], chunk.size(), chunk.data[index]);
         } else {
             chunk.data[index].Reference(plan_chunk->data[index]);

@@ -7,13 +7,11 @@
 
 namespace splitplan {
 
-/// Replaces the inputs' private values with opaque ids, and streams the result with the values restored. Not
-/// thread-safe.
+/// Streams a fragment's result, with its opaque ids replaced by their values. Not thread-safe.
 class FragmentReader {
 public:
     /// `fragment` must outlive the reader. `inputs` is indexed by input_id.
-    FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
-                   const std::vector<SharedRows>& inputs);
+    FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment, std::vector<SharedInput> inputs);
 
     /// Fills the empty `chunk`. Instead of waiting for the cluster, it returns BLOCKED and signals `task` later.
     duckdb::SourceResultType ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task);
@@ -25,7 +23,7 @@ private:
 
     const RemoteFragment& fragment_;
     FragmentRunner runner_;
-    std::vector<std::map<size_t, IdDictionary>> dictionaries_;  ///< By input_id and column index.
+    std::vector<SharedInput> inputs_;
     /// Exactly one of the two results is set.
     RemoteResult* remote_result_ = nullptr;
     SharedRows local_result_;

@@ -1,12 +1,12 @@
 #include "extension/bridge/fragment_runner.hpp"
 
 #include <duckdb/main/connection.hpp>
-#include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 
 #include "extension/catalog/remote_transaction.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/plan_statement.hpp"
 
 namespace splitplan {
 namespace {
@@ -73,9 +73,8 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::map<uin
     plan->ResolveOperatorTypes();
 
     duckdb::Connection connection(*context_.db);
-    connection.context->config.enable_optimizer = false;
     ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));
-    auto pending = connection.PendingQuery(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)));
+    auto pending = connection.PendingQuery(MakePlanStatement(std::move(plan)));
     CheckResult(*pending);
     for (auto state = pending->ExecuteTask(); !duckdb::PendingQueryResult::IsResultReady(state);
          state = pending->ExecuteTask()) {

@@ -48,6 +48,7 @@ IdDictionary::IdDictionary(const duckdb::ColumnDataCollection& rows, size_t colu
     if (column.exposure == ColumnExposure::kRanked) {
         SortIds();
     }
+    value_bytes_ = rows.SizeInBytes() / std::max<uint64_t>(rows.Count(), 1) * GetIdCount();
     lowest_id_ = column.default_value.IsNull() ? 0 : -row_indexes_.back();
 }
 

@@ -21,6 +21,8 @@ public:
     /// Writes the values of the flat vector `ids` to `values`. Throws INVALID_BATCH for an unknown id.
     void DecodeIds(duckdb::Vector& ids, uint64_t row_count, duckdb::Vector& values) const;
 
+    [[nodiscard]] uint64_t GetByteCount() const { return value_bytes_ + (row_indexes_.size() * sizeof(int32_t)); }
+
 private:
     static constexpr int32_t kNullIndex = -1;
     using IndexesByValue = absl::flat_hash_map<std::string, int32_t>;
@@ -34,6 +36,7 @@ private:
     /// For each row, the index of its value among the non-NULL values.
     std::vector<int32_t> row_indexes_;
     int32_t lowest_id_ = 0;
+    uint64_t value_bytes_ = 0;  ///< An estimate of the size of `values_`.
 };
 
 }  // namespace splitplan

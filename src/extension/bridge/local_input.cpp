@@ -81,7 +81,7 @@ void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<Upl
     }
 }
 
-SharedUpload EncodeUpload(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
+SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
                           const std::vector<UploadColumn>& columns,
                           const std::map<size_t, IdDictionary>& dictionaries) {
     auto ranges = DivideIntoRanges(rows);
@@ -104,7 +104,7 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, uint32_t input_id, con
             upload->batches.push_back(std::move(batch));
         }
     }
-    description.set_input_id(input_id);
+
     description.set_digest(digest.FinishDigest());
     description.set_row_count(rows.Count());
     description.set_batch_count(upload->batches.size());
@@ -113,7 +113,15 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, uint32_t input_id, con
 
 }  // namespace
 
-EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
+uint64_t EncodedInput::GetByteCount() const {
+    uint64_t byte_count = upload->description.byte_count();
+    for (const auto& [column_index, dictionary] : dictionaries) {
+        byte_count += dictionary.GetByteCount();
+    }
+    return byte_count;
+}
+
+EncodedInput EncodeInput(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
                          const std::vector<UploadColumn>& columns) {
     EncodedInput input;
     for (size_t index = 0; index < columns.size(); ++index) {
@@ -123,16 +131,16 @@ EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, cons
         }
     }
 
-    input.upload = EncodeUpload(context, input_id, rows, columns, input.dictionaries);
+    input.upload = EncodeUpload(context, rows, columns, input.dictionaries);
     return input;
 }
 
-SharedUpload EncodeRows(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows) {
+SharedUpload EncodeRows(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows) {
     std::vector<UploadColumn> columns;
     for (const auto& type : rows.Types()) {
         columns.push_back({.type = type, .exposure = ColumnExposure::kComputed});
     }
-    return EncodeUpload(context, input_id, rows, columns, {});
+    return EncodeUpload(context, rows, columns, {});
 }
 
 SharedRows DecodeUpload(duckdb::ClientContext& context, const EncodedUpload& upload,

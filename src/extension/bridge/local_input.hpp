@@ -17,15 +17,19 @@ using SharedRows = std::shared_ptr<duckdb::ColumnDataCollection>;
 struct EncodedInput {
     SharedUpload upload;
     std::map<size_t, IdDictionary> dictionaries;  ///< By column index.
+
+    [[nodiscard]] uint64_t GetByteCount() const;
 };
+
+using SharedInput = std::shared_ptr<const EncodedInput>;
 
 /// Replaces the opaque `columns` of `rows` with ids and compresses the result on all threads. Equal sequences of chunks
 /// give equal digests.
-EncodedInput EncodeInput(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows,
+EncodedInput EncodeInput(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
                          const std::vector<UploadColumn>& columns);
 
 /// Encodes `rows` as they are.
-SharedUpload EncodeRows(duckdb::ClientContext& context, uint32_t input_id, const duckdb::ColumnDataCollection& rows);
+SharedUpload EncodeRows(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows);
 
 /// Returns the rows of `upload` as the cluster would read them.
 SharedRows DecodeUpload(duckdb::ClientContext& context, const EncodedUpload& upload,

@@ -12,9 +12,9 @@ namespace {
 
 RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
                          const std::vector<SharedUpload>& uploads) {
-    std::vector<SharedUpload> used_uploads;
+    std::map<uint32_t, SharedUpload> used_uploads;
     for (const uint32_t input_id : ListInputIds(plan)) {
-        used_uploads.push_back(uploads.at(input_id));
+        used_uploads.emplace(input_id, uploads.at(input_id));
     }
     plan.ResolveOperatorTypes();
     auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);

@@ -78,7 +78,7 @@ private:
     }
 
     void ReplaceUploadIfSmaller(const duckdb::ColumnDataCollection& rows, const std::string& rewrite_name) {
-        auto upload = EncodeRows(context_, input_id_, rows);
+        auto upload = EncodeRows(context_, rows);
         if (upload->description.byte_count() < GetUploadBytes()) {
             uploads_[input_id_] = std::move(upload);
             local_rows_.erase(input_id_);
@@ -163,7 +163,7 @@ private:
         }
 
         auto uploads = uploads_;
-        uploads[input_id_] = EncodeRows(context_, input_id_, *RunLocalPlan(std::move(plans->distinct_keys)));
+        uploads[input_id_] = EncodeRows(context_, *RunLocalPlan(std::move(plans->distinct_keys)));
         // If the measurement rejects the rewrite, the keys were uploaded in vain.
         const uint64_t key_bytes = uploads[input_id_]->description.byte_count();
         if (key_bytes + std::max(key_bytes, GetLargeUploadBytes(context_)) >= GetUploadBytes()) {

@@ -15,11 +15,12 @@ constexpr uint32_t kMaxSentPlanCount = 8;
 }  // namespace
 
 RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
-                         std::vector<SharedUpload> uploads, const InterruptFlag& interrupted)
+                         std::map<uint32_t, SharedUpload> uploads, const InterruptFlag& interrupted)
     : session_(std::move(session)), start_(std::move(start)), uploads_(std::move(uploads)), interrupted_(interrupted) {
     statistics_.query_id = GenerateRandomId();
-    for (const auto& upload : uploads_) {
-        *start_.add_uploads() = upload->description;
+    for (const auto& [input_id, upload] : uploads_) {
+        auto& description = *start_.add_uploads() = upload->description;
+        description.set_input_id(input_id);
         statistics_.rows_uploaded += upload->description.row_count();
     }
 }
@@ -122,12 +123,12 @@ bool RemoteQuery::SendRequest(const proto::ExecuteRequest& request) {
 
 void RemoteQuery::SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests) {
     for (const auto& digest : digests) {
-        const auto upload =
-            std::ranges::find(uploads_, digest, [](const auto& candidate) { return candidate->description.digest(); });
+        const auto upload = std::ranges::find(
+            uploads_, digest, [](const auto& candidate) { return candidate.second->description.digest(); });
         if (upload == uploads_.end()) {
             throw Error(ErrorCode::kInternal, "the coordinator requested the unknown upload {}", EncodeHex(digest));
         }
-        for (const auto& batch : (*upload)->batches) {
+        for (const auto& batch : upload->second->batches) {
             proto::ExecuteRequest request;
             request.mutable_upload()->set_digest(digest);
             request.mutable_upload()->add_batches(batch);

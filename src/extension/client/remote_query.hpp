@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <future>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,9 +25,9 @@ using SharedUpload = std::shared_ptr<const EncodedUpload>;
 /// restarts on another one, or resumes on the same snapshot if chunks have already been received. Not thread-safe.
 class RemoteQuery {
 public:
-    /// Fills the session, query id and upload fields of `start`.
-    RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start, std::vector<SharedUpload> uploads,
-                const InterruptFlag& interrupted);
+    /// Fills the session, query id and upload fields of `start`. `uploads` is keyed by input_id.
+    RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
+                std::map<uint32_t, SharedUpload> uploads, const InterruptFlag& interrupted);
 
     RemoteQuery(const RemoteQuery&) = delete;
     RemoteQuery& operator=(const RemoteQuery&) = delete;
@@ -57,7 +58,7 @@ private:
 
     std::shared_ptr<RemoteSession> session_;
     proto::StartQuery start_;
-    std::vector<SharedUpload> uploads_;
+    std::map<uint32_t, SharedUpload> uploads_;
     const InterruptFlag& interrupted_;
     InterruptFlag is_cancelled_ = false;
     /// While it is pending, the receiving thread owns every other member.

@@ -6,6 +6,7 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include "base/digest.hpp"
 #include "bridge/column_bounds.hpp"
 #include "extension/file_cache/csv_binding.hpp"
 #include "planner/staging/predicate_ranges.hpp"
@@ -138,6 +139,23 @@ void EnableFileCacheRecording(duckdb::LogicalOperator& plan) {
     for (auto& child : plan.children) {
         EnableFileCacheRecording(*child);
     }
+}
+
+std::optional<std::string> IdentifyCachedScan(const duckdb::LogicalOperator& node) {
+    const auto* get = dynamic_cast<const duckdb::LogicalGet*>(&node);
+    if (get == nullptr || get->function.function != ReadChunk || get->function.filter_pushdown) {
+        return std::nullopt;
+    }
+    const auto& data = get->bind_data->Cast<CsvBindData>();
+    std::string identity = data.entry_path.filename().native() + " " + data.schema.file_version();
+    duckdb::vector<duckdb::column_t> column_ids;
+    for (const auto& column : get->GetColumnIds()) {
+        identity += " " + std::to_string(column_ids.emplace_back(column.GetPrimaryIndex()));
+    }
+    for (const auto& range : data.ranges) {
+        identity += " " + EncodeHex(range.SerializeAsString());
+    }
+    return TryCreateCachedScan(data, column_ids) ? std::optional(identity) : std::nullopt;
 }
 
 }  // namespace splitplan

@@ -4,8 +4,7 @@
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
-#include <algorithm>
-
+#include "planner/determinism.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
@@ -60,7 +59,7 @@ void PullUpThroughJoin(duckdb::ClientContext& context, Plan& plan) {
     for (size_t index = 0; index < 2; ++index) {
         auto& child = *join.children[index];
         if (CommutesWithFilter(join.join_type, index) && IsClientFilter(context, child) &&
-            std::ranges::none_of(child.expressions, [](const auto& predicate) { return predicate->IsVolatile(); })) {
+            !HasVolatileExpression(child)) {
             PullUpFilter(plan, index);
             PullUpThroughJoin(context, plan->children[0]);
             return;
@@ -91,7 +90,9 @@ void PullUpThroughTopN(duckdb::ClientContext& context, Plan& plan) {
     for (const auto& order : plan->Cast<duckdb::LogicalTopN>().orders) {
         auto& key = orders.emplace_back(order.Copy()).expression;
         key = InlineDefinitions(*key, child.expressions);
-        if (key->IsVolatile() || FindClientOnlyFunction(context, *key)) {
+        bool is_volatile = false;
+        ForEachSubexpression(*key, [&](duckdb::Expression& node) { is_volatile = is_volatile || node.IsVolatile(); });
+        if (is_volatile || FindClientOnlyFunction(context, *key)) {
             return;
         }
     }

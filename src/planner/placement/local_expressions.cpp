@@ -36,6 +36,7 @@ bool IsInfallibleCast(const duckdb::BoundCastExpression& cast) {
 
 bool IsMovable(Expression& expression) {
     bool can_fail = expression.CanThrow();
+    bool is_volatile = false;
     // Ids suffice for NULL tests and defaults, and a cast reveals as much as its operand.
     bool hides_operands = false;
     ForEachSubexpression(expression, [&](Expression& node) {
@@ -44,9 +45,10 @@ bool IsMovable(Expression& expression) {
         } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) && !MatchColumnWithDefault(node)) {
             hides_operands = true;
             can_fail = can_fail || node.CanThrow();
+            is_volatile = is_volatile || node.IsVolatile();
         }
     });
-    return hides_operands && !can_fail && !expression.IsVolatile();
+    return hides_operands && !can_fail && !is_volatile;
 }
 
 bool PadsWithNulls(LogicalOperator& node, size_t child_index) {
