@@ -9,6 +9,7 @@
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/placement/subexpressions.hpp"
 
 namespace splitplan {
 namespace {
