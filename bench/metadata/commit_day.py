@@ -16,7 +16,7 @@ from bench.testbed import get_cpu_seconds, report_duration
 from harness.cluster import LocalCluster, get_last_query, run_cluster
 
 EXECUTION_COUNT = 20
-WRITER_COUNT = 4
+WRITER_COUNT = 8
 
 
 def measure_queries(cluster: LocalCluster, client: duckdb.DuckDBPyConnection, queries: dict[str, str]) -> Measurements:
