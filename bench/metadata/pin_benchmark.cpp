@@ -10,6 +10,7 @@ Measurements MeasurePins(Database& database, PinMethod method, bool is_batched, 
     constexpr double kPinsPerSecond = 20;
     database.PinHead();
     Catalog& catalog = database.GetCatalog();
+    catalog.GetClient().SelectLeader();
     const RenewedLease lease(catalog.GetClient(), catalog.GetLeaseTtl());
     const std::function<bool()> run_transaction = [&] {
         if (method == PinMethod::kRead) {

@@ -82,6 +82,7 @@ struct EtcdClient::Member {
     std::string address;
     std::unique_ptr<etcdserverpb::KV::Stub> values;
     std::unique_ptr<etcdserverpb::Lease::Stub> leases;
+    std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
 };
 
 EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels) {
@@ -90,7 +91,8 @@ EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels
     }
     for (const auto& address : config.endpoints()) {
         const auto channel = channels.GetChannel(address);
-        members_.emplace_back(address, etcdserverpb::KV::NewStub(channel), etcdserverpb::Lease::NewStub(channel));
+        members_.emplace_back(address, etcdserverpb::KV::NewStub(channel), etcdserverpb::Lease::NewStub(channel),
+                              etcdserverpb::Maintenance::NewStub(channel));
     }
 }
 
@@ -159,6 +161,21 @@ void EtcdClient::RevokeLease(LeaseId lease_id) {
         etcdserverpb::LeaseResponse response;
         return member.leases->LeaseRevoke(&context, MakeLeaseRequest(lease_id), &response);
     });
+}
+
+void EtcdClient::SelectLeader() {
+    const size_t first_index = current_index_;
+    for (size_t offset = 0; offset < members_.size(); ++offset) {
+        const size_t index = (first_index + offset) % members_.size();
+        grpc::ClientContext context;
+        context.set_deadline(gpr_time_from_millis(kReadTimeout.count(), GPR_TIMESPAN));
+        etcdserverpb::StatusResponse status;
+        if (members_[index].maintenance->Status(&context, {}, &status).ok() &&
+            status.leader() == status.header().member_id()) {
+            current_index_ = index;
+            return;
+        }
+    }
 }
 
 bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt) {

@@ -67,6 +67,9 @@ public:
     /// Deletes the lease's keys. Does nothing if the lease has ended.
     void RevokeLease(LeaseId lease_id);
 
+    /// Directs later calls to the leader, if one answers, which saves a round trip between members.
+    void SelectLeader();
+
     /// Makes current and later calls fail after one attempt, so that shutdown does not wait for an absent catalog.
     void DisableRetries() { has_retries_ = false; }
 

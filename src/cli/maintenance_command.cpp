@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/client_flags.hpp"
@@ -26,6 +28,8 @@ nlohmann::ordered_json FormatPins(const proto::ListPinsResponse& response) {
     return pins;
 }
 
+std::string FormatFiles(const proto::ListFilesResponse& response) { return absl::StrJoin(response.urls(), "\n"); }
+
 }  // namespace
 
 void AddMaintenanceCommands(CLI::App& app) {
@@ -43,6 +47,13 @@ void AddMaintenanceCommands(CLI::App& app) {
         ->type_name("SECONDS");
 
     AddRequestCommand(app, "pins", "List the pinned snapshots and their holders", &WriteStub::ListPins, FormatPins);
+
+    const auto [files, listing] =
+        AddRequestCommand(app, "files", "List the Parquet objects of a table", &WriteStub::ListFiles, FormatFiles);
+    files->add_option("TABLE", *listing->mutable_table_name(), "Table name")->required();
+    files->add_option_function<uint64_t>(
+        "--snapshot", [listing](uint64_t snapshot_id) { listing->set_snapshot_id(snapshot_id); },
+        "Snapshot id (default: the latest)");
 }
 
 }  // namespace splitplan

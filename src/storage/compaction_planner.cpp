@@ -9,7 +9,7 @@ namespace splitplan {
 namespace {
 
 /// A tiered merge's output has at least this multiple of the rows of its largest input.
-constexpr uint64_t kMinGrowthFactor = 4;
+constexpr uint64_t kMinGrowthFactor = 3;
 
 bool IsFinalSize(uint64_t row_count, uint64_t byte_count, const CompactionPolicy& policy) {
     return row_count > policy.max_row_count / 2 || byte_count > policy.max_byte_count / 2;

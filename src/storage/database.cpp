@@ -44,6 +44,7 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       head_call_([this] { return ReadHead(); }),
       pin_task_("pin advance", kPinAdvanceInterval, [this] { AdvancePin(); }),
       verification_task_("head verification", kVerificationInterval, [this] {
+          catalog_.GetClient().SelectLeader();
           const proto::CommitRecord head = PinHead()->GetRecord();
           VerifyHead(head);
       }) {}
@@ -124,7 +125,8 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
     if (!positions.empty() && positions.back().catalog_epoch > position.catalog_epoch) {
         is_catalog_stale_ = true;
         throw Error(ErrorCode::kUnavailable,
-                    "catalog_epoch={} was fenced by a restore to catalog_epoch={}; use the restored catalog",
+                    "catalog_epoch={} was fenced by a restore to catalog_epoch={}; use the restored catalog, or run "
+                    "`splitplan catalog restore` if that is lost",
                     position.catalog_epoch, positions.back().catalog_epoch);
     }
     if (!positions.empty() && positions.back() > position) {

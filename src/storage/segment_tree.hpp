@@ -11,7 +11,7 @@ namespace splitplan {
 
 struct TreeVisitor {
     /// Returns false to skip the node and its descendants.
-    std::function<bool(const proto::NodeReference&)> enter_node;
+    std::function<bool(const proto::NodeReference&)> enter_node = [](const auto& /*node*/) { return true; };
     std::function<void(const proto::Segment&)> visit_segment;
     CachePolicy cache_policy = CachePolicy::kInsert;
 };

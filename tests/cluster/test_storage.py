@@ -1,7 +1,9 @@
 """Commit, maintenance and catalog recovery on a cluster of real processes."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -125,6 +127,17 @@ def test_transaction_keeps_its_snapshot_through_compaction_and_collection(cluste
     wait_for_segment_count(cluster, 1)
 
 
+def test_reads_and_writes_continue_while_any_catalog_member_is_paused(cluster, numbers):
+    for number, pid in enumerate(cluster.list_pids("catalog"), start=20):
+        os.killpg(pid, signal.SIGSTOP)
+        try:
+            assert read_numbers(cluster) == list(range(number))
+            append_numbers(cluster, number, number + 1)
+        finally:
+            os.killpg(pid, signal.SIGCONT)
+        assert read_numbers(cluster) == list(range(number + 1))
+
+
 def test_concurrent_replacements_are_serializable(cluster, numbers):
     def replace_rows(index):
         return append_numbers(cluster, 100 * index, 100 * index + 3, "--replace-where", "n >= 15")["snapshot_id"]
@@ -184,3 +197,12 @@ def test_opens_database_of_format_version_1(tmp_path):
         assert read_numbers(cluster, "AT (VERSION => 2)") == list(range(20))
         assert read_numbers(cluster) == [*range(15), 99]
         assert read_numbers(cluster, "WHERE label = 'added'") == [99]
+
+
+def test_listed_files_hold_the_snapshot(cluster, numbers, plain_duckdb, tmp_path):
+    snapshot_id = append_numbers(cluster, 20, 30)["snapshot_id"]
+    append_numbers(cluster, 30, 40)
+    assert len(cluster.run_command("files", "numbers").stdout.split()) == 4
+    for index, url in enumerate(cluster.run_command("files", "numbers", "--snapshot", snapshot_id).stdout.split()):
+        (tmp_path / f"{index}.parquet").write_bytes(Bucket(cluster).get_object(url.split("/", 3)[3]))
+    assert plain_duckdb.read_parquet(str(tmp_path / "*.parquet")).sum("n").fetchone() == (sum(range(30)),)

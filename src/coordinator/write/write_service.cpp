@@ -11,6 +11,7 @@
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
 #include "storage/schema_validation.hpp"
+#include "storage/segment_tree.hpp"
 
 namespace splitplan {
 namespace {
@@ -179,6 +180,20 @@ public:
                 description.set_snapshot_id(pin.snapshot_id);
                 description.set_holder(pin.holder);
             }
+        });
+    }
+
+    Status ListFiles(ServerContext* context, const proto::ListFilesRequest* request,
+                     proto::ListFilesResponse* response) override {
+        return HandleCall([&] {
+            Authorize(*context, Role::kReader).RequireTableGrant(request->table_name());
+            const SnapshotPointer snapshot =
+                request->has_snapshot_id() ? database_.PinSnapshot(request->snapshot_id()) : database_.PinHead();
+            const auto add_url = [&](const proto::Segment& segment) {
+                response->add_urls(std::format("s3://{}/{}", config_.object_store().bucket(), segment.object_key()));
+            };
+            VisitTree(database_.GetManifests(), snapshot->GetTable(request->table_name()).root(),
+                      {.visit_segment = add_url, .cache_policy = CachePolicy::kBypass});
         });
     }
 

@@ -154,7 +154,7 @@ TEST_F(SegmentTreeTest, TieredCompactionBoundsSegmentCountAndRewrites) {
     }
     RecordProperty("max_segment_count", max_segment_count);
     RecordProperty("rewrites_per_row", static_cast<double>(rewritten_row_count) / root.row_count());
-    EXPECT_LE(max_segment_count, 48);
+    EXPECT_LE(max_segment_count, 40);
     EXPECT_LE(rewritten_row_count, 6 * root.row_count());
 }
 
