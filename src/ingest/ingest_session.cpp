@@ -34,6 +34,11 @@ duckdb::unique_ptr<duckdb::MaterializedQueryResult> IngestSession::RunQuery(cons
     return result;
 }
 
+void IngestSession::SetThreadCount(uint32_t thread_count) {
+    RunQuery(std::format("SET threads = {}", thread_count));
+    resources_.thread_count = thread_count;
+}
+
 void IngestSession::RestrictFileAccess() {
     RunQuery(std::format("SET allowed_directories = [{}]", QuoteSqlString(resources_.directory)));
     RunQuery("SET enable_external_access = false");
@@ -45,8 +50,7 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     std::string message = text.substr(0, std::min(text.find("\nPossible "), text.find("\nLINE ")));
     duckdb::StringUtil::RTrim(message);
     if (error.Type() == duckdb::ExceptionType::OUT_OF_MEMORY) {
-        return {ErrorCode::kLimitExceeded, "{}; raise the memory limit, lower --threads or free temporary disk space",
-                message};
+        return {ErrorCode::kLimitExceeded, "{}; raise the memory limit or free temporary disk space", message};
     }
     if (error.Type() == duckdb::ExceptionType::INTERRUPT) {
         return {ErrorCode::kCancelled, "the write was cancelled"};

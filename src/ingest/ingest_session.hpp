@@ -25,6 +25,8 @@ public:
 
     /// Throws the result of ConvertIngestError.
     duckdb::unique_ptr<duckdb::MaterializedQueryResult> RunQuery(const std::string& sql);
+    /// Not thread-safe.
+    void SetThreadCount(uint32_t thread_count);
     /// Denies access to every file outside the session's directory.
     void RestrictFileAccess();
 

@@ -99,7 +99,7 @@ bool RowGroupReader::FetchChunk() {
     if (!chunk_ && result_) {
         chunk_ = result_->HasError() ? nullptr : result_->Fetch();
         if (result_->HasError()) {
-            throw ConvertIngestError(result_->GetErrorObject());
+            result_->ThrowError();
         }
         if (!chunk_) {
             result_.reset();

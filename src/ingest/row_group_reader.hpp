@@ -19,7 +19,7 @@ struct RowGroupRows {
     bool has_negative_zero = false;
 };
 
-/// Not thread-safe.
+/// Throws duckdb::Exception if the query fails. Not thread-safe.
 class RowGroupReader {
 public:
     /// `source_sql` is a query that returns the columns of `table`, with their names and types.

@@ -160,18 +160,26 @@ private:
 std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
                                           const std::string& source_sql, const StoreSegmentFile& store_file,
                                           const std::stop_token& stop_token, const SegmentLimits& limits) {
-    try {
-        RowGroupReader reader(session, table, source_sql, stop_token);
-        SegmentPipeline pipeline(session.GetResources(), table, store_file, limits);
-        while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
-            if (stop_token.stop_requested()) {
-                throw duckdb::InterruptException();
+    while (true) {
+        try {
+            RowGroupReader reader(session, table, source_sql, stop_token);
+            SegmentPipeline pipeline(session.GetResources(), table, store_file, limits);
+            while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
+                if (stop_token.stop_requested()) {
+                    throw duckdb::InterruptException();
+                }
+                pipeline.AddRowGroup(std::move(*rows));
             }
-            pipeline.AddRowGroup(std::move(*rows));
+            return pipeline.FinishSegments();
+        } catch (const duckdb::Exception& exception) {
+            const duckdb::ErrorData error(exception);
+            const uint32_t thread_count = session.GetResources().thread_count;
+            if (error.Type() != duckdb::ExceptionType::OUT_OF_MEMORY || thread_count == 1) {
+                throw ConvertIngestError(error);
+            }
+            // Each thread of DuckDB's sort holds a fixed number of rows in memory, however wide they are.
+            session.SetThreadCount(std::max(thread_count / 4, 1U));
         }
-        return pipeline.FinishSegments();
-    } catch (const duckdb::Exception& exception) {
-        throw ConvertIngestError(duckdb::ErrorData(exception));
     }
 }
 

@@ -28,6 +28,7 @@ using StoreSegmentFile = std::function<proto::Segment(const std::filesystem::pat
 /// Runs `source_sql`, which must return the columns of `table` with their names and types, and stores its rows.
 /// Each segment holds one partition. The segments of a partition are consecutive ranges of its rows in the order of
 /// the cluster columns. Beyond the session's memory limit, it takes about two row groups of memory per thread.
+/// If memory runs out, it starts again with fewer threads; the segments stored until then are not returned.
 std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
                                           const std::string& source_sql, const StoreSegmentFile& store_file,
                                           const std::stop_token& stop_token = {}, const SegmentLimits& limits = {});
