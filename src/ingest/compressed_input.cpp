@@ -19,10 +19,11 @@ bool IsIntactGzipFile(const std::string& path, const std::stop_token& stop_token
         ThrowSystemError("open", path);
     }
     std::string buffer(kBufferBytes, '\0');
-    while (!stop_token.stop_requested() && gzread(file.get(), buffer.data(), kBufferBytes) > 0) {
-    }
     int status = Z_OK;
-    gzerror(file.get(), &status);
+    while (status == Z_OK && gzeof(file.get()) == 0 && !stop_token.stop_requested()) {
+        gzread(file.get(), buffer.data(), kBufferBytes);
+        gzerror(file.get(), &status);  // The next read would clear the error for a truncated file.
+    }
     return status == Z_OK;
 }
 
