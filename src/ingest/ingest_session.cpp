@@ -3,14 +3,25 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <duckdb/parser/keyword_helper.hpp>
+#include <duckdb/storage/buffer/buffer_pool.hpp>
 
 namespace splitplan {
 namespace {
+
+/// By default a sort reserves 81% of the memory limit, which leaves too little to read large Parquet row groups.
+class IngestBufferPool final : public duckdb::BufferPool {
+public:
+    explicit IngestBufferPool(const duckdb::DBConfigOptions& options)
+        : BufferPool(options.maximum_memory, false, options.allocator_bulk_deallocation_flush_threshold) {}
+
+    duckdb::idx_t GetQueryMaxMemory() const override { return GetMaxMemory() / 3; }
+};
 
 duckdb::DuckDB OpenDatabase(const IngestResources& resources) {
     duckdb::DBConfig config;
     config.options.maximum_threads = resources.thread_count;
     config.options.maximum_memory = resources.memory_limit_bytes;
+    config.buffer_pool = duckdb::make_shared_ptr<IngestBufferPool>(config.options);
     config.options.temporary_directory = resources.directory / "spill";
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;
