@@ -2,8 +2,10 @@
 
 import gzip
 import json
+import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -117,6 +119,14 @@ def test_truncated_compressed_file_is_refused(cluster, plain_duckdb, tmp_path, e
     assert_fails(cluster, ("load", extension, path), "INVALID_INPUT", path.name)
 
 
+def test_utf16_file_with_leading_zeros(cluster, client, tmp_path):
+    path = tmp_path / "unicode.txt"
+    path.write_text("code\tname\r\n007\tMüller\r\n", encoding="utf-16")
+    assert_fails(cluster, ("load", "codes", path, "--create"), "INVALID_INPUT", "--encoding")
+    cluster.load_files("codes", path, "--create", "--encoding", "utf-16")
+    assert client.execute("FROM wh.codes").fetchall() == [("007", "Müller")]
+
+
 def test_header_alone_creates_an_empty_table(cluster, client, tmp_path):
     path = write_file(tmp_path / "empty.csv", "id\n")
     assert cluster.load_files("empty", path, "--create", "--column-type", "id=INTEGER")["row_count"] == 0
@@ -154,6 +164,16 @@ def test_interrupted_load_removes_its_files(cluster, plain_duckdb, tmp_path):
     assert process.returncode == 1
     assert not list(tmp_path.glob("splitplan-*"))
     assert_fails(cluster, ("compact", "long_load"), "TABLE_NOT_FOUND")
+
+
+def test_load_outlasts_its_lease_ttl(plain_duckdb, tmp_path):
+    settings = write_file(tmp_path / "settings.json", json.dumps({"catalog": {"lease_ttl_seconds": 4}}))
+    with run_cluster(tmp_path / "cluster", "--workers", 1, "--settings", settings) as cluster:
+        with start_long_load(cluster, plain_duckdb, tmp_path) as process:
+            os.kill(cluster.get_pid("object-store-0"), signal.SIGSTOP)
+            time.sleep(7)
+            os.kill(cluster.get_pid("object-store-0"), signal.SIGCONT)
+        assert process.returncode == 0
 
 
 def test_load_fails_over_and_reports_an_outage_as_retryable(plain_duckdb, tmp_path):

@@ -18,7 +18,7 @@ constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 constexpr int kNiceValue = 5;
 /// Memory for sorting and encoding, per byte of compressed input.
 constexpr uint64_t kMemoryExpansionFactor = 12;
-constexpr uint64_t kMinSortMemoryBytes = 256 << 20;
+constexpr uint64_t kMinSortMemoryBytes = 512 << 20;
 
 }  // namespace
 
@@ -59,9 +59,8 @@ proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::Rewrit
         reservation.WaitForMemory(stop_token);
     }
     const TemporaryDirectory directory(directory_);
-    const IngestResources resources{
-        .directory = directory.GetPath(),
-        .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes() / 2, kMinSortMemoryBytes)};
+    const IngestResources resources{.directory = directory.GetPath(),
+                                    .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)};
     return splitplan::RewriteSegments(object_store_, request, resources, stop_token);
 }
 

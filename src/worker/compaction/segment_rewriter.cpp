@@ -1,5 +1,9 @@
 #include "worker/compaction/segment_rewriter.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include <map>
+
 #include "base/digest.hpp"
 #include "ingest/row_expression.hpp"
 #include "ingest/segment_writer.hpp"
@@ -54,13 +58,11 @@ uint64_t CountMatchingRows(IngestSession& session, const std::string& query, con
         .GetValue<uint64_t>();
 }
 
-std::vector<proto::Segment> WriteRetainedRows(IngestSession& session, ObjectStore& object_store,
-                                              const proto::RewriteSegmentsRequest& request,
-                                              const std::vector<SegmentFiles>& inputs, const std::string& predicate,
-                                              const std::stop_token& stop_token) {
-    if (inputs.empty()) {
-        return {};
-    }
+/// Writes the rows of one partition that `predicate` does not delete.
+std::vector<proto::Segment> RewritePartition(IngestSession& session, ObjectStore& object_store,
+                                             const proto::RewriteSegmentsRequest& request,
+                                             const std::vector<SegmentFiles>& inputs, const std::string& predicate,
+                                             const std::stop_token& stop_token) {
     std::vector<std::string> queries;
     queries.reserve(inputs.size());
     for (const auto& files : inputs) {
@@ -71,7 +73,23 @@ std::vector<proto::Segment> WriteRetainedRows(IngestSession& session, ObjectStor
     const auto store_file = [&](const std::filesystem::path& path) {
         return StoreSegment(object_store, request.lease_id(), File(path, O_RDONLY));
     };
-    return WriteSegments(session, request.table(), source_sql, store_file, stop_token);
+    proto::TableSchema layout = request.table();
+    layout.clear_partition_by();
+    const bool is_merge = inputs.size() > 1 || inputs.front().paths.size() > 1;
+    if (is_merge && !layout.cluster_column_ids().empty()) {
+        try {
+            return WriteSegments(session, layout, source_sql, store_file, stop_token);
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kLimitExceeded) {
+                throw;
+            }
+            // The order makes scans faster, but no reader depends on it.
+            spdlog::warn("merging segments of table_id={} unsorted, because the sort exceeds memory_limit_bytes={}",
+                         layout.table_id(), session.GetResources().memory_limit_bytes);
+        }
+    }
+    layout.clear_cluster_column_ids();
+    return WriteSegments(session, layout, source_sql, store_file, stop_token);
 }
 
 }  // namespace
@@ -86,7 +104,7 @@ proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const 
         is_deletion ? AnalyzeRowExpression(session, table, request.delete_predicate(), "replace_where").sql : "false";
 
     proto::RewriteSegmentsResponse response;
-    std::vector<SegmentFiles> inputs;
+    std::map<std::string, std::vector<SegmentFiles>> partitions;
     uint64_t expected_row_count = 0;
     for (const auto& segment : request.segments()) {
         if (stop_token.stop_requested()) {
@@ -105,6 +123,7 @@ proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const 
         response.add_removed_object_keys(segment.object_key());
         response.set_deleted_row_count(response.deleted_row_count() + deleted_row_count);
         expected_row_count += segment.row_count() - deleted_row_count;
+        auto& inputs = partitions[segment.partition_value()];
         if (inputs.empty() || !std::ranges::equal(inputs.back().first_segment->column_ids(), segment.column_ids())) {
             inputs.emplace_back(&segment);
         }
@@ -112,9 +131,12 @@ proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const 
     }
 
     uint64_t row_count = 0;
-    for (auto& segment : WriteRetainedRows(session, object_store, request, inputs, predicate, stop_token)) {
-        row_count += segment.row_count();
-        *response.add_added_segments() = std::move(segment);
+    for (const auto& [partition_value, inputs] : partitions) {
+        for (auto& segment : RewritePartition(session, object_store, request, inputs, predicate, stop_token)) {
+            segment.set_partition_value(partition_value);
+            row_count += segment.row_count();
+            *response.add_added_segments() = std::move(segment);
+        }
     }
     if (row_count != expected_row_count) {
         throw Error(ErrorCode::kCorruptObject, "a rewrite of table '{}' gave row_count={}, expected {}", table.name(),
