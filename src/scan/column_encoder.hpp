@@ -3,18 +3,33 @@
 
 #include <duckdb/common/types/vector.hpp>
 
-#include <functional>
-
 #include "scan/column_image.hpp"
+#include "scan/dictionary_builder.hpp"
+#include "scan/integer_buffer.hpp"
 
 namespace splitplan {
 
-using VectorConsumer = std::function<void(duckdb::Vector& vector, size_t row_count)>;
+/// Not thread-safe.
+class ColumnEncoder {
+public:
+    explicit ColumnEncoder(const duckdb::LogicalType& type);
 
-/// Passes all rows of a column to `consume`, at most kVectorSize at a time. It can be called more than once.
-using VectorSource = std::function<void(const VectorConsumer& consume)>;
+    /// Appends at most kVectorSize rows. Throws LIMIT_EXCEEDED beyond kMaxColumnRowCount rows in total.
+    void AppendVector(duckdb::Vector& vector, size_t row_count);
+    [[nodiscard]] ColumnImage BuildImage() const;
 
-/// `source` must yield `row_count` values of `type`.
-ColumnImage EncodeColumn(const duckdb::LogicalType& type, uint32_t row_count, const VectorSource& source);
+private:
+    void SwitchToDictionary();
+    void AppendDictionaryCodes(duckdb::Vector& vector, size_t row_count);
+    void AppendBatch(duckdb::Vector& vector, size_t row_count);
+    [[nodiscard]] ImageHeader PlanImage() const;
+    void WriteCodes(const ImageHeader& header, ColumnImage& image) const;
+
+    duckdb::LogicalType type_;
+    ColumnEncoding encoding_;
+    uint32_t row_count_ = 0;
+    IntegerBuffer integers_;  ///< The values or the dictionary codes.
+    DictionaryBuilder dictionary_;
+};
 
 }  // namespace splitplan

@@ -3,7 +3,6 @@
 #include <duckdb/common/error_data.hpp>
 
 #include <algorithm>
-#include <numeric>
 
 namespace splitplan {
 namespace {
@@ -12,12 +11,9 @@ namespace {
 constexpr uint64_t kRowsPerExactLookup = 8;
 constexpr uint64_t kRowsPerBucketSearch = 32;
 
-/// Evaluating a predicate on the dictionary pays off with this number of rows per entry. A key filter is assumed to
-/// see all rows, and another predicate only those that remain after the key filters.
-constexpr uint64_t kKeyFilterRowsPerEntry = 2;
-constexpr uint64_t kPredicateRowsPerEntry = 32;
-
-int64_t GetMaximumValue(const FrameOfReference& frame) { return frame.DecodeValue(frame.null_code - 1); }
+/// Evaluating a predicate on the dictionary pays off with this number of rows per entry, since DuckDB would evaluate it
+/// only on the rows that remain after the key filters.
+constexpr uint64_t kMinRowsPerEntry = 32;
 
 /// Requires `value` >= `frame.base`.
 uint64_t GetDistance(const FrameOfReference& frame, int64_t value) { return static_cast<uint64_t>(value) - frame.base; }
@@ -75,10 +71,14 @@ public:
         if (frame.null_code == 0) {
             return FilterOutcome::kNoRows;
         }
-        const auto keys = index_.GetIntegerKeys().GetSortedKeys();
-        keys_in_range_ = {std::ranges::lower_bound(keys, frame.base),
-                          std::ranges::upper_bound(keys, GetMaximumValue(frame))};
-        return keys_in_range_.empty() ? FilterOutcome::kNoRows : FilterOutcome::kSomeRows;
+        const IntegerKeySet& keys = index_.GetIntegerKeys();
+        first_rank_ = frame.base == INT64_MIN ? 0 : keys.CountKeysThrough(frame.base - 1);
+        key_count_ = keys.CountKeysThrough(frame.GetRange().maximum) - first_rank_;
+        if (key_count_ == 0) {
+            return FilterOutcome::kNoRows;
+        }
+        return key_count_ > frame.GetRange().GetWidth() && !column.HasNulls() ? FilterOutcome::kAllRows
+                                                                              : FilterOutcome::kSomeRows;
     }
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
@@ -88,7 +88,7 @@ public:
         // Both domains span at most 2^30 values and they overlap, so bit indexes do not alias modulo 2^32.
         if (!keys.GetBitmap().empty() && column.HasNarrowCodes() && frame.step == 1 && frame.null_code <= 1 << 30) {
             UnpackCodes(column.GetCodes(), selection, buffer.data());
-            const auto bit_offset = static_cast<uint32_t>(frame.base - keys.GetSortedKeys().front());
+            const auto bit_offset = static_cast<uint32_t>(frame.base - keys.GetBitmapBase());
             return SelectCodesInBitmap({buffer.data(), selection.count}, frame.null_code, keys.GetBitmap(), bit_offset,
                                        indexes);
         }
@@ -99,18 +99,19 @@ public:
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        if (!IsRunIndexCheaper(column, keys_in_range_.size())) {
+        if (!IsRunIndexCheaper(column, key_count_)) {
             return false;
         }
         const FrameOfReference frame = column.GetFrame();
-        auto ordinal = static_cast<uint32_t>(keys_in_range_.data() - index_.GetIntegerKeys().GetSortedKeys().data());
+        uint32_t rank = first_rank_;
         size_t run_count = runs.size();
-        runs.resize(run_count + keys_in_range_.size());
-        for (const int64_t key : keys_in_range_) {
+        runs.resize(run_count + key_count_);
+        for (const int64_t key : index_.GetIntegerKeys().GetSortedKeys().subspan(first_rank_, key_count_)) {
             const uint64_t distance = GetDistance(frame, key);
             const uint64_t code = frame.step == 1 ? distance : distance / frame.step;
-            const RowRun run{
-                .begin = column.FindFirstRow(code), .end = column.FindFirstRow(code + 1), .key_ordinal = ordinal++};
+            const RowRun run{.begin = column.FindFirstRow(code),
+                             .end = column.FindFirstRow(code + 1),
+                             .key_id = index_.GetKeyId(rank++)};
             runs[run_count] = run;
             run_count += static_cast<size_t>(run.begin < run.end) & static_cast<size_t>(code * frame.step == distance);
         }
@@ -122,24 +123,17 @@ public:
 
 private:
     const KeyIndex& index_;
-    std::span<const int64_t> keys_in_range_;
+    uint32_t first_rank_ = 0;  ///< With `key_count_`, the keys within the column's range.
+    uint32_t key_count_ = 0;
 };
 
-/// Evaluates a predicate on the dictionary's *candidates*: the entries whose fingerprint occurs in `index`, or without
-/// an index all entries and NULL.
-class DictionaryFilter final : public ColumnFilter {
+/// Evaluates a predicate once per dictionary entry.
+class DictionaryFilter : public ColumnFilter {
 public:
-    DictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate, const KeyIndex* index)
-        : predicate_(std::move(predicate)), index_(index) {
-        values_.Initialize(duckdb::Allocator::DefaultAllocator(), {type});
-    }
-
     FilterOutcome BindColumn(const EncodedColumn& column) override {
-        if (column.GetEncoding() != ColumnEncoding::kDictionary || values_.data[0].GetType().IsFloating()) {
-            return FilterOutcome::kNotApplicable;
-        }
+        matches_.clear();
         const uint64_t code_count = column.GetFrame().null_code + (column.HasNulls() ? 1 : 0);
-        if (!TryFindCandidates(column, code_count) || !TryEvaluateCandidates(column)) {
+        if (column.GetEncoding() != ColumnEncoding::kDictionary || !TryFindMatches(column, code_count)) {
             return FilterOutcome::kNotApplicable;
         }
         if (matches_.empty()) {
@@ -168,12 +162,30 @@ public:
         }
         for (const auto [code, result] : matches_) {
             runs.push_back(
-                {.begin = column.FindFirstRow(code), .end = column.FindFirstRow(code + 1), .key_ordinal = result});
+                {.begin = column.FindFirstRow(code), .end = column.FindFirstRow(code + 1), .key_id = result});
         }
         return true;
     }
 
-    [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return index_; }
+protected:
+    /// Calls EvaluateCodes, or returns false. `code_count` includes the code of NULL if the column has one.
+    virtual bool TryFindMatches(const EncodedColumn& column, uint64_t code_count) = 0;
+
+    /// `evaluate` writes kNoMatch for each selected code that fails.
+    void EvaluateCodes(uint64_t code_count,
+                       const std::function<void(RowSelection codes, uint32_t* results)>& evaluate) {
+        VectorArray<uint32_t> codes;
+        VectorArray<uint32_t> results;
+        VectorArray<uint32_t> indexes;
+        for (uint64_t first_code = 0; first_code < code_count; first_code += kVectorSize) {
+            const size_t count = std::min(kVectorSize, code_count - first_code);
+            evaluate(SelectRange(first_code, count, codes), results.data());
+            const size_t match_count = SelectMatches({results.data(), count}, indexes.data());
+            for (const uint32_t index : std::span(indexes).first(match_count)) {
+                matches_.push_back({.code = codes[index], .result = results[index]});
+            }
+        }
+    }
 
 private:
     struct Match {
@@ -181,44 +193,45 @@ private:
         uint32_t result = 0;
     };
 
-    /// Returns false if there are too many.
-    bool TryFindCandidates(const EncodedColumn& column, uint64_t code_count) {
-        if (index_ == nullptr) {
-            candidates_.resize(code_count * kPredicateRowsPerEntry <= column.GetRowCount() ? code_count : 0);
-            std::iota(candidates_.begin(), candidates_.end(), 0);
-            return !candidates_.empty();
+    std::vector<Match> matches_;
+    std::vector<RankWord> bitmap_;
+};
+
+class DictionaryKeyFilter final : public DictionaryFilter {
+public:
+    explicit DictionaryKeyFilter(const KeyIndex& index) : index_(index) {}
+
+    [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return &index_; }
+
+protected:
+    bool TryFindMatches(const EncodedColumn& column, uint64_t /*code_count*/) override {
+        if (column.GetType().IsFloating()) {
+            return false;
         }
-        candidates_.clear();
-        alignas(64) VectorArray<uint32_t> fingerprints;
-        VectorArray<uint32_t> indexes;
-        const uint64_t entry_count = column.GetFrame().null_code;
-        for (uint32_t first_code = 0; first_code < entry_count; first_code += kVectorSize) {
-            const size_t count = std::min(kVectorSize, entry_count - first_code);
-            UnpackCodes(column.GetFingerprints(), {.rows = &first_code, .count = count, .is_contiguous = true},
-                        fingerprints.data());
-            const size_t candidate_count = index_->SelectFingerprints({fingerprints.data(), count}, indexes.data());
-            for (const uint32_t index : std::span(indexes).first(candidate_count)) {
-                candidates_.push_back(first_code + index);
-            }
-        }
-        return candidates_.size() * kKeyFilterRowsPerEntry <= column.GetRowCount();
+        EvaluateCodes(column.GetFrame().null_code,
+                      std::bind_front(&KeyIndex::LookUpEntries, &index_, std::cref(column)));
+        return true;
     }
 
-    bool TryEvaluateCandidates(const EncodedColumn& column) try {
-        matches_.clear();
-        VectorArray<uint32_t> results;
-        VectorArray<uint32_t> indexes;
-        for (size_t begin = 0; begin < candidates_.size(); begin += kVectorSize) {
-            const auto codes = std::span(candidates_).subspan(begin, std::min(kVectorSize, candidates_.size() - begin));
-            values_.Reset();
-            values_.SetCardinality(codes.size());
-            column.ReadDictionary(codes, values_.data[0]);
-            predicate_(values_, results.data());
-            const size_t match_count = SelectMatches({results.data(), codes.size()}, indexes.data());
-            for (const uint32_t index : std::span(indexes).first(match_count)) {
-                matches_.push_back({.code = codes[index], .result = results[index]});
-            }
+private:
+    const KeyIndex& index_;
+};
+
+class DictionaryPredicateFilter final : public DictionaryFilter {
+public:
+    explicit DictionaryPredicateFilter(ValuePredicate predicate) : predicate_(std::move(predicate)) {}
+
+protected:
+    bool TryFindMatches(const EncodedColumn& column, uint64_t code_count) override try {
+        if (code_count * kMinRowsPerEntry > column.GetRowCount()) {
+            return false;
         }
+        EvaluateCodes(code_count, [&](RowSelection codes, uint32_t* results) {
+            duckdb::DataChunk values;
+            column.ReadDictionary({codes.rows, codes.count}, values.data.emplace_back(column.GetType()));
+            values.SetCardinality(codes.count);
+            predicate_(values, results);
+        });
         return true;
     } catch (const duckdb::Exception& exception) {
         const auto type = duckdb::ErrorData(exception).Type();
@@ -228,12 +241,8 @@ private:
         return false;  // Other operators can still remove every row with the failing value.
     }
 
+private:
     ValuePredicate predicate_;
-    const KeyIndex* index_;
-    duckdb::DataChunk values_;
-    std::vector<uint32_t> candidates_;
-    std::vector<Match> matches_;
-    std::vector<RankWord> bitmap_;
 };
 
 }  // namespace
@@ -242,15 +251,15 @@ std::unique_ptr<ColumnFilter> CreateRangeFilter(int64_t minimum, int64_t maximum
     return std::make_unique<RangeFilter>(minimum, maximum);
 }
 
-std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index, const duckdb::LogicalType& type) {
+std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index) {
     if (index.HasIntegerKeys()) {
         return std::make_unique<IntegerKeyFilter>(index);
     }
-    return std::make_unique<DictionaryFilter>(type, std::bind_front(&KeyIndex::LookUpVectors, &index), &index);
+    return std::make_unique<DictionaryKeyFilter>(index);
 }
 
-std::unique_ptr<ColumnFilter> CreateDictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate) {
-    return std::make_unique<DictionaryFilter>(type, std::move(predicate), nullptr);
+std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate) {
+    return std::make_unique<DictionaryPredicateFilter>(std::move(predicate));
 }
 
 }  // namespace splitplan

@@ -37,13 +37,13 @@ public:
 std::unique_ptr<ColumnFilter> CreateRangeFilter(int64_t minimum, int64_t maximum);
 
 /// Passes the keys of `index`, which has one column. The filtered column has the same type, or both are integers.
-std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index, const duckdb::LogicalType& type);
+std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index);
 
 /// Writes kNoMatch for the rows of the one-column chunk that fail, and any other number for those that pass.
 using ValuePredicate = std::function<void(duckdb::DataChunk& values, uint32_t* results)>;
 
 /// Evaluates `predicate` once per dictionary entry and for NULL. Applies only to small dictionaries on which it does
 /// not throw.
-std::unique_ptr<ColumnFilter> CreateDictionaryFilter(const duckdb::LogicalType& type, ValuePredicate predicate);
+std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate);
 
 }  // namespace splitplan

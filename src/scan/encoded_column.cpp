@@ -24,7 +24,8 @@ private:
 
 }  // namespace
 
-EncodedColumn::EncodedColumn(const duckdb::LogicalType& type, ColumnImage image) : image_(std::move(image)) {
+EncodedColumn::EncodedColumn(const duckdb::LogicalType& type, ColumnImage image)
+    : type_(type), image_(std::move(image)) {
     std::memcpy(&header_, image_.data(), sizeof(header_));
     if (header_.encoding == ColumnEncoding::kBatches) {
         DecodeBatches(type);
@@ -66,6 +67,12 @@ void EncodedColumn::ReadVector(RowSelection selection, duckdb::Vector& output) c
 }
 
 void EncodedColumn::ReadIntegers(RowSelection selection, IntegerVector& output) const {
+    if (header_.encoding != ColumnEncoding::kFrameOfReference) {
+        duckdb::Vector vector(type_);
+        ReadVector(selection, vector);
+        TryWidenVector(vector, selection.count, output);
+        return;
+    }
     output.has_null_flags = header_.has_nulls || selection.has_null_row;
     DecodeIntegers(GetCodes(), header_.frame, selection, output);
 }
@@ -104,6 +111,16 @@ uint32_t EncodedColumn::SearchBucket(uint64_t code) const {
     const auto rows = std::views::iota(begin, static_cast<uint32_t>(bucket_starts.GetValue(bucket + 1)));
     const auto first_row = std::ranges::partition_point(rows, [&](uint32_t row) { return codes.GetValue(row) < code; });
     return begin + (first_row - rows.begin());
+}
+
+void ReadColumns(const ColumnList& columns, uint32_t first_row, size_t row_count, duckdb::DataChunk& chunk) {
+    VectorArray<uint32_t> rows;
+    const RowSelection selection = SelectRange(first_row, row_count, rows);
+    chunk.Reset();
+    chunk.SetCardinality(row_count);
+    for (size_t index = 0; index < columns.size(); ++index) {
+        columns[index]->ReadVector(selection, chunk.data[index]);
+    }
 }
 
 }  // namespace splitplan

@@ -1,7 +1,7 @@
 // A compressed column with random access.
 #pragma once
 
-#include <duckdb/common/types/vector.hpp>
+#include <duckdb/common/types/data_chunk.hpp>
 
 #include <memory>
 #include <string_view>
@@ -13,9 +13,10 @@ namespace splitplan {
 /// Immutable, and independent of any DuckDB instance. Must be owned by a shared_ptr. Thread-safe.
 class EncodedColumn : public std::enable_shared_from_this<EncodedColumn> {
 public:
-    /// `image` must be the output of EncodeColumn for `type`.
+    /// `image` must be the output of a ColumnEncoder for `type`.
     EncodedColumn(const duckdb::LogicalType& type, ColumnImage image);
 
+    [[nodiscard]] const duckdb::LogicalType& GetType() const { return type_; }
     [[nodiscard]] uint32_t GetRowCount() const { return header_.row_count; }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes_; }
     [[nodiscard]] ColumnEncoding GetEncoding() const { return header_.encoding; }
@@ -23,7 +24,7 @@ public:
 
     /// Decodes the selected rows into `output`, which must be flat and have no NULLs. It keeps this column alive.
     void ReadVector(RowSelection selection, duckdb::Vector& output) const;
-    /// Requires the encoding kFrameOfReference.
+    /// Requires a word type or the encoding kFrameOfReference.
     void ReadIntegers(RowSelection selection, IntegerVector& output) const;
 
     /// Returns true if rows have codes that UnpackCodes can read. Equal codes imply equal values.
@@ -58,10 +59,16 @@ private:
     [[nodiscard]] uint32_t SearchBucket(uint64_t code) const;
     void DecodeBatches(const duckdb::LogicalType& type);
 
+    duckdb::LogicalType type_;
     ColumnImage image_;
     ImageHeader header_;
     std::unique_ptr<duckdb::Vector> flat_values_;  ///< Replaces the image of a kBatches column.
     uint64_t memory_bytes_ = sizeof(EncodedColumn);
 };
+
+using ColumnList = std::vector<std::shared_ptr<const EncodedColumn>>;
+
+/// Resets the initialized `chunk` and fills it with `row_count` consecutive rows.
+void ReadColumns(const ColumnList& columns, uint32_t first_row, size_t row_count, duckdb::DataChunk& chunk);
 
 }  // namespace splitplan

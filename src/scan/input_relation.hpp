@@ -13,7 +13,8 @@
 
 namespace splitplan {
 
-/// The rows are immutable and belong to no DuckDB instance. Derived structures are built on first use. Thread-safe.
+/// The rows are immutable and belong to no DuckDB instance. Derived structures are built on first use and live as long
+/// as the relation. Thread-safe.
 class InputRelation {
 public:
     /// Throws INVALID_BATCH, and LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
@@ -24,27 +25,28 @@ public:
     [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
     /// Includes the derived structures built so far.
     [[nodiscard]] uint64_t GetMemoryBytes() const;
-    /// Makes `chunk` reference up to STANDARD_VECTOR_SIZE rows from `first_row`, a multiple of that size.
+    /// Resets the initialized `chunk` and fills it with up to STANDARD_VECTOR_SIZE rows from `first_row`.
     void ReadChunk(uint64_t first_row, duckdb::DataChunk& chunk) const;
-    /// Returns one column of ReadChunk.
-    [[nodiscard]] duckdb::Vector SliceColumn(uint32_t column_index, uint64_t first_row) const;
+    [[nodiscard]] const std::shared_ptr<const EncodedColumn>& GetColumn(uint32_t index) const {
+        return columns_.at(index);
+    }
 
-    /// Every key column must satisfy KeyIndex::SupportsType. The result lives as long as the relation.
+    /// Every key column must satisfy KeyIndex::SupportsType.
     [[nodiscard]] const KeyIndex& GetKeyIndex(const std::vector<uint32_t>& key_columns) const;
-    /// Returns the value of a column for each entry of GetKeyIndex(`key_columns`).
-    [[nodiscard]] std::shared_ptr<const EncodedColumn> GetIndexedColumn(const std::vector<uint32_t>& key_columns,
-                                                                        uint32_t column_index) const;
+    /// Requires an index that is not unique.
+    [[nodiscard]] const KeyRows& GetKeyRows(const std::vector<uint32_t>& key_columns) const;
 
 private:
-    explicit InputRelation(const duckdb::vector<duckdb::LogicalType>& types);
-    void AppendChunk(duckdb::DataChunk& chunk);
+    using ChunkConsumer = std::function<void(duckdb::DataChunk& chunk)>;
+
+    void EncodeColumns(const std::function<void(const ChunkConsumer& consume)>& produce_chunks);
 
     duckdb::vector<duckdb::LogicalType> types_;
-    duckdb::vector<duckdb::Vector> columns_;
+    ColumnList columns_;
     uint64_t row_count_ = 0;
     uint64_t column_bytes_ = 0;
     mutable MemoryCache<KeyIndex> key_indexes_{UINT64_MAX};
-    mutable MemoryCache<EncodedColumn> indexed_columns_{UINT64_MAX};
+    mutable MemoryCache<KeyRows> key_rows_{UINT64_MAX};
 };
 
 }  // namespace splitplan

@@ -14,36 +14,56 @@ constexpr uint64_t kMinBloomBits = 1 << 14;
 
 }  // namespace
 
-IntegerKeySet::IntegerKeySet(std::span<const int64_t> keys) {
-    if (!keys.empty()) {
-        const auto [minimum, maximum] = std::ranges::minmax(keys);
-        const uint64_t range = static_cast<uint64_t>(maximum) - minimum;
-        if (range <= std::clamp(keys.size() * kMaxBitmapBitsPerKey, kSmallBitmapBits, kMaxBitmapBits)) {
-            BuildBitmap(keys, minimum, range);
-            return;
-        }
-    }
-    BuildHashTable(keys);
-}
-
-void IntegerKeySet::BuildBitmap(std::span<const int64_t> keys, int64_t minimum, uint64_t range) {
-    bitmap_.resize(((range + 1) / 32) + 1);
-    for (const int64_t key : keys) {
-        SetBit(bitmap_, key - minimum);
-    }
-    for (size_t index = 0; index < bitmap_.size(); ++index) {
-        bitmap_[index].rank = sorted_keys_.size();
-        for (uint32_t bits = bitmap_[index].bits; bits != 0; bits &= bits - 1) {
-            sorted_keys_.push_back(minimum + static_cast<int64_t>(index * 32) + std::countr_zero(bits));
-        }
+IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source) : bounds_(bounds) {
+    if (bounds.GetWidth() <= std::clamp(max_key_count * kMaxBitmapBitsPerKey, kSmallBitmapBits, kMaxBitmapBits)) {
+        BuildBitmap(source);
+    } else {
+        BuildHashTable(source);
     }
 }
 
-void IntegerKeySet::BuildHashTable(std::span<const int64_t> keys) {
-    sorted_keys_.assign(keys.begin(), keys.end());
+void IntegerKeySet::BuildBitmap(const KeySource& source) {
+    bitmap_.resize(((bounds_.GetWidth() + 1) / 32) + 1);
+    source([&](std::span<const int64_t> keys) {
+        for (const int64_t key : keys) {
+            SetBit(bitmap_, key - bounds_.minimum);
+        }
+    });
+    for (RankWord& word : bitmap_) {
+        word.rank = key_count_;
+        key_count_ += word.bits == 0 ? 0 : std::popcount(word.bits);
+    }
+}
+
+uint32_t IntegerKeySet::CountKeysThrough(int64_t value) const {
+    if (bitmap_.empty()) {
+        return std::ranges::upper_bound(sorted_keys_, value) - sorted_keys_.begin();
+    }
+    if (value < bounds_.minimum) {
+        return 0;
+    }
+    const int64_t bit = std::min(value, bounds_.maximum) - bounds_.minimum;
+    return bitmap_[bit / 32].rank + std::popcount(bitmap_[bit / 32].bits << (31 - (bit % 32)));
+}
+
+std::span<const int64_t> IntegerKeySet::GetSortedKeys() const {
+    std::call_once(keys_listed_, [&] {
+        sorted_keys_.reserve(key_count_);
+        for (size_t index = 0; index < bitmap_.size(); ++index) {
+            for (uint32_t bits = bitmap_[index].bits; bits != 0; bits &= bits - 1) {
+                sorted_keys_.push_back(bounds_.minimum + static_cast<int64_t>(index * 32) + std::countr_zero(bits));
+            }
+        }
+    });
+    return sorted_keys_;
+}
+
+void IntegerKeySet::BuildHashTable(const KeySource& source) {
+    source([&](std::span<const int64_t> keys) { std::ranges::unique_copy(keys, std::back_inserter(sorted_keys_)); });
     std::ranges::sort(sorted_keys_);
     sorted_keys_.erase(std::ranges::unique(sorted_keys_).begin(), sorted_keys_.end());
     sorted_keys_.shrink_to_fit();
+    key_count_ = sorted_keys_.size();
     bloom_filter_.resize(
         std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) /
         32);
@@ -57,13 +77,10 @@ void IntegerKeySet::BuildHashTable(std::span<const int64_t> keys) {
 }
 
 void IntegerKeySet::LookUpKeys(std::span<const int64_t> keys, uint32_t* ranks) const {
-    for (size_t begin = 0; begin < keys.size(); begin += kVectorSize) {
-        const auto slice = keys.subspan(begin, std::min(kVectorSize, keys.size() - begin));
-        if (bitmap_.empty()) {
-            LookUpSparseKeys(slice, ranks + begin);
-        } else {
-            LookUpRanks(slice, sorted_keys_.front(), bitmap_, ranks + begin);
-        }
+    if (bitmap_.empty()) {
+        LookUpSparseKeys(keys, ranks);
+    } else {
+        LookUpRanks(keys, bounds_.minimum, bitmap_, ranks);
     }
 }
 

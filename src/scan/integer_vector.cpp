@@ -55,6 +55,18 @@ bool TryTruncateWideIntegers(duckdb::Vector& vector, size_t row_count, IntegerVe
 
 }  // namespace
 
+std::span<const int64_t> IntegerVector::GetNonNullValues(size_t count, VectorArray<int64_t>& buffer) const {
+    if (!has_null_flags) {
+        return {values.data(), count};
+    }
+    size_t value_count = 0;
+    for (size_t index = 0; index < count; ++index) {
+        buffer[value_count] = values[index];
+        value_count += 1 - null_flags[index];
+    }
+    return {buffer.data(), value_count};
+}
+
 bool IsWordType(const duckdb::LogicalType& type) {
     return duckdb::TypeIsConstantSize(type.InternalType()) && duckdb::GetTypeIdSize(type.InternalType()) <= 8;
 }

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 namespace splitplan {
 
@@ -21,6 +22,8 @@ struct IntegerVector {
     bool has_null_flags = false;
 
     [[nodiscard]] bool IsNull(size_t index) const { return has_null_flags && null_flags[index] != 0; }
+    /// Returns those among the first `count` values, in `buffer` if necessary.
+    std::span<const int64_t> GetNonNullValues(size_t count, VectorArray<int64_t>& buffer) const;
 };
 
 /// Returns true if values of `type` fit in an IntegerVector, as numbers or as bit patterns.

@@ -190,7 +190,7 @@ void FillSequence(uint32_t first, size_t count, uint32_t* output) {
 }
 
 size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* HWY_RESTRICT rows,
-                  uint32_t* HWY_RESTRICT key_ordinals) {
+                  uint32_t* HWY_RESTRICT key_ids) {
     std::span<RowRun> remaining_runs = runs;
     size_t row_count = 0;
     for (; !remaining_runs.empty(); remaining_runs = remaining_runs.subspan(1)) {
@@ -199,7 +199,7 @@ size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* HWY_RESTRI
         for (size_t index = 0; index < length; index += simd::Lanes(kLanes)) {
             simd::StoreU(simd::Iota(kLanes, static_cast<uint32_t>(run.begin + index)), kLanes,
                          rows + row_count + index);
-            simd::StoreU(simd::Set(kLanes, run.key_ordinal), kLanes, key_ordinals + row_count + index);
+            simd::StoreU(simd::Set(kLanes, run.key_id), kLanes, key_ids + row_count + index);
         }
         row_count += length;
         if (run.begin + length < run.end) {
@@ -243,6 +243,40 @@ uint64_t BoundMagnitudes(std::span<const int64_t> values) {
         bits |= value ^ (value >> 63);
     }
     return bits;
+}
+
+ValueRange FindExtremes(std::span<const int64_t> values) {
+    int64_t minimum = INT64_MAX;
+    int64_t maximum = INT64_MIN;
+    for (const int64_t value : values) {
+        minimum = std::min(minimum, value);
+        maximum = std::max(maximum, value);
+    }
+    return {.minimum = minimum, .maximum = maximum};
+}
+
+void EncodeIntegers(const IntegerVector& integers, size_t count, FrameOfReference frame, uint64_t* HWY_RESTRICT codes) {
+    for (size_t index = 0; index < count; ++index) {
+        codes[index] = static_cast<uint64_t>(integers.values[index]) - frame.base;
+    }
+    for (size_t index = 0; frame.step > 1 && index < count; ++index) {
+        codes[index] /= frame.step;
+    }
+    for (size_t index = 0; integers.has_null_flags && index < count; ++index) {
+        codes[index] = integers.null_flags[index] != 0 ? frame.null_code : codes[index];
+    }
+}
+
+void AppendKeyColumn(const IntegerVector& keys, size_t count, ValueRange range,
+                     IntegerVector& HWY_RESTRICT packed_keys) {
+    for (size_t index = 0; index < count; ++index) {
+        const uint64_t digit = static_cast<uint64_t>(keys.values[index]) - range.minimum;
+        packed_keys.values[index] = static_cast<int64_t>((packed_keys.values[index] * (range.GetWidth() + 1)) + digit);
+        packed_keys.null_flags[index] |= static_cast<uint8_t>(digit > range.GetWidth());
+    }
+    for (size_t index = 0; keys.has_null_flags && index < count; ++index) {
+        packed_keys.null_flags[index] |= keys.null_flags[index];
+    }
 }
 
 }  // namespace
@@ -290,8 +324,8 @@ void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes) {
 }
 
 HWY_EXPORT(ExpandRuns);
-size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ordinals) {
-    return HWY_DYNAMIC_DISPATCH(ExpandRuns)(runs, capacity, rows, key_ordinals);
+size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ids) {
+    return HWY_DYNAMIC_DISPATCH(ExpandRuns)(runs, capacity, rows, key_ids);
 }
 
 HWY_EXPORT(CompactValues);
@@ -311,6 +345,19 @@ void AssignBuckets(const IntegerVector& integers, size_t count, FrameOfReference
 
 HWY_EXPORT(BoundMagnitudes);
 uint64_t BoundMagnitudes(std::span<const int64_t> values) { return HWY_DYNAMIC_DISPATCH(BoundMagnitudes)(values); }
+
+HWY_EXPORT(FindExtremes);
+ValueRange FindExtremes(std::span<const int64_t> values) { return HWY_DYNAMIC_DISPATCH(FindExtremes)(values); }
+
+HWY_EXPORT(EncodeIntegers);
+void EncodeIntegers(const IntegerVector& integers, size_t count, FrameOfReference frame, uint64_t* codes) {
+    HWY_DYNAMIC_DISPATCH(EncodeIntegers)(integers, count, frame, codes);
+}
+
+HWY_EXPORT(AppendKeyColumn);
+void AppendKeyColumn(const IntegerVector& keys, size_t count, ValueRange range, IntegerVector& packed_keys) {
+    HWY_DYNAMIC_DISPATCH(AppendKeyColumn)(keys, count, range, packed_keys);
+}
 
 HWY_EXPORT(FillSequence);
 void FillSequence(uint32_t first, size_t count, uint32_t* output) {

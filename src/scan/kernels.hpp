@@ -25,7 +25,15 @@ struct RowSelection {
 struct RowRun {
     uint32_t begin = 0;
     uint32_t end = 0;
-    uint32_t key_ordinal = 0;  ///< The ordinal of the rows' key, if the filter has a key index.
+    uint32_t key_id = 0;  ///< The key id of the rows' key, if the filter has a key index.
+};
+
+/// Includes both bounds.
+struct ValueRange {
+    int64_t minimum = INT64_MIN;
+    int64_t maximum = INT64_MAX;
+
+    [[nodiscard]] uint64_t GetWidth() const { return static_cast<uint64_t>(maximum) - minimum; }
 };
 
 /// Maps a code to the value `base + code * step`, modulo 2^64.
@@ -36,6 +44,10 @@ struct FrameOfReference {
 
     [[nodiscard]] int64_t DecodeValue(uint64_t code) const {
         return static_cast<int64_t>(static_cast<uint64_t>(base) + (code * step));
+    }
+    /// Without values, the range holds only `base`.
+    [[nodiscard]] ValueRange GetRange() const {
+        return {.minimum = base, .maximum = null_code == 0 ? base : DecodeValue(null_code - 1)};
     }
 };
 
@@ -68,9 +80,9 @@ size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, 
 /// Writes the indexes of the `values` in [`minimum`, `maximum`]. Returns their count.
 size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes);
 
-/// Writes the indexes of the `ordinals` that are not kNoMatch. Returns their count.
-inline size_t SelectMatches(std::span<const uint32_t> ordinals, uint32_t* indexes) {
-    return SelectValuesInRange(ordinals, 0, kNoMatch - 1, indexes);
+/// Writes the indexes of the `key_ids` that are not kNoMatch. Returns their count.
+inline size_t SelectMatches(std::span<const uint32_t> key_ids, uint32_t* indexes) {
+    return SelectValuesInRange(key_ids, 0, kNoMatch - 1, indexes);
 }
 
 /// Writes the rank of bit `key - base`, or kNoMatch if that bit is absent or clear. The last bit must be clear.
@@ -79,8 +91,8 @@ void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const Ra
 /// Writes the upper `bit_count` bits, at most 32, of a hash of each key.
 void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes);
 
-/// Moves up to `capacity` rows from the front of `runs` to `rows`, with their key ordinals. Returns their count.
-size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ordinals);
+/// Moves up to `capacity` rows from the front of `runs` to `rows`, with their key ids. Returns their count.
+size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ids);
 
 /// Sets `values[i]` to `values[indexes[i]]`. The indexes must ascend.
 void CompactValues(std::span<const uint32_t> indexes, uint32_t* values);
@@ -96,5 +108,19 @@ uint64_t BoundMagnitudes(std::span<const int64_t> values);
 
 /// Writes `first`, `first + 1` and so on.
 void FillSequence(uint32_t first, size_t count, uint32_t* output);
+
+inline RowSelection SelectRange(uint32_t first_row, size_t count, VectorArray<uint32_t>& rows) {
+    FillSequence(first_row, count, rows.data());
+    return {.rows = rows.data(), .count = count, .is_contiguous = count > 0};
+}
+
+/// Requires at least one value.
+ValueRange FindExtremes(std::span<const int64_t> values);
+
+/// Writes the code of each of `integers`.
+void EncodeIntegers(const IntegerVector& integers, size_t count, FrameOfReference frame, uint64_t* codes);
+
+/// Appends the offset of each key in `range` as a digit to `packed_keys`. A key outside `range` sets the NULL flag.
+void AppendKeyColumn(const IntegerVector& keys, size_t count, ValueRange range, IntegerVector& packed_keys);
 
 }  // namespace splitplan

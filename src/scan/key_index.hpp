@@ -2,79 +2,79 @@
 #pragma once
 
 #include <duckdb/common/types/data_chunk.hpp>
-#include <duckdb/common/types/string_heap.hpp>
 
+#include "scan/byte_key_set.hpp"
 #include "scan/encoded_column.hpp"
 #include "scan/integer_key_set.hpp"
 
 namespace splitplan {
 
-class InputRelation;
-
 using IntegerColumns = std::vector<const IntegerVector*>;
 
-/// Numbers the distinct non-NULL keys with *ordinals*, which ascend with the key for one integer column. The rows that
-/// have such a key, ordered by ordinal, are the index's *entries*. Immutable. Thread-safe.
+/// The rows of an input, grouped by key.
+struct KeyRows {
+    std::vector<uint32_t> offsets;  ///< By key id, with one more at the end: the start of the key's `rows`.
+    std::vector<uint32_t> rows;
+
+    [[nodiscard]] std::span<const uint32_t> GetRows(uint32_t key_id) const {
+        return {rows.data() + offsets[key_id], rows.data() + offsets[key_id + 1]};
+    }
+    [[nodiscard]] uint64_t GetMemoryBytes() const { return (offsets.size() + rows.size()) * sizeof(uint32_t); }
+};
+
+/// Maps each key without NULLs to a *key id*: its row if the index is unique, and otherwise a number below the count of
+/// distinct keys. Lookups yield kNoMatch for any other key. Immutable. Thread-safe.
 class KeyIndex {
 public:
     /// Returns true if the index compares values of `type` as DuckDB's joins do.
     static bool SupportsType(const duckdb::LogicalType& type);
 
-    KeyIndex(const InputRelation& input, const std::vector<uint32_t>& key_columns);
+    explicit KeyIndex(ColumnList key_columns);
 
-    /// If true, probe with LookUpIntegers; otherwise with LookUpVectors. Both write ordinals or kNoMatch.
-    [[nodiscard]] bool HasIntegerKeys() const { return has_integer_keys_; }
-    void LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* ordinals) const;
+    /// If true, probe with LookUpIntegers; otherwise with LookUpVectors or LookUpEntries.
+    [[nodiscard]] bool HasIntegerKeys() const { return integer_keys_ != nullptr; }
+    void LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* key_ids) const;
     /// `keys` must have the types of the key columns.
-    void LookUpVectors(duckdb::DataChunk& keys, uint32_t* ordinals) const;
-    /// Writes the indexes of the `fingerprints` that can belong to a key, and returns their count. It overwrites
-    /// `fingerprints`. Requires one key column that is neither integer-ordered nor floating-point.
-    size_t SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const;
-    /// For each of the dictionary entries `codes` that is a key, sets `code_ordinals[code]`. Like SelectFingerprints.
-    void LookUpEntries(const EncodedColumn& column, std::span<const uint32_t> codes,
-                       std::span<uint32_t> code_ordinals) const;
-    /// Requires one integer key column.
-    [[nodiscard]] const IntegerKeySet& GetIntegerKeys() const { return integer_keys_; }
+    void LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const;
+    /// Looks up the selected dictionary entries of `column`. Requires one key column that is not floating-point.
+    void LookUpEntries(const EncodedColumn& column, RowSelection entries, uint32_t* key_ids) const;
 
-    [[nodiscard]] bool HasNullKeys() const { return has_null_keys_; }
-    /// If true, an ordinal is also the index of its only entry.
-    [[nodiscard]] bool IsUnique() const { return first_entries_.empty(); }
-    /// `ordinal` can equal the key count. Requires a non-unique index.
-    [[nodiscard]] uint32_t GetFirstEntry(uint32_t ordinal) const { return first_entries_[ordinal]; }
-    /// Returns the input row of each entry.
-    [[nodiscard]] std::span<const uint32_t> GetEntryRows() const { return entry_rows_; }
+    /// Requires one integer key column.
+    [[nodiscard]] const IntegerKeySet& GetIntegerKeys() const { return *integer_keys_; }
+    /// `number` is the rank of an integer key, the number of another key, or kNoMatch.
+    [[nodiscard]] uint32_t GetKeyId(uint32_t number) const {
+        return unique_rows_.empty() ? number : unique_rows_[number + 1];
+    }
+
+    [[nodiscard]] uint32_t GetRowCount() const { return columns_[0]->GetRowCount(); }
+    [[nodiscard]] bool IsEmpty() const { return keyed_row_count_ == 0; }
+    [[nodiscard]] bool HasNullKeys() const { return keyed_row_count_ < GetRowCount(); }
+    [[nodiscard]] bool IsUnique() const { return GetKeyCount() == keyed_row_count_; }
+    /// Requires an index that is not unique.
+    [[nodiscard]] KeyRows GroupRows() const;
     [[nodiscard]] uint64_t GetMemoryBytes() const;
 
 private:
-    /// The values of one column of a composite integer key.
-    struct KeyDomain {
-        int64_t minimum = INT64_MAX;
-        int64_t maximum = INT64_MIN;
-
-        [[nodiscard]] uint64_t GetRange() const { return static_cast<uint64_t>(maximum) - minimum; }
-    };
-
-    /// These return the ordinal of each row, and append the rows with a non-NULL key to `rows`.
-    std::vector<uint32_t> IndexIntegers(const InputRelation& input, const std::vector<uint32_t>& key_columns,
-                                        std::vector<uint32_t>& rows);
-    std::vector<uint32_t> IndexBytes(const InputRelation& input, const std::vector<uint32_t>& key_columns,
-                                     std::vector<uint32_t>& rows);
-    /// Sets `domains_`. Returns false if their product does not fit in 63 bits.
-    bool TryMeasureDomains(const InputRelation& input, const std::vector<uint32_t>& key_columns);
-    /// Returns one integer per row. It is NULL if a column is NULL or outside its domain.
+    [[nodiscard]] uint32_t GetKeyCount() const {
+        return integer_keys_ ? integer_keys_->GetKeyCount() : byte_keys_.GetKeyCount();
+    }
+    /// Returns the bounds of the results of PackKeys, or nullopt if the keys do not fit in one integer.
+    [[nodiscard]] std::optional<ValueRange> FindPackedBounds() const;
+    /// Returns one integer per row. It is NULL if a column is NULL or outside the range of its key column.
     const IntegerVector& PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const;
-    [[nodiscard]] uint32_t FindOrdinal(std::string_view key) const;
-    void OrderEntries(const std::vector<uint32_t>& rows, const std::vector<uint32_t>& ordinals, size_t key_count);
+    void ConvertToKeyIds(std::span<uint32_t> numbers) const;
 
-    bool has_integer_keys_ = false;
-    bool has_null_keys_ = false;
-    std::vector<KeyDomain> domains_;
-    IntegerKeySet integer_keys_;
-    duckdb::StringHeap key_heap_;
-    absl::flat_hash_map<std::string_view, uint32_t> byte_key_ordinals_;
-    std::vector<RankWord> fingerprint_bitmap_;
-    std::vector<uint32_t> first_entries_;
-    std::vector<uint32_t> entry_rows_;
+    // These pass the index's own rows to `visit`, in order.
+    void VisitIntegers(const std::function<void(const IntegerVector& packed_keys, size_t row_count)>& visit) const;
+    void VisitVectors(const std::function<void(duckdb::DataChunk& keys)>& visit) const;
+    template <typename Function>
+    void VisitKeyIds(const Function& visit) const;
+
+    ColumnList columns_;
+    uint32_t keyed_row_count_ = 0;
+    std::unique_ptr<IntegerKeySet> integer_keys_;
+    ByteKeySet byte_keys_;
+    std::vector<uint32_t> unique_rows_;  ///< By key number plus 1, so that element 0 maps kNoMatch to itself.
 };
 
 }  // namespace splitplan

@@ -38,18 +38,41 @@ struct PackedArray {
     }
 };
 
-/// Writes `values` to `output`, which must have PackedArray::GetByteCount bytes.
-inline void PackValues(std::span<const uint64_t> values, uint32_t bit_width, char* output) {
-    uint64_t pending_bits = 0;
-    uint32_t pending_bit_count = 0;
-    for (const uint64_t value : values) {
-        pending_bits |= value << pending_bit_count;
-        std::memcpy(output, &pending_bits, sizeof(pending_bits));
-        const uint32_t byte_count = (pending_bit_count + bit_width) / 8;
-        output += byte_count;
-        pending_bits = byte_count == 8 ? 0 : pending_bits >> (byte_count * 8);
-        pending_bit_count = (pending_bit_count + bit_width) % 8;
+/// Writes the values of a PackedArray in order.
+class BitPacker {
+public:
+    /// `output` must have PackedArray::GetByteCount bytes.
+    BitPacker(uint8_t* output, uint32_t bit_width) : output_(output), bit_width_(bit_width) {}
+
+    void AppendValue(uint64_t value) {
+        pending_bits_ |= value << pending_bit_count_;
+        std::memcpy(output_, &pending_bits_, sizeof(pending_bits_));
+        const uint32_t byte_count = (pending_bit_count_ + bit_width_) / 8;
+        output_ += byte_count;
+        pending_bits_ = byte_count == 8 ? 0 : pending_bits_ >> (byte_count * 8);
+        pending_bit_count_ = (pending_bit_count_ + bit_width_) % 8;
     }
-}
+
+    void AppendValues(std::span<const uint64_t> values) {
+        BitPacker packer = *this;  // The output cannot alias a local copy, which therefore stays in registers.
+        if (bit_width_ <= 28) {
+            packer.bit_width_ = 2 * bit_width_;
+            for (const uint32_t shift = bit_width_; values.size() >= 2; values = values.subspan(2)) {
+                packer.AppendValue(values[0] | (values[1] << shift));
+            }
+            packer.bit_width_ = bit_width_;
+        }
+        for (const uint64_t value : values) {
+            packer.AppendValue(value);
+        }
+        *this = packer;
+    }
+
+private:
+    uint8_t* output_;
+    uint32_t bit_width_;
+    uint32_t pending_bit_count_ = 0;
+    uint64_t pending_bits_ = 0;
+};
 
 }  // namespace splitplan

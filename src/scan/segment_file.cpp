@@ -12,28 +12,38 @@ void SegmentFile::FetchRange(uint64_t offset, uint64_t byte_count) {
         throw Error(ErrorCode::kCorruptObject, "object_key={} has {} bytes, but its footer names {} bytes at offset={}",
                     segment_.object_key(), segment_.byte_count(), byte_count, offset);
     }
+    std::map<uint64_t, std::future<std::shared_ptr<const SegmentBlock>>> requests;
+    const auto finish_request = [&] {
+        auto request = requests.extract(requests.begin());
+        blocks_.emplace(request.key(), request.mapped().get());
+    };
     for (uint64_t index = offset / kChecksumBlockBytes; index * kChecksumBlockBytes < offset + byte_count; ++index) {
-        GetBlock(index);
+        if (!blocks_.contains(index)) {
+            const auto policy = requests.empty() ? std::launch::deferred : std::launch::async;
+            requests.emplace(index, std::async(policy, &SegmentFile::GetBlock, this, index));
+        }
+        if (requests.size() == kMaxParallelRequestCount) {
+            finish_request();
+        }
+    }
+    while (!requests.empty()) {
+        finish_request();
     }
 }
 
 void SegmentFile::ReadBytes(uint64_t offset, std::span<char> output) {
     FetchRange(offset, output.size());
     while (!output.empty()) {
-        const std::string& block = GetBlock(offset / kChecksumBlockBytes);
+        const std::string& block = blocks_.at(offset / kChecksumBlockBytes)->bytes;
         const size_t copied_bytes = block.copy(output.data(), output.size(), offset % kChecksumBlockBytes);
         offset += copied_bytes;
         output = output.subspan(copied_bytes);
     }
 }
 
-const std::string& SegmentFile::GetBlock(uint64_t block_index) {
-    auto& block = blocks_[block_index];
-    if (!block) {
-        const std::string key = std::format("{}:{}", block_index, segment_.object_key());
-        block = block_cache_.GetValue(key, [&] { return DownloadBlock(block_index); });
-    }
-    return block->bytes;
+std::shared_ptr<const SegmentBlock> SegmentFile::GetBlock(uint64_t block_index) {
+    return block_cache_.GetValue(std::format("{}:{}", block_index, segment_.object_key()),
+                                 [&] { return DownloadBlock(block_index); });
 }
 
 std::shared_ptr<const SegmentBlock> SegmentFile::DownloadBlock(uint64_t block_index) {

@@ -30,7 +30,9 @@ public:
     void ReadBytes(uint64_t offset, std::span<char> output);
 
 private:
-    const std::string& GetBlock(uint64_t block_index);
+    static constexpr size_t kMaxParallelRequestCount = 4;
+
+    std::shared_ptr<const SegmentBlock> GetBlock(uint64_t block_index);
     std::shared_ptr<const SegmentBlock> DownloadBlock(uint64_t block_index);
 
     ObjectStore& object_store_;

@@ -86,31 +86,33 @@ void FetchColumnChunks(const duckdb::ParquetReader& reader, uint32_t row_group_i
     }
 }
 
-void DecodeColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader, const ColumnChunkId& chunk_id,
-                       const VectorConsumer& consume) {
+ColumnImage TranscodeColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader,
+                                 const ColumnChunkId& chunk_id) {
+    ColumnEncoder encoder(chunk_id.type);
     duckdb::ParquetReaderScanState state;
     reader.InitializeScan(context, state, {chunk_id.row_group_index});
     duckdb::DataChunk chunk;
     chunk.Initialize(context, {reader.columns[reader.column_indexes[0].GetPrimaryIndex()].type});
     for (reader.Scan(context, state, chunk); chunk.size() > 0; reader.Scan(context, state, chunk)) {
         if (chunk.data[0].GetType() == chunk_id.type) {
-            consume(chunk.data[0], chunk.size());
+            encoder.AppendVector(chunk.data[0], chunk.size());
         } else {
             duckdb::Vector cast_values(chunk_id.type);
             duckdb::VectorOperations::Cast(context, chunk.data[0], cast_values, chunk.size());
-            consume(cast_values, chunk.size());
+            encoder.AppendVector(cast_values, chunk.size());
         }
         chunk.Reset();
     }
+    return encoder.BuildImage();
 }
 
 ColumnImage EncodeNullColumn(const duckdb::LogicalType& type, uint32_t row_count) {
-    return EncodeColumn(type, row_count, [&](const VectorConsumer& consume) {
-        for (size_t row = 0; row < row_count; row += kVectorSize) {
-            duckdb::Vector nulls{duckdb::Value(type)};
-            consume(nulls, std::min(kVectorSize, row_count - row));
-        }
-    });
+    ColumnEncoder encoder(type);
+    for (size_t row = 0; row < row_count; row += kVectorSize) {
+        duckdb::Vector nulls{duckdb::Value(type)};
+        encoder.AppendVector(nulls, std::min(kVectorSize, row_count - row));
+    }
+    return encoder.BuildImage();
 }
 
 }  // namespace
@@ -139,9 +141,7 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
         FetchColumnChunks(*reader, chunk_id.row_group_index, file);
         AcquireDecoder();
         const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };
-        return EncodeColumn(chunk_id.type, row_count, [&](const VectorConsumer& consume) {
-            DecodeColumnChunk(*connection.context, *reader, chunk_id, consume);
-        });
+        return TranscodeColumnChunk(*connection.context, *reader, chunk_id);
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kCorruptObject, "cannot decode column_id={} of object_key={}: {}", chunk_id.column_id,
                     segment.object_key(), duckdb::ErrorData(exception).RawMessage());

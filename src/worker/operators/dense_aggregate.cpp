@@ -5,7 +5,9 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kMaxCellCount = 1 << 18;
+/// These limit a task to about 20 MiB of states.
+constexpr uint64_t kMaxCellCount = 1 << 19;
+constexpr uint64_t kMaxStateCount = 1 << 20;
 
 /// Consecutive rows often belong to one group, and each update of its state would wait for the preceding one. With few
 /// cells, consecutive rows therefore use different copies of each cell.
@@ -34,14 +36,14 @@ public:
         std::ranges::for_each(first_rows_, &std::vector<uint32_t>::clear);
         std::ranges::for_each(accumulators_, &Accumulator::ClearGroups);
         written_group_count_ = 0;
-
-        cell_count_ = coder_.BindRowGroup(kMaxCellCount);
-        replica_count_ = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() ? kReplicaCount : 1;
-        cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
+        has_rows_ = false;
     }
 
     bool ReadBatch() override {
         while (child_.ReadBatch()) {
+            if (!std::exchange(has_rows_, true)) {
+                AllocateCells();
+            }
             bool can_accumulate = cell_count_ > 0;
             for (Accumulator& accumulator : accumulators_) {
                 can_accumulate &= accumulator.LoadBatch();
@@ -60,6 +62,12 @@ public:
     }
 
 private:
+    void AllocateCells() {
+        cell_count_ = coder_.BindRowGroup(std::min(kMaxCellCount, kMaxStateCount / (accumulators_.size() + 1)));
+        replica_count_ = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() ? kReplicaCount : 1;
+        cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
+    }
+
     /// Writes the group of each row of the batch, and counts the row in it.
     void FindGroups(uint32_t* groups) {
         const auto row_count = static_cast<uint32_t>(batch_.GetRowCount());
@@ -112,6 +120,7 @@ private:
     ScanBatch& batch_;
     GroupCoder coder_;
     std::deque<Accumulator> accumulators_;
+    bool has_rows_ = false;
     uint64_t cell_count_ = 0;
     uint32_t replica_count_ = 1;
     std::vector<uint32_t> cell_groups_;  ///< kNoMatch for a cell without rows.

@@ -163,7 +163,7 @@ const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::uniq
             results[index] = 0;
         }
     };
-    return &pipeline.GetSelector().AddFilter(*slots.begin(), CreateDictionaryFilter(type, test_values));
+    return &pipeline.GetSelector().AddFilter(*slots.begin(), CreateDictionaryFilter(test_values));
 }
 
 /// Returns the filter's outcome for the current row group, or nullptr if `predicate` has no encoded form.
@@ -199,16 +199,14 @@ ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::un
     };
 }
 
-/// Returns a filter that passes at least the timestamps on the ascending `dates`.
-std::unique_ptr<ColumnFilter> CreateTimestampFilter(std::span<const int64_t> dates) {
+/// Returns a filter that passes at least the timestamps on `dates`.
+std::unique_ptr<ColumnFilter> CreateTimestampFilter(ValueRange dates) {
     constexpr int64_t kMicrosecondsPerDay = duckdb::Interval::MICROS_PER_DAY;
     constexpr int64_t kMaxDay = INT64_MAX / kMicrosecondsPerDay;
-    if (dates.empty()) {
-        return CreateRangeFilter(1, 0);
-    }
+
     const auto is_in_range = [](int64_t day) { return std::abs(day) < kMaxDay; };
-    return CreateRangeFilter(is_in_range(dates.front()) ? dates.front() * kMicrosecondsPerDay : INT64_MIN,
-                             is_in_range(dates.back()) ? ((dates.back() + 1) * kMicrosecondsPerDay) - 1 : INT64_MAX);
+    return CreateRangeFilter(is_in_range(dates.minimum) ? dates.minimum * kMicrosecondsPerDay : INT64_MIN,
+                             is_in_range(dates.maximum) ? ((dates.maximum + 1) * kMicrosecondsPerDay) - 1 : INT64_MAX);
 }
 
 void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input, uint32_t key_column) {
@@ -217,10 +215,10 @@ void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input
     const auto is_integer = [](const duckdb::LogicalType& type) { return type.IsIntegral() && IsIntegerOrdered(type); };
     if ((column_type == key_type && KeyIndex::SupportsType(key_type)) ||
         (is_integer(column_type) && is_integer(key_type))) {
-        pipeline.GetSelector().AddKeyFilter(slot, input.GetKeyIndex({key_column}));
+        pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {key_column}));
     } else if (column_type.id() == duckdb::LogicalTypeId::TIMESTAMP && key_type.id() == duckdb::LogicalTypeId::DATE) {
-        const auto dates = input.GetKeyIndex({key_column}).GetIntegerKeys().GetSortedKeys();
-        pipeline.GetSelector().AddFilter(slot, CreateTimestampFilter(dates));
+        pipeline.GetSelector().AddFilter(slot,
+                                         CreateTimestampFilter(input.GetColumn(key_column)->GetFrame().GetRange()));
     }
 }
 

@@ -60,7 +60,7 @@ std::optional<FrameOfReference> MakeBucketFrame(const EncodedColumn& column, int
     constexpr int64_t kMaxMagnitude = int64_t{1} << 61;  // Excludes the infinities.
     constexpr int64_t kMaxRange = int64_t{1} << 51;
     const FrameOfReference& frame = column.GetFrame();
-    const int64_t maximum = frame.DecodeValue(std::max<uint64_t>(frame.null_code, 1) - 1);
+    const int64_t maximum = frame.GetRange().maximum;
     if (column.GetEncoding() != ColumnEncoding::kFrameOfReference || frame.base < -kMaxMagnitude ||
         maximum > kMaxMagnitude || maximum - frame.base > kMaxRange) {
         return std::nullopt;

@@ -121,12 +121,13 @@ bool HasVolatileCondition(const duckdb::LogicalComparisonJoin& join) {
 }
 
 /// Returns nullptr if a lookup on `keys` cannot compute a join of `join_type`.
-const KeyIndex* FindJoinIndex(JoinType join_type, const JoinKeys& keys, const InputRelation& input) {
+const KeyIndex* FindJoinIndex(const ScanPipeline& pipeline, JoinType join_type, const JoinKeys& keys,
+                              const InputRelation& input) {
     if (keys.build_columns.empty() || (join_type != JoinType::INNER && !keys.residual_predicates.empty()) ||
         (join_type == JoinType::MARK && (keys.build_columns.size() > 1 || keys.matches_nulls))) {
         return nullptr;
     }
-    const KeyIndex& index = input.GetKeyIndex(keys.build_columns);
+    const KeyIndex& index = pipeline.GetKeyIndex(input, keys.build_columns);
     const bool is_inexact =
         (keys.matches_nulls && index.HasNullKeys()) || (keys.has_build_casts && !index.HasIntegerKeys());
     return is_inexact ? nullptr : &index;
@@ -149,9 +150,9 @@ void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vec
             continue;
         }
         if (join_type == JoinType::INNER || join_type == JoinType::SEMI) {
-            pipeline.GetSelector().AddKeyFilter(slot, input.GetKeyIndex({keys.build_columns[index]}));
+            pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {keys.build_columns[index]}));
         } else if (key_slots.size() == 1) {
-            pipeline.GetSelector().RequestKeyOrdinals(slot, input.GetKeyIndex(keys.build_columns));
+            pipeline.GetSelector().RequestKeyIds(slot, pipeline.GetKeyIndex(input, keys.build_columns));
         }
     }
 }
@@ -167,7 +168,7 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
     }
     const InputRelation& input = *build_side->input;
     const JoinKeys keys = SplitConditions(join, scan_child_index, *build_side);
-    const KeyIndex* index = FindJoinIndex(join_type, keys, input);
+    const KeyIndex* index = FindJoinIndex(pipeline, join_type, keys, input);
     if (index == nullptr) {
         return false;
     }
@@ -182,10 +183,14 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
     } else if (join_type == JoinType::SEMI || join_type == JoinType::ANTI) {
         probe.AddFilteringJoin(/*keeps_unmatched_rows=*/join_type == JoinType::ANTI);
     } else {
-        const size_t source_index = probe.AddMatchingJoin(/*keeps_unmatched_rows=*/join_type == JoinType::LEFT);
+        const KeyRows* key_rows = nullptr;
+        if (!index->IsUnique()) {
+            pipeline.PrepareInput(input, [&] { key_rows = &input.GetKeyRows(keys.build_columns); });
+        }
+        const size_t source_index =
+            probe.AddMatchingJoin(key_rows, /*keeps_unmatched_rows=*/join_type == JoinType::LEFT);
         for (const auto& [binding, column_index] : build_side->column_indexes) {
-            const auto load_storage =
-                std::bind_front(&InputRelation::GetIndexedColumn, &input, keys.build_columns, column_index);
+            const auto load_storage = std::bind_front(&InputRelation::GetColumn, &input, column_index);
             pipeline.BindColumn(binding, pipeline.GetBatch().AddStoredColumn(input.GetTypes()[column_index],
                                                                              source_index, load_storage));
         }

@@ -16,19 +16,21 @@ std::shared_ptr<const EncodedColumn> EncodeMarkValues() {
     duckdb::Vector values(duckdb::LogicalType::BOOLEAN);
     values.SetValue(kFalseRow, duckdb::Value::BOOLEAN(false));
     values.SetValue(kTrueRow, duckdb::Value::BOOLEAN(true));
-    const auto source = [&](const VectorConsumer& consume) { consume(values, kNullRow); };
-    return std::make_shared<EncodedColumn>(values.GetType(), EncodeColumn(values.GetType(), kNullRow, source));
+    ColumnEncoder encoder(values.GetType());
+    encoder.AppendVector(values, kNullRow);
+    return std::make_shared<EncodedColumn>(values.GetType(), encoder.BuildImage());
 }
 
 /// A join with duplicate keys, in which one batch of the child can yield any number of batches.
 class ExpandingJoin final : public ScanStep {
 public:
-    ExpandingJoin(ScanPipeline& pipeline, JoinProbe probe, const KeyIndex& index, bool keeps_unmatched_rows)
+    ExpandingJoin(ScanPipeline& pipeline, JoinProbe probe, const KeyRows& key_rows,
+                  std::vector<uint32_t> unmatched_rows)
         : child_(pipeline.PrepareLastStep()),
           pipeline_(pipeline),
           probe_(std::move(probe)),
-          index_(index),
-          keeps_unmatched_rows_(keeps_unmatched_rows),
+          key_rows_(key_rows),
+          unmatched_rows_(std::move(unmatched_rows)),
           child_rows_(pipeline.GetBatch().GetSourceCount() - 1) {}
 
     bool ReadBatch() override {
@@ -36,7 +38,7 @@ public:
         VectorArray<uint32_t> child_indexes;
         size_t row_count = 0;
         while (row_count == 0) {
-            if (next_entry_ == end_entry_ && next_child_index_ == child_row_count_ && !ReadChildBatch()) {
+            if (pending_rows_.empty() && next_child_index_ == child_row_count_ && !ReadChildBatch()) {
                 return false;
             }
             pipeline_.GetTask().yield_cpu();
@@ -56,7 +58,7 @@ private:
             return false;
         }
         ScanBatch& batch = pipeline_.GetBatch();
-        probe_.LookUpKeys(ordinals_.data());
+        probe_.LookUpKeys(key_ids_.data());
         next_child_index_ = 0;
         child_row_count_ = batch.GetRowCount();
         for (size_t source_index = 0; source_index < child_rows_.size(); ++source_index) {
@@ -65,20 +67,19 @@ private:
         return true;
     }
 
-    size_t EnumerateMatches(uint32_t* child_indexes, uint32_t* entries) {
+    size_t EnumerateMatches(uint32_t* child_indexes, uint32_t* input_rows) {
         size_t row_count = 0;
         while (row_count < kVectorSize) {
-            if (next_entry_ < end_entry_) {
+            if (!pending_rows_.empty()) {
                 child_indexes[row_count] = next_child_index_ - 1;
-                entries[row_count++] = next_entry_++;
-            } else if (next_child_index_ == child_row_count_) {
+                input_rows[row_count++] = pending_rows_.front();
+                pending_rows_ = pending_rows_.subspan(1);
+            } else if (next_child_index_ < child_row_count_) {
+                const uint32_t key_id = key_ids_[next_child_index_++];
+                pending_rows_ =
+                    key_id == kNoMatch ? std::span<const uint32_t>(unmatched_rows_) : key_rows_.GetRows(key_id);
+            } else {
                 break;
-            } else if (const uint32_t ordinal = ordinals_[next_child_index_++]; ordinal != kNoMatch) {
-                next_entry_ = index_.GetFirstEntry(ordinal);
-                end_entry_ = index_.GetFirstEntry(ordinal + 1);
-            } else if (keeps_unmatched_rows_) {
-                next_entry_ = index_.GetEntryRows().size();
-                end_entry_ = next_entry_ + 1;
             }
         }
         return row_count;
@@ -87,40 +88,39 @@ private:
     ScanStep& child_;
     ScanPipeline& pipeline_;
     JoinProbe probe_;
-    const KeyIndex& index_;
-    bool keeps_unmatched_rows_;
+    const KeyRows& key_rows_;
+    std::vector<uint32_t> unmatched_rows_;           ///< The input's NULL row in an outer join; otherwise empty.
     std::vector<VectorArray<uint32_t>> child_rows_;  ///< By source. The join's own source follows them.
-    VectorArray<uint32_t> ordinals_{};
+    VectorArray<uint32_t> key_ids_{};
     size_t child_row_count_ = 0;
     size_t next_child_index_ = 0;
-    size_t next_entry_ = 0;  ///< With `end_entry_`, the remaining matches of the row before `next_child_index_`.
-    size_t end_entry_ = 0;
+    std::span<const uint32_t> pending_rows_;  ///< The remaining matches of the row before `next_child_index_`.
 };
 
 }  // namespace
 
-void JoinProbe::LookUpKeys(uint32_t* ordinals) const {
+void JoinProbe::LookUpKeys(uint32_t* key_ids) const {
     ScanBatch& batch = pipeline_.GetBatch();
-    if (const uint32_t* known_ordinals = pipeline_.GetSelector().FindKeyOrdinals(key_slots_[0], index_)) {
-        std::copy_n(known_ordinals, batch.GetRowCount(), ordinals);
+    if (const uint32_t* known_key_ids = pipeline_.GetSelector().FindKeyIds(key_slots_[0], index_)) {
+        std::copy_n(known_key_ids, batch.GetRowCount(), key_ids);
     } else if (index_.HasIntegerKeys()) {
         IntegerColumns keys;
         for (const Slot slot : key_slots_) {
             keys.push_back(&batch.GetIntegers(slot));
         }
-        index_.LookUpIntegers(keys, batch.GetRowCount(), ordinals);
-    } else if (!TryLookUpCodes(ordinals)) {
+        index_.LookUpIntegers(keys, batch.GetRowCount(), key_ids);
+    } else if (!TryLookUpCodes(key_ids)) {
         duckdb::DataChunk keys;
         for (const Slot slot : key_slots_) {
             keys.data.emplace_back(batch.GetVector(slot));
         }
         keys.SetCardinality(batch.GetRowCount());
-        index_.LookUpVectors(keys, ordinals);
+        index_.LookUpVectors(keys, key_ids);
     }
 }
 
-bool JoinProbe::TryLookUpCodes(uint32_t* ordinals) const {
-    constexpr uint32_t kUnknownOrdinal = kNoMatch - 1;
+bool JoinProbe::TryLookUpCodes(uint32_t* key_ids) const {
+    constexpr uint32_t kUnknownKeyId = kNoMatch - 1;
     ScanBatch& batch = pipeline_.GetBatch();
     const Slot slot = key_slots_[0];
     if (key_slots_.size() > 1 || batch.GetExpression(slot) != nullptr || batch.GetType(slot).IsFloating()) {
@@ -130,45 +130,50 @@ bool JoinProbe::TryLookUpCodes(uint32_t* ordinals) const {
     if (column.GetEncoding() != ColumnEncoding::kDictionary || column.GetFrame().null_code > column.GetRowCount() / 2) {
         return false;
     }
-    std::vector<uint32_t>& code_ordinals = dictionary_->ordinals;
+    std::vector<uint32_t>& code_key_ids = dictionary_->key_ids;
     if (dictionary_->column.get() != &column) {
         dictionary_->column = column.shared_from_this();
-        code_ordinals.assign(column.GetFrame().null_code, kUnknownOrdinal);
-        code_ordinals.push_back(kNoMatch);
+        code_key_ids.assign(column.GetFrame().null_code, kUnknownKeyId);
+        code_key_ids.push_back(kNoMatch);
     }
-    const std::span codes(ordinals, batch.GetRowCount());
+    const std::span codes(key_ids, batch.GetRowCount());
     UnpackCodes(column.GetCodes(), batch.GetSelection(slot), codes.data());
     VectorArray<uint32_t> new_codes;
     size_t new_code_count = 0;
     for (const uint32_t code : codes) {
-        if (code_ordinals[code] == kUnknownOrdinal) {
-            code_ordinals[code] = kNoMatch;
+        if (code_key_ids[code] == kUnknownKeyId) {
+            code_key_ids[code] = kNoMatch;
             new_codes[new_code_count++] = code;
         }
     }
-    index_.LookUpEntries(column, {new_codes.data(), new_code_count}, code_ordinals);
-    std::ranges::transform(codes, ordinals, [&](uint32_t code) { return code_ordinals[code]; });
+    VectorArray<uint32_t> new_key_ids;
+    index_.LookUpEntries(column, {.rows = new_codes.data(), .count = new_code_count}, new_key_ids.data());
+    for (size_t index = 0; index < new_code_count; ++index) {
+        code_key_ids[new_codes[index]] = new_key_ids[index];
+    }
+    std::ranges::transform(codes, key_ids, [&](uint32_t code) { return code_key_ids[code]; });
     return true;
 }
 
-size_t JoinProbe::AddMatchingJoin(bool keeps_unmatched_rows) const {
+size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_rows) const {
     ScanBatch& batch = pipeline_.GetBatch();
     const size_t source_index = batch.AddSource(/*has_null_row=*/keeps_unmatched_rows);
-    if (!index_.IsUnique()) {
-        pipeline_.AddStep(std::make_unique<ExpandingJoin>(pipeline_, *this, index_, keeps_unmatched_rows));
+    if (key_rows != nullptr) {
+        const std::vector<uint32_t> unmatched_rows(keeps_unmatched_rows ? 1 : 0, index_.GetRowCount());
+        pipeline_.AddStep(std::make_unique<ExpandingJoin>(pipeline_, *this, *key_rows, unmatched_rows));
         return source_index;
     }
-    const auto null_row = static_cast<uint32_t>(index_.GetEntryRows().size());
-    pipeline_.AddPredicate([probe = *this, &batch, source_index, keeps_unmatched_rows, null_row](uint32_t* indexes) {
-        const std::span entries(batch.GetRows(source_index), batch.GetRowCount());
-        probe.LookUpKeys(entries.data());
+    pipeline_.AddPredicate([probe = *this, &batch, source_index, keeps_unmatched_rows](uint32_t* indexes) {
+        const std::span input_rows(batch.GetRows(source_index), batch.GetRowCount());
+        probe.LookUpKeys(input_rows.data());
         if (!keeps_unmatched_rows) {
-            return SelectMatches(entries, indexes);
+            return SelectMatches(input_rows, indexes);
         }
-        for (uint32_t& entry : entries) {
-            entry = std::min(entry, uint32_t{null_row});
+        const uint32_t null_row = probe.index_.GetRowCount();
+        for (uint32_t& row : input_rows) {
+            row = row == kNoMatch ? null_row : row;
         }
-        return entries.size();
+        return input_rows.size();
     });
     return source_index;
 }
@@ -176,10 +181,10 @@ size_t JoinProbe::AddMatchingJoin(bool keeps_unmatched_rows) const {
 void JoinProbe::AddFilteringJoin(bool keeps_unmatched_rows) const {
     pipeline_.AddPredicate([probe = *this, &batch = pipeline_.GetBatch(), keeps_unmatched_rows](uint32_t* indexes) {
         VectorArray<uint32_t> buffer;
-        const std::span ordinals(buffer.data(), batch.GetRowCount());
-        probe.LookUpKeys(ordinals.data());
-        return keeps_unmatched_rows ? SelectValuesInRange(ordinals, kNoMatch, kNoMatch, indexes)
-                                    : SelectMatches(ordinals, indexes);
+        const std::span key_ids(buffer.data(), batch.GetRowCount());
+        probe.LookUpKeys(key_ids.data());
+        return keeps_unmatched_rows ? SelectValuesInRange(key_ids, kNoMatch, kNoMatch, indexes)
+                                    : SelectMatches(key_ids, indexes);
     });
 }
 
@@ -187,7 +192,7 @@ Slot JoinProbe::AddMarkJoin() const {
     ScanBatch& batch = pipeline_.GetBatch();
     const size_t source_index = batch.AddSource(/*has_null_row=*/true);
     const uint32_t unmatched_row = index_.HasNullKeys() ? kNullRow : kFalseRow;
-    const uint32_t null_key_row = index_.GetEntryRows().empty() ? unmatched_row : kNullRow;
+    const uint32_t null_key_row = index_.IsEmpty() ? unmatched_row : kNullRow;
     pipeline_.AddPredicate([probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
         uint32_t* marks = batch.GetRows(source_index);
         probe.LookUpKeys(marks);

@@ -12,30 +12,31 @@ public:
     JoinProbe(ScanPipeline& pipeline, const KeyIndex& index, std::vector<Slot> key_slots)
         : pipeline_(pipeline), index_(index), key_slots_(std::move(key_slots)) {}
 
-    /// Appends an inner or left outer join. Returns the batch source that holds the matching entries.
-    size_t AddMatchingJoin(bool keeps_unmatched_rows) const;
+    /// Appends an inner or left outer join. Returns the batch source that holds the matching input rows.
+    /// `key_rows` is nullptr if the index is unique.
+    size_t AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_rows) const;
     /// Appends a semi join or an anti join.
     void AddFilteringJoin(bool keeps_unmatched_rows) const;
     /// Appends a mark join on one key. Returns the column that holds the value of `key IN (keys of the index)`.
     Slot AddMarkJoin() const;
 
-    /// Writes each row's key ordinal, or kNoMatch.
-    void LookUpKeys(uint32_t* ordinals) const;
+    /// Writes each row's key id, or kNoMatch.
+    void LookUpKeys(uint32_t* key_ids) const;
 
 private:
-    /// The ordinals of a dictionary's entries, each looked up on first use.
-    struct DictionaryOrdinals {
+    /// The key ids of a dictionary's entries, each looked up on first use.
+    struct DictionaryKeyIds {
         std::shared_ptr<const EncodedColumn> column;
-        std::vector<uint32_t> ordinals;
+        std::vector<uint32_t> key_ids;
     };
 
     /// Returns false unless the key is one column whose dictionary is smaller than its rows.
-    bool TryLookUpCodes(uint32_t* ordinals) const;
+    bool TryLookUpCodes(uint32_t* key_ids) const;
 
     ScanPipeline& pipeline_;
     const KeyIndex& index_;
     std::vector<Slot> key_slots_;
-    std::shared_ptr<DictionaryOrdinals> dictionary_ = std::make_shared<DictionaryOrdinals>();
+    std::shared_ptr<DictionaryKeyIds> dictionary_ = std::make_shared<DictionaryKeyIds>();
 };
 
 }  // namespace splitplan

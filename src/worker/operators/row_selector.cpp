@@ -10,12 +10,14 @@ bool IsContiguous(const uint32_t* rows, size_t count) { return count > 0 && rows
 
 }  // namespace
 
-RowSelector::RowSelector(ScanBatch& batch, ScanTask& task) : batch_(batch), task_(task) {
+RowSelector::RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& task)
+    : batch_(batch), cursor_(cursor), task_(task) {
     batch.AddSource(/*has_null_row=*/false);  // kRowGroupSource
-    batch.AddSource(/*has_null_row=*/false);  // kKeyOrdinalSource
+    batch.AddSource(/*has_null_row=*/false);  // kKeyIdSource
 }
 
 const FilterOutcome& RowSelector::AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter) {
+    cursor_.MarkFilteredColumn(slot);
     filters_.push_back({.slot = slot, .predicate = std::move(filter)});
     return filters_.back().outcome;
 }
@@ -26,18 +28,17 @@ const FilterOutcome* RowSelector::AddKeyFilter(Slot slot, const KeyIndex& index)
     }
     const auto filter =
         std::ranges::find_if(filters_, [&](const Filter& added) { return added.IsKeyFilter(slot, index); });
-    return filter != filters_.end() ? &filter->outcome : &AddFilter(slot, CreateKeyFilter(index, batch_.GetType(slot)));
+    return filter != filters_.end() ? &filter->outcome : &AddFilter(slot, CreateKeyFilter(index));
 }
 
-void RowSelector::RequestKeyOrdinals(Slot slot, const KeyIndex& index) {
-    if (!ordinal_filter_.predicate) {
-        ordinal_filter_ = {.slot = slot, .predicate = CreateKeyFilter(index, batch_.GetType(slot))};
+void RowSelector::RequestKeyIds(Slot slot, const KeyIndex& index) {
+    if (!key_id_filter_.predicate) {
+        key_id_filter_ = {.slot = slot, .predicate = CreateKeyFilter(index)};
     }
 }
 
-const uint32_t* RowSelector::FindKeyOrdinals(Slot slot, const KeyIndex& index) const {
-    return run_filter_ != nullptr && run_filter_->IsKeyFilter(slot, index) ? batch_.GetRows(kKeyOrdinalSource)
-                                                                           : nullptr;
+const uint32_t* RowSelector::FindKeyIds(Slot slot, const KeyIndex& index) const {
+    return run_filter_ != nullptr && run_filter_->IsKeyFilter(slot, index) ? batch_.GetRows(kKeyIdSource) : nullptr;
 }
 
 void RowSelector::SelectRuns(uint32_t row_count) {
@@ -87,20 +88,20 @@ bool RowSelector::TryFindRuns(const Filter& filter) {
 }
 
 void RowSelector::SplitRunsByKey(uint32_t row_count) {
-    if (run_filter_ != nullptr || !ordinal_filter_.predicate) {
+    if (run_filter_ != nullptr || !key_id_filter_.predicate) {
         return;
     }
-    const EncodedColumn& column = batch_.GetStorage(ordinal_filter_.slot);
-    if (!column.HasRunIndex() || ordinal_filter_.predicate->BindColumn(column) != FilterOutcome::kSomeRows ||
-        !TryFindRuns(ordinal_filter_)) {
+    const EncodedColumn& column = batch_.GetStorage(key_id_filter_.slot);
+    if (!column.HasRunIndex() || key_id_filter_.predicate->BindColumn(column) != FilterOutcome::kSomeRows ||
+        !TryFindRuns(key_id_filter_)) {
         return;
     }
-    run_filter_ = &ordinal_filter_;
-    runs_ = {{.begin = 0, .end = row_count, .key_ordinal = kNoMatch}};
+    run_filter_ = &key_id_filter_;
+    runs_ = {{.begin = 0, .end = row_count, .key_id = kNoMatch}};
     for (const RowRun& run : candidate_runs_) {
         runs_.back().end = run.begin;
         runs_.push_back(run);
-        runs_.push_back({.begin = run.end, .end = row_count, .key_ordinal = kNoMatch});
+        runs_.push_back({.begin = run.end, .end = row_count, .key_id = kNoMatch});
     }
 }
 
@@ -110,7 +111,7 @@ bool RowSelector::ReadBatch() {
     while (row_count < kVectorSize / 2 && !remaining_runs_.empty()) {
         task_.yield_cpu();
         const size_t candidate_count = ExpandRuns(remaining_runs_, kVectorSize - row_count, rows + row_count,
-                                                  batch_.GetRows(kKeyOrdinalSource) + row_count);
+                                                  batch_.GetRows(kKeyIdSource) + row_count);
         row_count += FilterCandidates(row_count, candidate_count);
     }
     batch_.SetRowCount(row_count, IsContiguous(rows, row_count));
@@ -132,7 +133,7 @@ size_t RowSelector::FilterCandidates(size_t first_index, size_t count) {
         if (count < selection.count) {
             CompactValues({indexes.data(), count}, rows);
             if (run_filter_ != nullptr) {
-                CompactValues({indexes.data(), count}, batch_.GetRows(kKeyOrdinalSource) + first_index);
+                CompactValues({indexes.data(), count}, batch_.GetRows(kKeyIdSource) + first_index);
             }
         }
     }

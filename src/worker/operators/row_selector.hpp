@@ -2,9 +2,9 @@
 #pragma once
 
 #include "scan/column_filter.hpp"
+#include "worker/operators/row_group_cursor.hpp"
 #include "worker/operators/scan_batch.hpp"
 #include "worker/operators/scan_step.hpp"
-#include "worker/operators/scan_task.hpp"
 
 namespace splitplan {
 
@@ -15,25 +15,25 @@ public:
     /// The source of `batch` that holds the row numbers within the row group.
     static constexpr size_t kRowGroupSource = 0;
 
-    /// `batch` must have no sources.
-    RowSelector(ScanBatch& batch, ScanTask& task);
+    /// `batch` must have no sources. The slot of a scanned column must equal its index in `cursor`.
+    RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& task);
 
     /// `slot` must be a scanned column. The result holds the filter's outcome for the current row group.
     const FilterOutcome& AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter);
     /// Like AddFilter, but adds each filter once. Returns nullptr if key filters are disabled.
     const FilterOutcome* AddKeyFilter(Slot slot, const KeyIndex& index);
-    /// Removes no rows, but lets FindKeyOrdinals use the run index of `slot` if no filter uses a run index.
-    void RequestKeyOrdinals(Slot slot, const KeyIndex& index);
-    /// Returns the ordinal in `index` of `slot`, or kNoMatch, for each row of the batch, or nullptr if they are
+    /// Removes no rows, but lets FindKeyIds use the run index of `slot` if no filter uses a run index.
+    void RequestKeyIds(Slot slot, const KeyIndex& index);
+    /// Returns the key id in `index` of `slot`, or kNoMatch, for each row of the batch, or nullptr if they are
     /// unknown.
-    [[nodiscard]] const uint32_t* FindKeyOrdinals(Slot slot, const KeyIndex& index) const;
+    [[nodiscard]] const uint32_t* FindKeyIds(Slot slot, const KeyIndex& index) const;
 
     /// Takes the place of StartRowGroup.
     void SelectRuns(uint32_t row_count);
     bool ReadBatch() override;
 
 private:
-    static constexpr size_t kKeyOrdinalSource = 1;
+    static constexpr size_t kKeyIdSource = 1;
 
     struct Filter {
         Slot slot = 0;
@@ -56,10 +56,11 @@ private:
     size_t FilterCandidates(size_t first_index, size_t count);
 
     ScanBatch& batch_;
+    RowGroupCursor& cursor_;
     ScanTask& task_;
     std::deque<Filter> filters_;
     std::vector<Filter*> active_filters_;
-    Filter ordinal_filter_;
+    Filter key_id_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;
     std::vector<RowRun> candidate_runs_;

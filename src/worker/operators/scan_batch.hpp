@@ -26,16 +26,14 @@ public:
 
     /// Returns the index of the new source. See RowSelection for `has_null_row`.
     size_t AddSource(bool has_null_row);
-    /// `load_storage` runs when the column is first read, unless SetStorage has been called.
+    /// `load_storage` runs when the column is first read, and again after ReleaseStorage.
     Slot AddStoredColumn(const duckdb::LogicalType& type, size_t source_index, StorageLoader load_storage = {});
     /// `expression` must not be volatile, because it can be evaluated more than once for a row.
     Slot AddComputedColumn(duckdb::unique_ptr<duckdb::Expression> expression);
     /// Adds a column that a step fills through OverwriteVector.
     Slot AddColumn(const duckdb::LogicalType& type);
 
-    void SetStorage(Slot slot, std::shared_ptr<const EncodedColumn> storage) {
-        columns_[slot].storage = std::move(storage);
-    }
+    void ReleaseStorage(Slot slot) { columns_[slot].storage.reset(); }
     const EncodedColumn& GetStorage(Slot slot);
     /// Returns nullptr unless the column is computed.
     [[nodiscard]] const duckdb::Expression* GetExpression(Slot slot) const { return columns_[slot].expression.get(); }

@@ -44,15 +44,16 @@ bool HasVolatileExpression(const duckdb::vector<duckdb::unique_ptr<duckdb::Expre
 ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const LogicalRemoteScan& scan)
     : context_(context),
       task_(task),
-      reader_(task),
+      cursor_(task),
       batch_(context, task.options.use_vector_arithmetic),
-      selector_(batch_, task) {
+      selector_(batch_, cursor_, task) {
     for (size_t index = 0; index < scan.bindings.size(); ++index) {
         if (scan.column_ids[index] != LogicalRemoteScan::kPlaceholderColumnId) {
-            reader_.AddColumn(scan.column_ids[index], scan.column_types[index]);
+            const size_t column_index = cursor_.AddColumn(scan.column_ids[index], scan.column_types[index]);
             scanned_column_ids_.push_back(scan.column_ids[index]);
             BindColumn(scan.bindings[index],
-                       batch_.AddStoredColumn(scan.column_types[index], RowSelector::kRowGroupSource));
+                       batch_.AddStoredColumn(scan.column_types[index], RowSelector::kRowGroupSource,
+                                              std::bind_front(&RowGroupCursor::GetColumn, &cursor_, column_index)));
         }
     }
     for (size_t index = 0; index < scan.bindings.size(); ++index) {
@@ -86,6 +87,21 @@ duckdb::unique_ptr<duckdb::Expression> ScanPipeline::ResolveExpression(const duc
     return copy;
 }
 
+void ScanPipeline::PrepareInput(const InputRelation& input, const std::function<void()>& build) const {
+    constexpr uint64_t kLargeInputRowCount = 500'000;
+    if (input.GetRowCount() >= kLargeInputRowCount) {
+        task_.run_blocking(build);
+    } else {
+        build();
+    }
+}
+
+const KeyIndex& ScanPipeline::GetKeyIndex(const InputRelation& input, const std::vector<uint32_t>& key_columns) const {
+    const KeyIndex* index = nullptr;
+    PrepareInput(input, [&] { index = &input.GetKeyIndex(key_columns); });
+    return *index;
+}
+
 ScanStep& ScanPipeline::PrepareLastStep() {
     if (!unevaluated_slots_.empty()) {
         AddPredicate([this, slots = std::exchange(unevaluated_slots_, {})](uint32_t* /*indexes*/) {
@@ -117,14 +133,14 @@ bool ScanPipeline::ReadChunk(const std::vector<Slot>& output_slots, duckdb::Data
 
 bool ScanPipeline::StartNextRowGroup() {
     task_.yield_cpu();
-    auto row_group = reader_.ReadRowGroup();
-    if (!row_group) {
+    const auto row_count = cursor_.AdvanceRowGroup();
+    if (!row_count) {
         return false;
     }
-    for (Slot slot = 0; slot < row_group->columns.size(); ++slot) {
-        batch_.SetStorage(slot, std::move(row_group->columns[slot]));
+    for (Slot slot = 0; IsScannedColumn(slot); ++slot) {
+        batch_.ReleaseStorage(slot);
     }
-    selector_.SelectRuns(row_group->row_count);
+    selector_.SelectRuns(*row_count);
     for (const auto& step : steps_) {
         step->StartRowGroup();
     }

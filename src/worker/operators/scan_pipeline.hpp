@@ -4,7 +4,7 @@
 #include <duckdb/planner/column_binding_map.hpp>
 
 #include "planner/plan_leaves.hpp"
-#include "worker/operators/row_group_reader.hpp"
+#include "worker/operators/row_group_cursor.hpp"
 #include "worker/operators/row_selector.hpp"
 
 namespace splitplan {
@@ -44,6 +44,11 @@ public:
     /// Ensures that `slot` is evaluated for all rows of the last step, so that later steps cannot hide its errors.
     void RequireEvaluation(Slot slot) { unevaluated_slots_.push_back(slot); }
 
+    /// Runs `build`, which derives a structure from `input`, without a CPU slot if `input` is large, because all tasks
+    /// of the stage wait for the first one's result and would occupy every slot.
+    void PrepareInput(const InputRelation& input, const std::function<void()>& build) const;
+    [[nodiscard]] const KeyIndex& GetKeyIndex(const InputRelation& input,
+                                              const std::vector<uint32_t>& key_columns) const;
     /// Returns an input that lives as long as the pipeline.
     const InputRelation& AddConstantInput(const duckdb::ColumnDataCollection& rows) {
         return constant_inputs_.emplace_back(rows);
@@ -68,7 +73,7 @@ private:
     ScanTask& task_;
     std::deque<InputRelation> constant_inputs_;
     std::map<Slot, KeyCondition> mark_conditions_;
-    RowGroupReader reader_;
+    RowGroupCursor cursor_;
     ScanBatch batch_;
     RowSelector selector_;
     std::vector<std::unique_ptr<ScanStep>> steps_;

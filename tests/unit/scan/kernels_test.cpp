@@ -30,7 +30,9 @@ TEST_P(KernelsTest, DecodesAndFiltersEveryBitWidth) {
         std::ranges::generate(codes, [&] { return random() & mask; });
         const uint32_t bit_width = PackedArray::GetBitWidth(mask);
         std::vector<uint8_t> bytes(PackedArray::GetByteCount(codes.size(), bit_width));
-        PackValues(codes, bit_width, duckdb::char_ptr_cast(bytes.data()));
+        BitPacker packer(bytes.data(), bit_width);
+        packer.AppendValues(std::span(codes).first(iteration));
+        packer.AppendValues(std::span(codes).subspan(iteration));
         const PackedArray array{.bytes = bytes.data(), .bit_width = bit_width};
 
         const RowSelection selection{
@@ -59,12 +61,14 @@ TEST_P(KernelsTest, FindsKeysInABitmap) {
     for (int64_t range = 1; range < 200; ++range) {
         std::vector<int64_t> keys(range);
         std::ranges::generate(keys, [&] { return static_cast<int64_t>(random() % range) + 50; });
-        const IntegerKeySet key_set(keys);
+        const IntegerKeySet key_set(FindExtremes(keys), keys.size(), [&](const auto& consume) { consume(keys); });
         const auto sorted_keys = key_set.GetSortedKeys();
         FillSequence(0, 301, rows.data());
         const std::vector<int64_t> probes(rows.data(), rows.data() + 301);
         key_set.LookUpKeys(probes, output.data());
         for (const int64_t probe : probes) {
+            ASSERT_EQ(key_set.CountKeysThrough(probe),
+                      std::ranges::upper_bound(sorted_keys, probe) - sorted_keys.begin());
             const bool is_present = std::ranges::find(keys, probe) != keys.end();
             ASSERT_EQ(output[probe],
                       is_present ? std::ranges::lower_bound(sorted_keys, probe) - sorted_keys.begin() : kNoMatch);
@@ -78,12 +82,11 @@ TEST_P(KernelsTest, FindsKeysInABitmap) {
 TEST_P(KernelsTest, ExpandsRunsAcrossCalls) {
     std::vector<RowRun> runs;
     std::vector<std::pair<uint32_t, uint32_t>> expected_rows;
-    for (uint32_t ordinal = 0; ordinal < 500; ++ordinal) {
-        runs.push_back({.begin = ordinal * 100,
-                        .end = (ordinal * 100) + static_cast<uint32_t>(random() % 70),
-                        .key_ordinal = ordinal});
+    for (uint32_t key_id = 0; key_id < 500; ++key_id) {
+        runs.push_back(
+            {.begin = key_id * 100, .end = (key_id * 100) + static_cast<uint32_t>(random() % 70), .key_id = key_id});
         for (uint32_t row = runs.back().begin; row < runs.back().end; ++row) {
-            expected_rows.emplace_back(row, ordinal);
+            expected_rows.emplace_back(row, key_id);
         }
     }
     std::vector<std::pair<uint32_t, uint32_t>> actual_rows;

@@ -94,6 +94,11 @@ TEST_P(ScanResultsTest, ReadsAllRows) {
     ExpectCorrectResult("SELECT 1 FROM facts");
 }
 
+TEST_P(ScanResultsTest, LoadsOnlyFilteredColumnsIfNoRowPasses) {
+    const auto statistics = ExpectCorrectResult("SELECT g, sum(v) FROM facts WHERE token = '?' GROUP BY 1").statistics;
+    EXPECT_EQ(statistics.cache_hit_count() + statistics.cache_miss_count(), 3);  // One per row group.
+}
+
 TEST_P(ScanResultsTest, FusesJoins) {
     for (const auto* condition :
          {"f JOIN uniques b USING (k)", "f JOIN duplicates b ON f.k = b.long_k", "f JOIN uniques b ON f.long_k = b.k",

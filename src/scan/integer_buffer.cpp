@@ -1,0 +1,68 @@
+#include "scan/integer_buffer.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace splitplan {
+
+bool IntegerBuffer::TryAppendIntegers(const IntegerVector& integers, size_t count) {
+    VectorArray<int64_t> buffer;
+    const auto values = integers.GetNonNullValues(count, buffer);
+    FrameOfReference frame;
+    if (!values.empty()) {
+        const auto [minimum, maximum] = FindExtremes(values);
+        if (std::min(minimum_, minimum) == INT64_MIN && std::max(maximum_, maximum) == INT64_MAX) {
+            return false;
+        }
+        UpdateStep(values, minimum_ <= maximum_ ? minimum_ : minimum);
+        is_sorted_ = is_sorted_ && !has_nulls_ && maximum_ <= minimum && std::ranges::is_sorted(values) &&
+                     (!integers.has_null_flags || std::ranges::is_sorted(std::span(integers.null_flags).first(count)));
+        minimum_ = std::min(minimum_, minimum);
+        maximum_ = std::max(maximum_, maximum);
+        frame = {.base = minimum, .null_code = static_cast<uint64_t>(maximum) - minimum + 1};
+    }
+    has_nulls_ = has_nulls_ || values.size() < count;
+    PackVector(integers, count, frame);
+    return true;
+}
+
+void IntegerBuffer::UpdateStep(std::span<const int64_t> values, int64_t reference_value) {
+    for (size_t index = 0; index < values.size() && step_ != 1; ++index) {
+        const uint64_t distance =
+            static_cast<uint64_t>(std::max(values[index], reference_value)) - std::min(values[index], reference_value);
+        if (step_ == 0 || distance % step_ != 0) {
+            step_ = std::gcd(step_, distance);
+        }
+    }
+}
+
+void IntegerBuffer::PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame) {
+    const uint32_t bit_width = PackedArray::GetBitWidth(frame.null_code);
+    vectors_.push_back(
+        {.frame = frame, .count = count, .bytes = std::vector<uint8_t>(PackedArray::GetByteCount(count, bit_width))});
+    VectorArray<uint64_t> codes;
+    EncodeIntegers(integers, count, frame, codes.data());
+    BitPacker(vectors_.back().bytes.data(), bit_width).AppendValues({codes.data(), count});
+}
+
+void IntegerBuffer::VisitIntegers(const std::function<void(const IntegerVector&, size_t)>& visit) const {
+    VectorArray<uint32_t> rows;
+    FillSequence(0, kVectorSize, rows.data());
+    IntegerVector integers;
+    integers.has_null_flags = has_nulls_;
+    for (const PackedVector& vector : vectors_) {
+        DecodeIntegers({.bytes = vector.bytes.data(), .bit_width = PackedArray::GetBitWidth(vector.frame.null_code)},
+                       vector.frame, {.rows = rows.data(), .count = vector.count, .is_contiguous = true}, integers);
+        visit(integers, vector.count);
+    }
+}
+
+FrameOfReference IntegerBuffer::GetFrame() const {
+    if (minimum_ > maximum_) {
+        return {};
+    }
+    const uint64_t step = std::max<uint64_t>(step_, 1);
+    return {.base = minimum_, .step = step, .null_code = ((static_cast<uint64_t>(maximum_) - minimum_) / step) + 1};
+}
+
+}  // namespace splitplan

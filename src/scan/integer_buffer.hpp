@@ -1,0 +1,45 @@
+// Holds a column's integers until all are known and its frame of reference can be chosen.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "scan/kernels.hpp"
+
+namespace splitplan {
+
+/// Bit-packs each appended vector by itself, because page faults on 8 bytes per value would cost more than packing.
+/// Not thread-safe.
+class IntegerBuffer {
+public:
+    /// Returns false, without a change, if the values would span all 64 bits, which leaves no code for NULL.
+    bool TryAppendIntegers(const IntegerVector& integers, size_t count);
+    /// Replays the appended vectors.
+    void VisitIntegers(const std::function<void(const IntegerVector& integers, size_t count)>& visit) const;
+
+    /// Returns the frame with the fewest codes that represents all values.
+    [[nodiscard]] FrameOfReference GetFrame() const;
+    [[nodiscard]] bool HasNulls() const { return has_nulls_; }
+    /// Returns true if the values ascend and NULLs come last.
+    [[nodiscard]] bool IsSorted() const { return is_sorted_; }
+
+private:
+    struct PackedVector {
+        FrameOfReference frame;
+        size_t count = 0;
+        std::vector<uint8_t> bytes;
+    };
+
+    void UpdateStep(std::span<const int64_t> values, int64_t reference_value);
+    void PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame);
+
+    std::vector<PackedVector> vectors_;
+    int64_t minimum_ = INT64_MAX;
+    int64_t maximum_ = INT64_MIN;
+    uint64_t step_ = 0;  ///< The greatest common divisor of the differences between values.
+    bool has_nulls_ = false;
+    bool is_sorted_ = true;
+};
+
+}  // namespace splitplan

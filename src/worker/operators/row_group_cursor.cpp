@@ -1,0 +1,94 @@
+#include "worker/operators/row_group_cursor.hpp"
+
+#include <ranges>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Limits on the row groups that are requested ahead. A task retains their columns even if the cache evicts them.
+constexpr size_t kMaxRequestedRowGroupCount = 16;
+constexpr uint64_t kMaxRequestedValueCount = 8'000'000;
+constexpr std::chrono::milliseconds kCancellationCheckInterval{100};
+
+bool WaitForColumn(const ColumnCache::ColumnFuture& column, std::chrono::milliseconds timeout = {}) {
+    return column.wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace
+
+RowGroupCursor::RowGroupCursor(ScanTask& task) : task_(task) {
+    for (const proto::Split& split : task.splits) {
+        const auto& row_counts = split.segment().row_group_row_counts();
+        const uint64_t end_index = uint64_t{split.first_row_group()} + split.row_group_count();
+        if (std::cmp_greater(end_index, row_counts.size())) {
+            throw Error(ErrorCode::kInvalidPlan, "a split ends at row group {}, but object_key={} has {}", end_index,
+                        split.segment().object_key(), row_counts.size());
+        }
+        for (uint32_t index = split.first_row_group(); index < end_index; ++index) {
+            row_groups_.push_back({.segment = &split.segment(),
+                                   .row_group_index = index,
+                                   .row_count = row_counts[static_cast<int>(index)]});
+        }
+    }
+}
+
+size_t RowGroupCursor::AddColumn(uint32_t column_id, const duckdb::LogicalType& type) {
+    columns_.push_back({.column_id = column_id, .type = type});
+    return columns_.size() - 1;
+}
+
+std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
+    if (row_groups_.size() == 1) {
+        return std::nullopt;
+    }
+    row_groups_.pop_front();
+    RequestColumns(std::exchange(has_read_unfiltered_column_, false));
+    task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + row_groups_.front().row_count);
+    return row_groups_.front().row_count;
+}
+
+std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_index) {
+    if (!columns_[column_index].has_filter && !std::exchange(has_read_unfiltered_column_, true)) {
+        RequestColumns(/*includes_unfiltered_columns=*/true);
+    }
+    const auto& column = row_groups_.front().columns[column_index];
+    while (!WaitForColumn(column)) {
+        task_.run_blocking([&] { WaitForColumn(column, kCancellationCheckInterval); });
+        task_.yield_cpu();
+    }
+    return column.get();
+}
+
+void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
+    uint64_t value_count = 0;
+    for (RowGroup& row_group : std::views::take(row_groups_, kMaxRequestedRowGroupCount)) {
+        row_group.columns.resize(columns_.size());
+        for (size_t index = 0; index < columns_.size(); ++index) {
+            if (!row_group.columns[index].valid() && (includes_unfiltered_columns || columns_[index].has_filter)) {
+                row_group.columns[index] = RequestColumn(row_group, columns_[index]);
+            }
+            value_count += row_group.columns[index].valid() ? row_group.row_count : 0;
+        }
+        if (value_count >= kMaxRequestedValueCount) {
+            return;
+        }
+    }
+}
+
+ColumnCache::ColumnFuture RowGroupCursor::RequestColumn(const RowGroup& row_group, const Column& column) {
+    auto future = task_.column_cache.RequestColumn(
+        *row_group.segment,
+        {.row_group_index = row_group.row_group_index, .column_id = column.column_id, .type = column.type});
+    proto::ExecutionStatistics& statistics = task_.statistics;
+    if (WaitForColumn(future)) {
+        statistics.set_cache_hit_count(statistics.cache_hit_count() + 1);
+    } else {
+        statistics.set_cache_miss_count(statistics.cache_miss_count() + 1);
+    }
+    return future;
+}
+
+}  // namespace splitplan
