@@ -25,8 +25,9 @@ CPU ms with 4 threads on a heavily loaded machine, aggregating two columns of th
 
 Without bounds, the second query was only 10x faster than the first; with them it is 35x. They help because this file is
 roughly in date order. Recording adds about a quarter to the large scan, so only queries with a remote table record.
-The noise was too high to confirm that the wrapper alone costs under 5%; the small file's row needs a quiet rerun. The
-large entry takes 414 MB, since the codec does not dictionary-encode strings.
+The second row is mostly noise: timed alternately on one thread, three medians of 30 local-only queries on the small
+file were 35.2, 35.4 and 34.6 ms without the extension, and 35.7, 35.2 and 35.2 ms with it.
+The large entry takes 414 MB, since the codec does not dictionary-encode strings.
 
 ## Invalidation
 

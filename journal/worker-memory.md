@@ -16,10 +16,13 @@ Test: a self-join of 70 million rows on two workers with 2 threads and a 512 MiB
 | Budgets only | 2,285 | 12.6 |
 | malloc maps every block above 128 KiB | 1,559 | 15.0 |
 | Instead: 4 malloc arenas per slot, and both allocators purged above 7/8 of the limit, checked every 50 ms | 791 | 15.7 |
-| **The same, checked every 25 ms** | **625** | 16.5 |
+| The same, checked every 25 ms | 625 | 16.5 |
 
 Most of the excess was free memory. Tasks run on many threads, and both malloc and DuckDB's jemalloc keep freed pages
 per arena. The figures include 60 MiB of mapped libraries.
+
+Twelve concurrent large aggregates still reached 786 MiB, probably because each started task holds buffers outside every
+budget. Allowing one started task per 64 MiB of the limit and purging above 3/4 of it, together, gave 659 MiB.
 
 - **Spilling was denied.** With external access off at creation, DuckDB refuses its own temporary directory unless it is
   in `allowed_directories`.

@@ -91,7 +91,8 @@ std::shared_ptr<const BatchBuffer> InputCache::GetUpload(const std::string& user
 }
 
 bool InputCache::TryReserveRelation(Entry& entry, uint64_t byte_count) {
-    if ((relation_bytes_ += byte_count) > relation_capacity_bytes_) {
+    relation_bytes_ += byte_count;
+    if (relation_bytes_ > relation_capacity_bytes_) {
         uploads_.EvictUploads();
         broadcasts_.EvictUploads();
     }

@@ -35,7 +35,7 @@ void RunWorker(const proto::NodeConfig& config) {
     ConfigureMalloc(limits.thread_count());
     const PeriodicTask monitor("resource monitor", kMonitorInterval, [&] {
         worker.scheduler.ReclaimStalledSlots();
-        TryShrinkResidentMemory(limits.memory_limit_bytes() / 8 * 7);
+        TryShrinkResidentMemory(limits.memory_limit_bytes() / 4 * 3);
     });
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);

@@ -45,6 +45,13 @@ uint64_t GetMemoryShare(const proto::NodeConfig& config, uint64_t percent) {
     return (config.worker().memory_limit_bytes() - config.worker().memory_cache_bytes()) / 100 * percent;
 }
 
+/// A started task holds buffers that no share covers, so small memory limits allow fewer of them.
+uint32_t ChooseMaxStartedTaskCount(const proto::WorkerConfig& config) {
+    constexpr uint64_t kLimitBytesPerTask = 64 << 20;
+    return std::clamp<uint64_t>(config.memory_limit_bytes() / kLimitBytesPerTask, 4 + (2 * config.thread_count()),
+                                16 + (8 * config.thread_count()));
+}
+
 std::filesystem::path ResetSpillDirectory(const proto::NodeConfig& config, std::string_view name) {
     auto directory = std::filesystem::path(config.data_directory()) / "spill" / name;
     std::filesystem::remove_all(directory);
@@ -67,6 +74,6 @@ WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectSto
       executors(operator_memory.GetTaskLimitBytes(), ResetSpillDirectory(config, "operators"),
                 config.worker().thread_count()),
       scheduler({.slot_count = config.worker().thread_count(),
-                 .max_started_task_count = 16 + (8 * config.worker().thread_count())}) {}
+                 .max_started_task_count = ChooseMaxStartedTaskCount(config.worker())}) {}
 
 }  // namespace splitplan
