@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from contextlib import suppress
 from typing import Self
 
@@ -9,10 +10,11 @@ from typing import Self
 class CountingProxy:
     """Forwards connections from `endpoint` to the first address in `target_endpoints`."""
 
-    def __init__(self, target_endpoints: str, record_uploads: bool = False) -> None:
+    def __init__(self, target_endpoints: str, record_uploads: bool = False, upload_bits_per_second: float = 0) -> None:
         host, port = target_endpoints.split(",")[0].rsplit(":", 1)
         self._target = (host, int(port))
         self._record_uploads = record_uploads
+        self._upload_bits_per_second = upload_bits_per_second
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets: list[socket.socket] = []
         self._lock = threading.Lock()
@@ -66,6 +68,8 @@ class CountingProxy:
                         self.bytes_downloaded += len(data)
                 if is_upload and self._record_uploads:
                     stream += data
+                if is_upload and self._upload_bits_per_second:
+                    time.sleep(8 * len(data) / self._upload_bits_per_second)
                 destination.sendall(data)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
