@@ -5,6 +5,7 @@
 
 #include "base/digest.hpp"
 #include "coordinator/query/result_stream.hpp"
+#include "coordinator/query/snapshot_selection.hpp"
 #include "coordinator/scheduler/stage_scheduler.hpp"
 
 namespace splitplan {
@@ -33,15 +34,14 @@ public:
 
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });
-        const std::shared_future<SelectedSnapshot> selected = std::async(std::launch::async, [&] {
-            return SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
-        });
-        ScanResolver scans(environment_.database, principal_, selected);
+        const SelectedSnapshot selected =
+            SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
+        ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned =
-            environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListUsableWorkers().size());
-        AnnouncePin(selected.get().pin);
+            environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
+        AnnouncePin(selected.pin);
         OpenResult(planned);
-        const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.get().pin);
+        const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
 
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);

@@ -1,6 +1,7 @@
 #include "coordinator/query/query_service.hpp"
 
 #include "base/error.hpp"
+#include "coordinator/query/snapshot_selection.hpp"
 #include "rpc/status.hpp"
 
 namespace splitplan {

@@ -53,7 +53,7 @@ const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
 }
 
 void ScanResolver::CheckSnapshotsRetained() const {
-    database_.CheckRetained(selected_.get().pin.snapshot().snapshot_id());
+    database_.CheckRetained(snapshot_->GetReference().snapshot_id());
     for (const auto& [snapshot_id, snapshot] : past_snapshots_) {
         database_.CheckRetained(snapshot_id);
     }
@@ -61,7 +61,7 @@ void ScanResolver::CheckSnapshotsRetained() const {
 
 const Snapshot& ScanResolver::GetSnapshot(const proto::StageScan& scan) {
     if (!scan.has_at_snapshot_id()) {
-        return *selected_.get().snapshot;
+        return *snapshot_;
     }
     auto& snapshot = past_snapshots_[scan.at_snapshot_id()];
     if (!snapshot) {

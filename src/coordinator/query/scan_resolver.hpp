@@ -1,12 +1,11 @@
 // Checks the scans of one query against its user and snapshot, and prunes their segments.
 #pragma once
 
-#include <future>
 #include <map>
 
-#include "coordinator/query/snapshot_selection.hpp"
 #include "proto/plan.pb.h"
 #include "rpc/authentication.hpp"
+#include "storage/database.hpp"
 
 namespace splitplan {
 
@@ -19,8 +18,8 @@ struct ResolvedScan {
 /// Keeps the snapshots of time-travel scans pinned for its lifetime. Not thread-safe.
 class ScanResolver {
 public:
-    ScanResolver(Database& database, const Principal& principal, std::shared_future<SelectedSnapshot> selected)
-        : database_(database), principal_(principal), selected_(std::move(selected)) {}
+    ScanResolver(Database& database, const Principal& principal, std::shared_ptr<const Snapshot> snapshot)
+        : database_(database), principal_(principal), snapshot_(std::move(snapshot)) {}
 
     /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
@@ -32,7 +31,7 @@ private:
 
     Database& database_;
     const Principal& principal_;
-    std::shared_future<SelectedSnapshot> selected_;
+    std::shared_ptr<const Snapshot> snapshot_;
     std::map<uint64_t, std::shared_ptr<const Snapshot>> past_snapshots_;
     std::map<std::string, ResolvedScan> resolved_scans_;
 };

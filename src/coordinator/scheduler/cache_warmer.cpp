@@ -7,7 +7,7 @@
 namespace splitplan {
 namespace {
 
-// Each reset sends the columns that are still hot again, which covers failed calls and changes of membership.
+// Each reset sends the columns that are still hot again, which covers failed calls and evictions.
 constexpr std::chrono::minutes kResetInterval{1};
 // Bounds the time that a sample adds to a query, and the size of the counts.
 constexpr size_t kMaxSampledSegmentCount = 10'000;
@@ -31,21 +31,24 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
         return;
     }
     next_sample_time_ = now + kSampleInterval;
-    if (now >= next_reset_time_) {
+    // A lost worker is unresponsive for seconds before it leaves the membership, which is time to warm the next
+    // choices.
+    const WorkerList workers = SelectUsableWorkers(*worker_pool_.ListRegisteredWorkers());
+    const std::vector<uint64_t> previous_hashes = std::exchange(worker_hashes_, ListNameHashes(workers));
+    if (now >= next_reset_time_ || worker_hashes_ != previous_hashes) {
         next_reset_time_ = now + kResetInterval;
         sample_counts_.clear();
     }
     for (const proto::Stage& stage : query.plan.stages()) {
-        CountSample(stage.scan(), query.stage_segments[stage.stage_id()]);
+        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers);
     }
 }
 
-void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments) {
-    const WorkerList workers = worker_pool_.ListUsableWorkers();
+void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
+                              const WorkerList& workers) {
     if (workers.size() < 2 || segments.size() > kMaxSampledSegmentCount) {
         return;
     }
-    const std::vector<uint64_t> worker_hashes = ListNameHashes(workers);
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
     for (const RowGroupReference& row_group : ListRowGroups(segments)) {
         bool has_become_hot = false;
@@ -53,7 +56,7 @@ void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<pr
             has_become_hot |= ++sample_counts_[{row_group.placement_hash, column_id}] == kHotSampleCount;
         }
         if (has_become_hot) {
-            const WorkerChoices choices = RankWorkers(row_group, worker_hashes);
+            const WorkerChoices choices = RankWorkers(row_group, worker_hashes_);
             row_groups_by_worker[choices.first].push_back(row_group);
             row_groups_by_worker[choices.second].push_back(row_group);
         }

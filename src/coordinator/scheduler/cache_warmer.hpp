@@ -21,12 +21,14 @@ public:
     void RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
 
 private:
-    void CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments);
+    void CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
+                     const WorkerList& workers);
 
     WorkerPool& worker_pool_;
     std::mutex mutex_;
     SchedulerClock::time_point next_sample_time_;
     SchedulerClock::time_point next_reset_time_;
+    std::vector<uint64_t> worker_hashes_;
     /// By placement_hash and column_id.
     absl::flat_hash_map<std::pair<uint64_t, uint32_t>, uint32_t> sample_counts_;
 };

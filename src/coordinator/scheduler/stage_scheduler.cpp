@@ -37,7 +37,7 @@ StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_
       result_storage_(result_storage),
       listener_(listener),
       calls_(query.request_prototype.query_id()),
-      graph_(query.plan, ChoosePartitionCounts(query, CountThreads(WaitForWorkers())),
+      graph_(query.plan, ChoosePartitionCounts(query, CountThreads(*WaitForWorkers())),
              {.abandon_attempt = [this](uint32_t attempt_id) { calls_.AbandonAttempt(attempt_id); },
               .restart_result =
                   [this] {
@@ -53,45 +53,45 @@ proto::QuerySummary StageScheduler::RunQuery() {
         const bool is_check_due = now >= next_check_time;
         if (is_check_due) {
             next_check_time = now + kCheckInterval;
+            progress_ = GetProgress();
+            listener_.ReportProgress(progress_);
             graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
                 return IsOutputUnreachable(stage, part, now);
             });
         }
         StartRunnableTasks(is_check_due);
-        ReportProgress();
         for (TaskOutcome& outcome : calls_.WaitForOutcomes(kCheckInterval)) {
             HandleOutcome(outcome);
         }
         DeliverResults();
     }
-    ReportProgress();
     summary_.set_row_count(result_stage.committed_row_count);
-    summary_.mutable_statistics()->set_task_count(progress_.completed_task_count);
+    summary_.mutable_statistics()->set_task_count(GetProgress().completed_task_count);
     return summary_;
 }
 
-WorkerList StageScheduler::WaitForWorkers() {
+std::shared_ptr<const WorkerList> StageScheduler::WaitForWorkers() {
     const auto deadline = SchedulerClock::now() + kWorkerRegistrationTimeout;
-    WorkerList workers = worker_pool_.ListUsableWorkers();
-    while (workers.empty()) {
+    auto workers = worker_pool_.ListRegisteredWorkers();
+    while (workers->empty()) {
         if (SchedulerClock::now() >= deadline) {
             throw Error(ErrorCode::kUnavailable, "no worker registered within timeout={}; start a worker",
                         kWorkerRegistrationTimeout);
         }
         listener_.ReportProgress(progress_);
         std::this_thread::sleep_for(kCheckInterval);
-        workers = worker_pool_.ListUsableWorkers();
+        workers = worker_pool_.ListRegisteredWorkers();
     }
     return workers;
 }
 
-void StageScheduler::ReportProgress() {
-    progress_ = {.cpu_microseconds = summary_.statistics().cpu_microseconds()};
+QueryProgress StageScheduler::GetProgress() const {
+    QueryProgress progress{.cpu_microseconds = summary_.statistics().cpu_microseconds()};
     for (const StageState& stage : graph_.GetStages()) {
-        progress_.task_count += stage.tasks.size();
-        progress_.completed_task_count += stage.CountCommittedTasks();
+        progress.task_count += stage.tasks.size();
+        progress.completed_task_count += stage.CountCommittedTasks();
     }
-    listener_.ReportProgress(progress_);
+    return progress;
 }
 
 void StageScheduler::StartRunnableTasks(bool should_hedge) {
@@ -100,9 +100,11 @@ void StageScheduler::StartRunnableTasks(bool should_hedge) {
             continue;
         }
         const auto now = SchedulerClock::now();
-        const WorkerList workers = WaitForWorkers();
+        const auto registered_workers = WaitForWorkers();
+        const WorkerList workers = SelectUsableWorkers(*registered_workers);
         if (stage->tasks.empty()) {
-            TaskGraph::SetTasks(*stage, CreateTasks(query_, graph_, *stage->stage, workers));
+            // Task boundaries depend only on the membership, so that another coordinator can reproduce them.
+            TaskGraph::SetTasks(*stage, CreateTasks(query_, graph_, *stage->stage, *registered_workers));
         }
         std::vector<TaskState*> tasks = SelectPendingTasks(*stage, workers);
         for (const uint32_t task_index : stage->running_task_indexes) {

@@ -39,8 +39,8 @@ public:
     proto::QuerySummary RunQuery();
 
 private:
-    WorkerList WaitForWorkers();
-    void ReportProgress();
+    std::shared_ptr<const WorkerList> WaitForWorkers();
+    [[nodiscard]] QueryProgress GetProgress() const;
 
     void StartRunnableTasks(bool should_hedge);
     std::vector<TaskState*> SelectPendingTasks(StageState& stage, const WorkerList& workers);

@@ -71,6 +71,7 @@ public:
     TaskGraph(const proto::StagePlan& plan, const std::vector<uint32_t>& partition_counts, Callbacks callbacks);
 
     [[nodiscard]] std::vector<StageState>& GetStages() { return stages_; }
+    [[nodiscard]] const std::vector<StageState>& GetStages() const { return stages_; }
     [[nodiscard]] const StageState& GetProducer(const proto::StageInput& input) const;
 
     /// Returns the incomplete stages that the result depends on and whose inputs are complete. First restarts the

@@ -104,18 +104,17 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
 WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels)
     : get_membership_(std::move(get_membership)), channels_(channels) {}
 
-WorkerList WorkerPool::ListUsableWorkers() {
-    const auto registered_workers = ListRegisteredWorkers();
+WorkerList SelectUsableWorkers(const WorkerList& workers) {
     const auto now = SchedulerClock::now();
     WorkerList responsive_workers;
-    for (const auto& worker : *registered_workers) {
+    for (const auto& worker : workers) {
         if (worker->IsResponsive(now)) {
             responsive_workers.push_back(worker);
         } else {
             worker->StartProbe(now);
         }
     }
-    return responsive_workers.empty() ? *registered_workers : responsive_workers;
+    return responsive_workers.empty() ? workers : responsive_workers;
 }
 
 std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {

@@ -58,6 +58,8 @@ using WorkerList = std::vector<std::shared_ptr<WorkerClient>>;
 
 uint32_t CountThreads(const WorkerList& workers);
 std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
+/// Returns the responsive workers, or all of them if none is responsive. Probes the others.
+WorkerList SelectUsableWorkers(const WorkerList& workers);
 
 /// Maintains one WorkerClient per registered worker. Thread-safe.
 class WorkerPool {
@@ -66,13 +68,10 @@ public:
 
     WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels);
 
-    /// Returns the responsive workers, or every registered worker if none is responsive. Probes the others.
-    WorkerList ListUsableWorkers();
+    std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
 
 private:
-    std::shared_ptr<const WorkerList> ListRegisteredWorkers();
-
     std::function<Membership()> get_membership_;
     ChannelPool& channels_;
     std::mutex mutex_;
