@@ -68,10 +68,12 @@ def measure_queries(testbed: Testbed, repeat_count: int) -> dict[Query, list[Mea
             runs = []
             for shift in [MAX_DATE_SHIFT_DAYS, *generator.sample(range(MAX_DATE_SHIFT_DAYS), repeat_count)]:
                 request = Request(query, *plan_paths, shift)
-                cluster_run = measure_cluster(testbed, proxy, connection, request)
-                peer_run = measure_peer(peer, peer_connection, request)
-                assert cluster_run["rows"] == peer_run["rows"], f"the peer's row count differs for {request}"
-                runs.append(cluster_run | peer_run)
+                cluster_measurement = measure_cluster(testbed, proxy, connection, request)
+                peer_measurement = measure_peer(peer, peer_connection, request)
+                assert cluster_measurement["rows"] == peer_measurement["rows"], (
+                    f"the peer's row count differs for {request}"
+                )
+                runs.append(cluster_measurement | peer_measurement)
             measurements[query] = runs[1:]
     return measurements
 

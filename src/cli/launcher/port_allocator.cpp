@@ -16,8 +16,9 @@
 namespace splitplan {
 namespace {
 
-constexpr uint32_t kFirstPort = 16384;
-constexpr uint32_t kEndPort = 32768;
+// Some systems lower the start of the ephemeral port range from 32768 to 16384.
+constexpr uint32_t kFirstPort = 8192;
+constexpr uint32_t kEndPort = 16384;
 constexpr uint32_t kBlockCount = (kEndPort - kFirstPort) / kPortsPerNode;
 
 int CreateSocket(int family) {
