@@ -14,7 +14,7 @@ from harness.results import QueryResult, assert_results_equal, fetch_result
 QUERIES = {
     "totals by vehicle": """
         SELECT p.vehicle, sum(s.charge_usd) AS total FROM wh.shipments s JOIN daily_plan p USING (route_id)
-        WHERE s.shipped_at >= DATE '2026-12-25' GROUP BY ALL ORDER BY total DESC, p.vehicle LIMIT 10""",
+        WHERE s.shipped_at >= DATE '2026-10-01' GROUP BY ALL ORDER BY total DESC, p.vehicle LIMIT 10""",
     "unique keys": """
         SELECT p.vehicle, sum(s.charge_usd) AS total
         FROM wh.shipments s JOIN daily_plan p ON s.route_id = p.route_id AND s.shipped_at::DATE = p.plan_date
@@ -49,6 +49,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--row-count", type=int, default=8_000_000, help="rows of the shipments table")
     parser.add_argument("--seed", type=int, default=5)
+    parser.add_argument("--query", nargs="+", choices=QUERIES, default=list(QUERIES))
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--uplink-mbit", type=float, default=20)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
@@ -62,7 +63,7 @@ def main() -> None:
     ):
         os.environ["XDG_CACHE_HOME"] = str(Path(directory, "cache"))
         dataset.load_tables(cluster)
-        for name in list(QUERIES) * options.repeat_count:
+        for name in options.query * options.repeat_count:
             relation, rewritten = (time_query(cluster, proxy, plan_path, name, rewrites) for rewrites in (False, True))
             assert_results_equal(rewritten, relation)
 

@@ -3,11 +3,12 @@
 import signal
 import subprocess
 import threading
+import time
 
 import duckdb
 import pytest
 
-from harness.cluster import EXTENSION_PATH, connect_warehouse, get_last_query, wait_until
+from harness.cluster import EXTENSION_PATH, connect_warehouse, get_last_query, run_cluster, wait_until
 from harness.proxy import CountingProxy
 
 ROWS_SQL = "SELECT i AS id, i % 10 AS bucket, 'row-' || i AS name FROM range(100) r(i)"
@@ -109,6 +110,26 @@ def test_transaction_reads_one_snapshot(cluster, table, client):
     assert get_last_query(client)["snapshot_id"] < snapshot_id
     client.execute("COMMIT")
     assert count_rows(client, table) == 200
+
+
+def test_pin_is_renewed_until_commit(tmp_path):
+    (tmp_path / "settings.json").write_text('{"catalog": {"lease_ttl_seconds": 4}}')
+    with run_cluster(tmp_path / "cluster", "--workers", 1, "--settings", tmp_path / "settings.json") as cluster:
+        cluster.load_query("pinned", ROWS_SQL, "--create")
+        with cluster.connect_client() as connection:
+            assert count_rows(connection.execute("BEGIN"), "pinned") == 100
+            at_clause = f"AT (VERSION => {get_last_query(connection)['snapshot_id']})"
+            cluster.run_command("table", "drop", "pinned")
+            time.sleep(10)
+            cluster.run_command("gc", "--retention", 0)
+            assert connection.execute("SELECT max(name) FROM wh.pinned").fetchall() == [("row-99",)]
+            connection.execute("COMMIT")
+
+            def is_snapshot_collected():
+                cluster.run_command("gc", "--retention", 0)
+                return cluster.run_command("sql", "-c", f"FROM wh.pinned {at_clause}", check=False).returncode != 0
+
+            wait_until(is_snapshot_collected)
 
 
 def test_prepared_statement_pins_each_execution(cluster, table, client):

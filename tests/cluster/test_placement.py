@@ -237,6 +237,12 @@ JOIN = "wh.events e {} JOIN large l USING (site_id)"
                 FROM {JOIN.format("")} GROUP BY ROLLUP (label, kind) HAVING count(*) > 5 ORDER BY 4 DESC LIMIT 30""",
         ),
         ("relation", f"SELECT label, count(*) FILTER (amount > quota) FROM {JOIN.format('')} GROUP BY 1"),
+        ("relation", "SELECT count(*) FROM wh.events WHERE EXISTS (FROM large WHERE quota = nullif(event_id, 2))"),
+        (
+            "relation",
+            """SELECT max(code), sum((SELECT count(label) FROM large WHERE sparse_id = nullif(event_id, 2)))
+               FROM wh.events""",
+        ),
         ("relation", f"SELECT label, sum(quota) FROM {JOIN.format('')} GROUP BY 1"),
         ("relation", f"SELECT code, count(*) AS n FROM {JOIN.format('')} GROUP BY 1 ORDER BY n DESC, code LIMIT 3"),
     ],

@@ -71,7 +71,8 @@ std::optional<ReverseReduction> PlanReverseReduction(duckdb::ClientContext& cont
     ReverseReduction reduction;
     reduction.remote_keys = MakeProjection(indexes.AllocateIndex(), match->CopyKeys(1 - match->input_side),
                                            CopyPlan(context, match->GetRemoteSide()));
-    if (reduction.remote_keys->expressions.empty() || !IsDeterministic(*reduction.remote_keys)) {
+    if (reduction.remote_keys->expressions.empty() || !IsDeterministic(*reduction.remote_keys) ||
+        ContainsOperator(*reduction.remote_keys, ReadsOuterRows)) {
         return std::nullopt;
     }
     reduction.matching_rows = MakeSort(
