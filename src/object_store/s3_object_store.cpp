@@ -15,12 +15,14 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <csignal>
 #include <mutex>
 #include <optional>
 #include <span>
 #include <thread>
 
 #include "base/error.hpp"
+#include "object_store/http_client.hpp"
 #include "object_store/object_store.hpp"
 
 namespace splitplan {
@@ -46,8 +48,9 @@ void InitializeSdk() {
     std::call_once(flag, [] {
         // Credentials and region are explicit. The SDK's default-constructed configurations read only this variable.
         setenv("AWS_EC2_METADATA_DISABLED", "true", 1);  // NOLINT(concurrency-mt-unsafe)
+        std::signal(SIGPIPE, SIG_IGN);                   // OpenSSL can write to a closed connection.
         Aws::SDKOptions options;
-        options.httpOptions.installSigPipeHandler = true;
+        options.httpOptions.httpClientFactory_create_fn = CreateHttpClientFactory;
         Aws::InitAPI(options);
     });
 }
