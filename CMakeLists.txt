@@ -15,6 +15,14 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-unused-parameter -Wno-missing-field-initializers -fno-semantic-interposition)
 add_compile_definitions(SPLITPLAN_VERSION="${PROJECT_VERSION}")
 
+# SANITIZER is "address", which includes the checks for undefined behavior, or "thread".
+if(SANITIZER)
+    string(REPLACE address address,undefined sanitizers ${SANITIZER})
+    # NDEBUG must match libduckdb's build.
+    add_compile_options(-O1 -g1 -DNDEBUG -fsanitize=${sanitizers} -fno-sanitize-recover=all)
+    add_link_options(-fsanitize=${sanitizers})
+endif()
+
 find_package(Threads REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(ZLIB REQUIRED)

@@ -18,7 +18,7 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
 	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
 
-.PHONY: build test lint demo bench package install environment
+.PHONY: build test test-sanitizers lint demo bench package install environment
 
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
@@ -26,6 +26,13 @@ build: build/build.ninja
 test: build
 	command -v haproxy >/dev/null || (apt-get update -qq && apt-get install -qq -y haproxy)
 	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadfile $(PYTEST_ARGUMENTS)
+
+test-sanitizers: build-sanitizer-address build-sanitizer-thread
+	env SPLITPLAN_SANITIZERS="address thread" pytest -n $$(((${JOB_COUNT} + 1) / 2)) tests/unit
+
+build-sanitizer-%: $(ENVIRONMENT_STAMP)
+	env $(CONFIGURE) -B build/$* -DSANITIZER=$*
+	env ninja -C build/$* -j $(JOB_COUNT) $(or $(TARGETS),unit_tests)
 
 lint: build
 	scripts/lint.sh

@@ -1,3 +1,5 @@
+add_custom_target(unit_tests)
+
 # Defines the static library splitplan_<name> from the sources in the current directory, and the test executable
 # <name>_test from tests/unit/<name>/.
 #
@@ -26,6 +28,7 @@ function(add_module name)
     file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
     if(test_sources)
         add_executable(${name}_test ${test_sources})
+        add_dependencies(unit_tests ${name}_test)
         set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
         target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
         target_link_libraries(${name}_test PRIVATE splitplan_${name} GTest::gmock_main)
