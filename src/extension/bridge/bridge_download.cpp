@@ -81,7 +81,7 @@ private:
         }
         std::vector<SharedInput> inputs;
         for (const PhysicalOperator& upload : children) {
-            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetInput(context));
+            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetInput());
         }
         return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs));
     }

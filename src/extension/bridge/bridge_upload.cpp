@@ -17,7 +17,7 @@ struct UploadState final : duckdb::GlobalSinkState {
     std::mutex mutex;
     duckdb::BatchedDataCollection batches;
     std::atomic<uint64_t> next_thread_index = 0;
-    SharedRows rows;
+    SharedInput input;
 };
 
 struct UploadThreadState final : duckdb::LocalSinkState {
@@ -50,13 +50,8 @@ void PhysicalBridgeUpload::BuildInputPipeline(duckdb::Pipeline& consumer, duckdb
     }
 }
 
-SharedInput PhysicalBridgeUpload::GetInput(duckdb::ClientContext& context) const {
-    if (cached_input_) {
-        return cached_input_;
-    }
-    auto input =
-        std::make_shared<const EncodedInput>(EncodeInput(context, *sink_state->Cast<UploadState>().rows, columns_));
-    return cache_key_ ? GetInputCache(context).InsertValue(*cache_key_, input) : input;
+SharedInput PhysicalBridgeUpload::GetInput() const {
+    return cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
 }
 
 duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
@@ -99,7 +94,11 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
                                                         duckdb::ClientContext& context,
                                                         duckdb::OperatorSinkFinalizeInput& input) const {
     auto& state = input.global_state.Cast<UploadState>();
-    state.rows = state.batches.FetchCollection();
+    state.input =
+        std::make_shared<const EncodedInput>(EncodeInput(context, *state.batches.FetchCollection(), columns_));
+    if (cache_key_) {
+        GetInputCache(context).InsertValue(*cache_key_, state.input);
+    }
     return duckdb::SinkFinalizeType::READY;
 }
 

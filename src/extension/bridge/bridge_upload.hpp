@@ -7,7 +7,7 @@
 
 namespace splitplan {
 
-/// Materializes its child in DuckDB's buffer pool, in order if DuckDB would preserve the order. The
+/// Materializes its child in DuckDB's buffer pool, in order if DuckDB would preserve the order, and encodes it. The
 /// PhysicalBridgeDownload above it sends the rows.
 class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:
@@ -17,7 +17,7 @@ public:
     /// Makes `consumer` wait for the child, unless its encoded output is cached.
     void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
     /// Can be called once `consumer` runs.
-    [[nodiscard]] SharedInput GetInput(duckdb::ClientContext& context) const;
+    [[nodiscard]] SharedInput GetInput() const;
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_UPLOAD"; }
     [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;

@@ -42,6 +42,7 @@ FragmentRunner::FragmentRunner(duckdb::ClientContext& context, const RemoteFragm
       connection_state_(ConnectionState::Get(context)),
       query_number_(context.transaction.GetActiveQuery()) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): only a null connection_state_ would throw.
 FragmentRunner::~FragmentRunner() {
     if (result_) {
         result_->Cancel();
