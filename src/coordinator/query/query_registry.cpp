@@ -111,11 +111,15 @@ bool QueryRegistry::CancelQuery(const proto::QueryRegistryRequest& request) {
 }
 
 void QueryRegistry::AdmitWaitingQueries() {
+    const uint32_t max_user_count = limits_.max_running_queries - (limits_.max_running_queries / 4);
     while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries) {
         const auto next = std::ranges::min_element(waiting_entries_, {}, [&](const Entry* entry) {
             return running_counts_by_user_[entry->description.user()];
         });
         Entry& entry = **next;
+        if (running_counts_by_user_[entry.description.user()] >= max_user_count) {
+            return;
+        }
         waiting_entries_.erase(next);
         ++running_count_;
         ++running_counts_by_user_[entry.description.user()];

@@ -17,7 +17,7 @@ namespace splitplan {
 void CheckQueryId(const std::string& query_id);
 
 /// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
-/// the fewest running queries. Thread-safe.
+/// the fewest running queries, and one user holds at most three quarters of the slots. Thread-safe.
 class QueryRegistry {
     struct Entry {
         proto::QueryDescription description;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMaxUploadCount = 1024;
 constexpr uint64_t kMaxBatchCount = 1'000'000;
+constexpr uint64_t kMaxRowCount = 1ULL << 40U;  // Keeps the arithmetic of task sizing from overflowing.
 
 void CheckDeclaredSizes(const proto::StartQuery& start, uint64_t max_upload_bytes) {
     if (std::max(start.uploads_size(), start.included_digests_size()) > kMaxUploadCount) {
@@ -26,6 +27,10 @@ void CheckDeclaredSizes(const proto::StartQuery& start, uint64_t max_upload_byte
                         "input_id={} with byte_count={} and batch_count={} takes the query past max_upload_bytes={} or "
                         "{} batches; filter the local input, or load it into a table",
                         upload.input_id(), upload.byte_count(), upload.batch_count(), max_upload_bytes, kMaxBatchCount);
+        }
+        if (upload.row_count() > kMaxRowCount) {
+            throw Error(ErrorCode::kLimitExceeded, "input_id={} declares row_count={}, above the limit of {}",
+                        upload.input_id(), upload.row_count(), kMaxRowCount);
         }
         available_bytes -= upload.byte_count();
         available_batch_count -= upload.batch_count();

@@ -43,11 +43,10 @@ TaskCalls::~TaskCalls() {
     for (const auto& [tag, call] : calls_) {
         call->context.TryCancel();
     }
-    std::vector<TaskOutcome> outcomes;
     void* tag = nullptr;
     bool is_ok = false;
     while (!calls_.empty() && completion_queue_.Next(&tag, &is_ok)) {
-        AdvanceCall(*static_cast<Call*>(tag), is_ok, outcomes);
+        AdvanceCall(*static_cast<Call*>(tag), is_ok);
     }
     for (const auto& worker : retaining_workers_) {
         worker->ReleaseQuery(query_id_);
@@ -89,19 +88,21 @@ std::vector<TaskOutcome> TaskCalls::WaitForOutcomes(std::chrono::milliseconds ti
     bool is_ok = false;
     while (completion_queue_.AsyncNext(&tag, &is_ok, outcomes.empty() ? deadline : gpr_inf_past(GPR_CLOCK_MONOTONIC)) ==
            grpc::CompletionQueue::GOT_EVENT) {
-        AdvanceCall(*static_cast<Call*>(tag), is_ok, outcomes);
+        Call& call = *static_cast<Call*>(tag);
+        if (call.pending_operation == Call::Operation::kFinish) {
+            FailUnfinishedTasks(call, outcomes);
+        } else if (call.pending_operation == Call::Operation::kRead && is_ok) {
+            AcceptResult(call, outcomes);
+        }
+        AdvanceCall(call, is_ok);
     }
     return outcomes;
 }
 
-void TaskCalls::AdvanceCall(Call& call, bool is_ok, std::vector<TaskOutcome>& outcomes) {
+void TaskCalls::AdvanceCall(Call& call, bool is_ok) {
     if (call.pending_operation == Call::Operation::kFinish) {
-        FailUnfinishedTasks(call, outcomes);
         calls_.erase(&call);
     } else if (is_ok) {
-        if (call.pending_operation == Call::Operation::kRead) {
-            AcceptResult(call, outcomes);
-        }
         call.pending_operation = Call::Operation::kRead;
         call.reader->Read(&call.result, &call);
     } else {

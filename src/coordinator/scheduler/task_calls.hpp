@@ -40,7 +40,8 @@ public:
 private:
     struct Call;
 
-    void AdvanceCall(Call& call, bool is_ok, std::vector<TaskOutcome>& outcomes);
+    /// Starts the operation that follows the completed one, or destroys a finished call.
+    void AdvanceCall(Call& call, bool is_ok);
     void AcceptResult(Call& call, std::vector<TaskOutcome>& outcomes);
     void FailUnfinishedTasks(Call& call, std::vector<TaskOutcome>& outcomes);
 

@@ -35,6 +35,17 @@ TEST(QueryRegistryTest, RefusesAQueryAfterTheQueueTimeout) {
     EXPECT_NO_THROW(RegisterQuery(registry, "ana", "3")->WaitForAdmission());
 }
 
+TEST(QueryRegistryTest, OneUserCannotTakeEverySlot) {
+    QueryRegistry registry({.max_running_queries = 4, .queue_timeout = std::chrono::milliseconds(1)});
+    std::list<std::unique_ptr<QueryRegistry::Registration>> queries;
+    const auto start_query = [&](const char* user) {
+        queries.emplace_back(RegisterQuery(registry, user, "1"))->WaitForAdmission();
+    };
+    std::ranges::for_each(std::array{"ana", "ana", "ana"}, start_query);
+    EXPECT_THAT([&] { start_query("ana"); }, ThrowsErrorCode(ErrorCode::kOverloaded));
+    EXPECT_NO_THROW(start_query("ben"));
+}
+
 TEST(QueryRegistryTest, AdmitsTheUserWithTheFewestRunningQueries) {
     QueryRegistry registry({.max_running_queries = 2});
     std::vector<std::unique_ptr<QueryRegistry::Registration>> queries;

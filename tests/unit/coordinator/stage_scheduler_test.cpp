@@ -159,11 +159,11 @@ TEST_F(StageSchedulerTest, StopsAfterATaskCrashesTwoWorkers) {
     EXPECT_EQ(CountTasks(), 2);
 }
 
-TEST_F(StageSchedulerTest, SurvivesSimultaneousCrashesOfMostWorkers) {
+TEST_F(StageSchedulerTest, AvoidsRegisteredWorkersThatAreDown) {
     StartWorkers();
-    for (int index = 1; index < kWorkerCount; ++index) {
-        workers[index]->is_crashed = true;
-    }
+    workers[1].reset();
+    workers[2].reset();
+    workers[3].reset();
     AddScan(10);
     ExpectRecovery();
 }
