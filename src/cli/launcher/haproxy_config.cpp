@@ -28,8 +28,11 @@ listen coordinators
     default-server check inter 1s fall 2 rise 1 init-addr libc,none{}
 )";
 
+// On a reused connection, Garage's small responses wait 40 ms for a delayed acknowledgement.
 constexpr std::string_view kObjectStoreProxyTemplate = R"({}
 listen object_store
+    mode http
+    option http-server-close
     bind {} ssl crt "$SPLITPLAN_CERTIFICATE_FILE" ssl-min-ver TLSv1.2
     server garage {}
 )";
