@@ -1,0 +1,52 @@
+# Pinning the head
+
+Every query must read a head that includes all acknowledged commits and keep it from garbage collection. The starting
+design made that a catalog write per batch of queries, which puts an fsync on a majority on every query's path.
+
+Collection retains everything from the horizon on, and the horizon cannot pass a pin. So one pin per coordinator, at its
+oldest snapshot in use, already protects any later head. A query needs only a linearizable read of two keys: the head and
+that pin. A background task moves the pin up, at most five times a second.
+
+## Measurements
+
+`PYTHONPATH=tests python -m bench.metadata.run pins`: three etcd members on one 32-core virtual machine with a load
+average of 40 to 70 from other work. Each thread pins about 20 times a second. Medians of three alternating runs, with
+ranges. The CPU time is that of all three members and includes their idle cost.
+
+| 150 threads | p50 ms | p99 ms | etcd CPU µs per pin |
+|---|---|---|---|
+| Write | 6.4 (3.3–8.1) | 19.9 (10.8–25.0) | 909 (830–1252) |
+| Write, batched | 4.4 (4.0–5.0) | 11.5 (10.4–13.7) | 500 (466–553) |
+| Read | 1.7 (1.5–3.1) | 8.0 (5.3–12.1) | 741 (724–935) |
+| **Read, batched** | 2.4 (1.6–2.5) | 7.4 (2.9–9.4) | 436 (426–537) |
+
+With one thread, the p50 is 2.2 ms for a read and 2.9 ms for a write. Batching reads costs some latency, because a query
+can wait for the read in flight, but it bounds the catalog's load by the number of coordinators.
+
+Wrong guess: that a read would cost far less CPU than a write. It saves 13%. A linearizable read still exchanges a
+heartbeat with every member.
+
+| 20 threads, batched reads | p50 ms, follower | p50 ms, leader | CPU µs, follower | CPU µs, leader |
+|---|---|---|---|---|
+| Default | 2.9 | **2.3** | 2477 | 2269 |
+| `GOMAXPROCS=2` | 3.4 | 2.6 | 2286 | 2062 |
+| `GOMAXPROCS=1` | 3.9 | 2.8 | 1762 | 1702 |
+| `GOMAXPROCS=1 GOGC=400` | 4.3 | 3.4 | 2029 | 1828 |
+
+The leader won every row, so coordinators now look it up every 2 s; the first table predates that. Limiting Go's threads
+trades latency for CPU and was not adopted.
+
+## What remains
+
+At 400 queries a second, etcd used about 0.8 cores on this machine. Read leases would remove that: a coordinator serves
+a cached head, and each commit waits until every coordinator has seen it or lost its lease. Freshness would then depend
+on clocks and a paused coordinator would stall commits, so it was not built.
+
+## Details that matter for safety
+
+- Each position of the pin has its own lease. With one lease, a put that timed out but applied later would block
+  collection for as long as the coordinator lived.
+- While the pin moves up, a query can start to use a snapshot that only the old position protects. The move checks for
+  that before it gives up the old position.
+- The design relies on linearizable reads. Some later etcd 3.4 releases can return a stale read after a process pause,
+  so check for that defect before changing the version.
