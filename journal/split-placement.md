@@ -1,0 +1,20 @@
+# Placing row groups on workers
+
+**Problem.** A cold scan is far slower than a warm one (q01 over 12.6 million rows: 910 ms against 76 ms), so placement
+must be stable. But most queries read the same few months, and the worker with the largest share bounds throughput.
+
+Largest load over the mean, from a simulation of 200 random placements with 4 row groups per segment:
+
+| Workers, row groups | Hash each segment | Hash each row group | Row group, two choices with a bound | Moved to the second choice |
+|---|---|---|---|---|
+| 4, 32 | 1.77 | 1.36 | 1.01 | 13% |
+| 10, 240 | 1.68 | 1.32 | 1.04 | 7% |
+| 40, 960 | 1.97 | 1.46 | 1.04 | 8% |
+
+**Choice.** Row groups with two choices. Ordinary bounded-load hashing continues down the ranking, so each date range
+can send a row group to yet another cold worker. Stopping at the second choice bounds the copies at two, and that worker
+is also the one that takes over after a failure.
+
+**Cost.** A scan of one segment now calls up to four workers, at about 0.4 ms of coordinator CPU and 2 ms of worker CPU
+each. Not built: pairing workers so that either serves both shares, which would halve the fan-out of small scans and
+double the memory for hot columns.
