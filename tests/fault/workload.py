@@ -18,7 +18,7 @@ QUERIES = {
         UNION ALL
         SELECT 'events', batch_number, count(*), sum(hash(shard, row_index, join_key, label)) FROM {events} GROUP BY ALL
         """,
-    "row_counts": "SELECT (SELECT count(*) FROM {orders}), (SELECT count(*) FROM {events})",
+    "row_counts": "SELECT (SELECT count(*) FROM {orders}) order_count, (SELECT count(*) FROM {events}) event_count",
     "local_join": """
         SELECT region, count(*), sum(batch_number), max(label) FROM {orders} JOIN local_keys USING (join_key)
         GROUP BY ALL""",

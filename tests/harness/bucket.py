@@ -10,7 +10,7 @@ from harness.cluster import LocalCluster
 
 class Bucket:
     def __init__(self, cluster: LocalCluster) -> None:
-        config_path = cluster.data_directory / "coordinator-0" / "config.json"
+        config_path = min(cluster.data_directory.glob("coordinator-*/config.json"))
         self._config = json.loads(config_path.read_text())["object_store"]
 
     def list_keys(self, suffix: str = "") -> list[str]:
@@ -37,6 +37,7 @@ class Bucket:
         command = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*", "--request", method]
         command += ["--aws-sigv4", f"aws:amz:{config['region']}:s3", "--data-binary", "@-"]
         command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        command += ["--cacert", config["ca_file"]] if config.get("ca_file") else []
         command += ["--user", f"{config['access_key_id']}:{config['secret_access_key']}"]
         command += [f"{config['endpoints'][0]}/{config['bucket']}{path}"]
         return subprocess.run(command, input=content, stdout=subprocess.PIPE, check=True).stdout

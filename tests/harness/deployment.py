@@ -25,6 +25,9 @@ class DeployedHost(LocalCluster):
 
     def start_processes(self) -> None:
         self.run_command("deploy", "up", "--bundle", self.bundle_path, "--data-dir", self.data_directory)
+        self.read_state()
+
+    def read_state(self) -> None:
         state = json.loads((self.data_directory / "cluster.json").read_text())
         self.endpoint, self.processes = state["endpoint"], state["processes"]
         self.token = (self.generated_directory / "root.token").read_text().strip()
@@ -63,7 +66,7 @@ class Deployment:
 
 def start_hosts(hosts: list[DeployedHost]) -> None:
     with ThreadPoolExecutor(len(hosts)) as executor:
-        list(executor.map(DeployedHost.start_processes, hosts))
+        list(executor.map(lambda host: host.start_processes(), hosts))
 
 
 @contextmanager

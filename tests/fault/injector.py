@@ -1,0 +1,228 @@
+"""The faults. Each method of FaultInjector injects one, keeps it for its duration, and repairs it."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+
+from fault.testbed import CLIENT_ADDRESS, DISK_BYTES, IsolatedHost, run_program
+from harness.bucket import Bucket
+from harness.cluster import wait_until
+from harness.deployment import start_hosts
+
+TRIGGER_TIMEOUT_SECONDS = 8
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str  # A method of FaultInjector.
+    role: str
+    arguments: tuple
+    duration_seconds: float
+    seed: int  # Selects the hosts and byte offsets.
+
+
+class FaultNotTriggeredError(Exception):
+    """The workload did not reach the code or data to which the fault applies."""
+
+
+@contextmanager
+def drop_packets(address_pairs: list[tuple[str, str]]) -> Iterator[None]:
+    with ExitStack() as stack:
+        for source, destination in address_pairs:
+            # Concurrent faults can add the same pair. The unused table number makes each rule unique.
+            rule = ("priority", 1, "from", source, "to", destination, "table", random.getrandbits(31), "blackhole")
+            run_program("ip", "rule", "add", *rule)
+            stack.callback(run_program, "ip", "rule", "delete", *rule)
+        yield
+
+
+class FaultInjector:
+    def __init__(self, fault: Fault, hosts: list[IsolatedHost], table_names: list[str]) -> None:
+        self._duration_seconds = fault.duration_seconds
+        self._hosts = hosts
+        self._generator = random.Random(fault.seed)
+        self._table_name = self._generator.choice(table_names)
+        self.host = self._generator.choice(self._list_hosts(fault.role))
+
+    def kill_host(self) -> None:
+        self._restart_hosts([self.host], signal.SIGKILL)
+
+    def terminate_host(self) -> None:
+        self._restart_hosts([self.host], signal.SIGTERM)
+
+    def kill_role(self) -> None:
+        self._restart_hosts(self._list_hosts(self.host.role), signal.SIGKILL)
+
+    def kill_cluster(self) -> None:
+        self._restart_hosts(self._hosts, signal.SIGKILL)
+
+    def pause_host(self) -> None:
+        self.host.send_signal(signal.SIGSTOP)
+        time.sleep(self._duration_seconds)
+        self.host.send_signal(signal.SIGCONT)
+
+    def partition_host(self, direction: str) -> None:
+        """`direction` is inbound, outbound or both. The peers are all hosts or a random half."""
+        peers = [CLIENT_ADDRESS, *(host.name for host in self._hosts)]
+        peers = self._generator.choice([["all"], self._generator.sample(peers, len(peers) // 2)])
+        address_pairs = [(peer, self.host.name) for peer in peers if direction != "outbound"]
+        address_pairs += [(self.host.name, peer) for peer in peers if direction != "inbound"]
+        with drop_packets(address_pairs):
+            time.sleep(self._duration_seconds)
+
+    def crash_at_point(self, fault_point: str) -> None:
+        with self._stall_thread(fault_point):
+            self.host.end_processes(signal.SIGKILL)
+        self.kill_host()
+
+    def stall_at_point(self, fault_point: str) -> None:
+        with self._stall_thread(fault_point):
+            time.sleep(self._duration_seconds)
+
+    def drop_catalog_reply(self) -> None:
+        """The swap is applied. Its reply is delayed, or lost if the duration exceeds the keepalive timeout."""
+        address_pairs = [(member.name, self.host.name) for member in self._list_hosts("catalog")]
+        with ExitStack() as stack:
+            with self._stall_thread("commit.before_swap"):
+                stack.enter_context(drop_packets(address_pairs))
+            time.sleep(self._duration_seconds)
+
+    def drop_commit_reply(self) -> None:
+        with self._stall_thread("commit.before_acknowledgement"):
+            self._restart_hosts(self._list_hosts("load_balancer"), signal.SIGKILL)
+
+    def jump_clock(self, offset_seconds: int) -> None:
+        with self.host.shim.override_settings(clock_offset_seconds=offset_seconds):
+            time.sleep(self._duration_seconds)
+
+    def fail_http_requests(self, setting_name: str) -> None:
+        shims = [store.shim for store in self._list_hosts("object_store")]
+        percent = self._generator.choice([30, 100])
+        with ExitStack() as stack:
+            for shim in shims:
+                stack.enter_context(shim.override_settings(**{setting_name: percent}))
+            wait_for_trigger(shims)
+            time.sleep(self._duration_seconds)
+
+    def fill_disk(self) -> None:
+        def shrink_disk():  # Fails if the host writes between the measurement and the remount.
+            with suppress(subprocess.CalledProcessError):
+                self.host.resize_disk(shutil.disk_usage(self.host.disk_directory).used)
+                return True
+
+        wait_until(shrink_disk)
+        time.sleep(self._duration_seconds)
+        self.host.resize_disk(DISK_BYTES)
+        self.host.start_processes()
+
+    def erase_disk(self) -> None:
+        self.host.end_processes(signal.SIGKILL)
+        delete_files(self.host)
+        self.kill_host()
+
+    def erase_disk_after_outage(self) -> None:
+        """Another host of the role misses some writes first, so that only the third still has them."""
+        other_hosts = [host for host in self._list_hosts(self.host.role) if host is not self.host]
+        self._restart_hosts([self._generator.choice(other_hosts)], signal.SIGKILL)
+        self.erase_disk()
+
+    def restore_old_disk(self) -> None:
+        backup_directory = self.host.data_directory / "backup"
+        self.host.end_processes(signal.SIGKILL)
+        run_program("cp", "--archive", self.host.disk_directory, backup_directory)
+        self.host.start_processes()
+        time.sleep(1 + self._duration_seconds)
+        self.host.end_processes(signal.SIGKILL)
+        delete_files(self.host)
+        run_program("cp", "--archive", "--no-target-directory", backup_directory, self.host.disk_directory)
+        shutil.rmtree(backup_directory)
+        self.host.start_processes()
+
+    def corrupt_cache_files(self) -> None:
+        for path in self._list_cache_files():
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                content = self._corrupt_bytes(file.read())
+                file.seek(0)
+                file.write(content)
+                file.truncate()
+        time.sleep(self._duration_seconds)
+
+    def delete_cache_files(self) -> None:
+        for path in self._list_cache_files():
+            path.unlink(missing_ok=True)
+        time.sleep(self._duration_seconds)
+
+    def corrupt_segment(self) -> None:
+        self._damage_segment(lambda bucket, key, content: bucket.put_object(key, self._corrupt_bytes(content)))
+
+    def delete_segment(self) -> None:
+        self._damage_segment(lambda bucket, key, _: bucket.delete_object(key))
+
+    def _damage_segment(self, damage_object) -> None:
+        coordinator = self._list_hosts("coordinator")[0]
+        bucket = Bucket(coordinator)
+        try:
+            key = coordinator.run_command("files", self._table_name).stdout.split()[0].split("/", 3)[3]
+            content = bucket.get_object(key)
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            raise FaultNotTriggeredError(f"no live segment could be read: {error}") from error
+        damage_object(bucket, key, content)
+        for worker in self._list_hosts("worker"):
+            for path in worker.disk_directory.glob("data/column_cache/*.column"):
+                path.unlink(missing_ok=True)
+        time.sleep(1 + self._duration_seconds)
+        bucket.put_object(key, content)
+
+    def _list_hosts(self, role: str) -> list[IsolatedHost]:
+        return [host for host in self._hosts if host.role == role]
+
+    def _list_cache_files(self):
+        paths = sorted(self.host.disk_directory.glob("data/column_cache/*.column"))
+        if not paths:
+            raise FaultNotTriggeredError("the worker has no cache files")
+        return paths
+
+    def _corrupt_bytes(self, content: bytes) -> bytes:
+        """Flips one bit or truncates."""
+        offset = self._generator.randrange(max(len(content), 1))
+        if not content or self._generator.random() < 0.3:
+            return content[:offset]
+        return content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+
+    def _restart_hosts(self, hosts: list[IsolatedHost], signal_number: int) -> None:
+        for host in hosts:
+            host.send_signal(signal_number)
+        for host in hosts:
+            host.end_processes(signal_number)
+        time.sleep(self._duration_seconds)
+        start_hosts(hosts)
+
+    @contextmanager
+    def _stall_thread(self, fault_point: str) -> Iterator[None]:
+        """Enters the body once a thread of a coordinator, which becomes `host`, is blocked at `fault_point`."""
+        coordinators = self._list_hosts("coordinator")
+        with ExitStack() as stack:
+            overrides = {host: stack.enter_context(ExitStack()) for host in coordinators}
+            for host, override in overrides.items():
+                override.enter_context(host.shim.override_settings(should_stall=1, fault_point=fault_point.encode()))
+            wait_for_trigger([host.shim for host in coordinators])
+            self.host = max(coordinators, key=lambda host: host.shim.trigger_count)
+            for host in overrides.keys() - {self.host}:
+                overrides[host].close()
+            yield
+
+
+def wait_for_trigger(shims) -> None:
+    try:
+        wait_until(lambda: any(shim.trigger_count for shim in shims), TRIGGER_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        raise FaultNotTriggeredError(f"trigger_count=0 after {TRIGGER_TIMEOUT_SECONDS} s") from error
+
+
+def delete_files(host: IsolatedHost) -> None:
+    run_program("find", host.disk_directory, "-mindepth", 1, "-delete")

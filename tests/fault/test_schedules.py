@@ -1,0 +1,27 @@
+"""Short fault schedules. docs/guarantees.md has the commands for long ones."""
+
+import json
+import os
+import subprocess
+import sys
+
+from harness.cluster import REPOSITORY_ROOT
+
+
+def run_module(module_name, *arguments):
+    """Returns the checker's summary. The module exits with status 1 if the history violates a promise."""
+    environment = {**os.environ, "PYTHONPATH": str(REPOSITORY_ROOT / "tests")}
+    command = [sys.executable, "-m", module_name, *map(str, arguments)]
+    return json.loads(subprocess.check_output(command, env=environment, timeout=900).splitlines()[-1])
+
+
+def test_mixed_faults_violate_no_promise(tmp_path):
+    summary = run_module("fault.runner", tmp_path, "--fault-count", 20)
+    assert sum(summary["faults"].values()) + summary["untriggered_fault_count"] == 20
+    assert summary["deleted_object_count"] > 0
+
+
+def test_losing_one_worker_causes_no_error(tmp_path):
+    arguments = ("--filter", "_host worker", "--fault-count", 6, "--max-round-size", 1)
+    summary = run_module("fault.runner", tmp_path, *arguments)
+    assert summary["read"]["errors"] == summary["write"]["errors"] == {}

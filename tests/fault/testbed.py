@@ -1,0 +1,120 @@
+"""A TLS deployment in which each host has one role, a network namespace, a tmpfs disk and the shim.
+
+The calling process moves to namespaces of its own. Its network namespace is the router and the clients' host, so
+no fault affects the machine's own network, disks or clock, and every process ends with the caller.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from fault.shim import build_shim, create_control_file
+from harness.cluster import BINARY_PATH, wait_until
+from harness.deployment import DeployedHost, start_hosts
+
+NAMESPACE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
+HOST_COUNTS = {"catalog": 3, "object_store": 3, "worker": 3, "coordinator": 2, "load_balancer": 2}
+CLIENT_ADDRESS = "10.0.0.254"
+MEMORY_DIRECTORY = Path("/dev/shm")
+DISK_BYTES = 4 << 30
+LEASE_TTL_SECONDS = 8
+SETTINGS = {
+    "catalog": {"lease_ttl_seconds": LEASE_TTL_SECONDS},
+    # Small tables get many tasks and real shuffles.
+    "coordinator": {"row_cost_factor": 30, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
+    "maintenance": {"retention_seconds": 0, "compaction_interval_seconds": 2, "collection_interval_seconds": 3},
+    # Most reads miss the memory cache and reach the cache files.
+    "worker": {
+        "thread_count": 2,
+        "memory_limit_bytes": 2 << 30,
+        "memory_cache_bytes": 1 << 20,
+        "disk_cache_bytes": 64 << 20,
+    },
+}
+
+
+def run_program(*arguments: object) -> None:
+    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
+
+
+class IsolatedHost(DeployedHost):
+    def __init__(self, address: str, role: str, log_directory: Path) -> None:
+        super().__init__(MEMORY_DIRECTORY / address, MEMORY_DIRECTORY / "generated", address)
+        self.role = role
+        self.node_name = f"{role.replace('_', '-')}-{address}"
+        self.disk_directory = self.data_directory / self.node_name
+        self.disk_directory.mkdir(parents=True)
+        (self.data_directory / "logs").symlink_to(log_directory)
+        self.shim = create_control_file(self.data_directory / "shim_control")
+        run_program("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk_directory)
+        self._create_network()
+
+    def _create_network(self) -> None:
+        namespace_path = self.data_directory / "network_namespace"
+        namespace_path.touch()
+        run_program("unshare", f"--net={namespace_path}", "ip", "link", "set", "lo", "up")
+        self._enter_command = ("nsenter", f"--net={namespace_path}")
+        run_program("ip", "link", "add", self.name, "up", "type", "veth", "peer", "eth0", "netns", namespace_path)
+        run_program(*self._enter_command, "ip", "link", "set", "eth0", "up")
+        run_program(*self._enter_command, "ip", "address", "add", self.name, "peer", CLIENT_ADDRESS, "dev", "eth0")
+        run_program(*self._enter_command, "ip", "route", "add", "default", "via", CLIENT_ADDRESS)
+        run_program("ip", "address", "add", CLIENT_ADDRESS, "peer", self.name, "dev", self.name)
+
+    def start_processes(self) -> None:
+        variables = (f"LD_PRELOAD={MEMORY_DIRECTORY}/shim.so", f"FAULT_CONTROL_FILE={self.data_directory}/shim_control")
+        options = ("--bundle", self.bundle_path, "--data-dir", self.data_directory)
+        run_program(*self._enter_command, "env", *variables, BINARY_PATH, "deploy", "up", *options)
+        self.read_state()
+
+    def send_signal(self, signal_number: int) -> None:
+        for pid in self.list_pids():
+            with suppress(ProcessLookupError):
+                os.killpg(pid, signal_number)
+
+    def count_running_processes(self) -> int:
+        """The caller is the init process of its namespace, so it reaps the daemons."""
+        for pid in self.list_pids():
+            with suppress(ChildProcessError):
+                os.waitpid(pid, os.WNOHANG)
+        return sum(map(psutil.pid_exists, self.list_pids()))
+
+    def end_processes(self, signal_number: int) -> None:
+        self.send_signal(signal_number)
+        wait_until(lambda: self.count_running_processes() == 0)
+
+    def resize_disk(self, byte_count: int) -> None:
+        run_program("mount", "--options-mode=ignore", "-o", f"remount,size={byte_count}", self.disk_directory)
+
+
+def start_testbed(log_directory: Path) -> list[IsolatedHost]:
+    """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes."""
+    if not os.environ.pop("FAULT_HAS_NAMESPACES", ""):
+        command = [*NAMESPACE_COMMAND, sys.executable, *sys.orig_argv[1:]]
+        os.execvpe(command[0], command, {**os.environ, "FAULT_HAS_NAMESPACES": "1"})
+    log_directory.mkdir(parents=True)
+    run_program("mount", "-t", "tmpfs", "testbed", MEMORY_DIRECTORY)
+    run_program("ip", "link", "set", "lo", "up")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    for interface in ("all", "default"):  # Reverse-path filtering would make every partition two-way.
+        Path(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter").write_text("0")
+    # Partition rules must precede local delivery to affect the packets that are addressed to the clients.
+    run_program("ip", "rule", "add", "priority", 1000, "lookup", "local")
+    run_program("ip", "rule", "delete", "priority", 0)
+    build_shim(MEMORY_DIRECTORY / "shim.so")
+
+    roles = [role for role, host_count in HOST_COUNTS.items() for _ in range(host_count)]
+    hosts = [IsolatedHost(f"10.0.0.{index + 1}", role, log_directory) for index, role in enumerate(roles)]
+    host_entries = [{"name": host.name, "roles": [host.role]} for host in hosts]
+    cluster_file_path = MEMORY_DIRECTORY / "cluster_file.json"
+    cluster_file_path.write_text(
+        json.dumps({"hosts": host_entries, "public_names": ["127.0.0.1"], "settings": SETTINGS})
+    )
+    hosts[0].run_command("deploy", "generate", cluster_file_path, "--output-dir", hosts[0].generated_directory)
+    start_hosts(hosts)
+    os.environ.update(hosts[-1].get_environment())
+    return hosts
