@@ -83,7 +83,7 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     // A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
     uint64_t worker_index = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
     for (const PartitionRange& range :
-         CoalescePartitions(CountPartitionRows(query, graph, stage), broadcast_row_count)) {
+         CoalescePartitions(CountPartitionRows(query, graph, stage), broadcast_row_count, query.row_cost_factor)) {
         tasks.push_back({.partitions = range, .preferred_worker = workers[worker_index++ % workers.size()]});
     }
     return tasks;

@@ -115,11 +115,11 @@ std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32
 }
 
 std::vector<PartitionRange> CoalescePartitions(std::span<const uint64_t> partition_row_counts,
-                                               uint64_t broadcast_row_count) {
+                                               uint64_t broadcast_row_count, uint64_t row_cost_factor) {
     std::vector<PartitionRange> ranges(1);
     uint64_t task_row_count = 0;
     for (const uint64_t row_count : partition_row_counts) {
-        if (row_count > 0 && task_row_count >= kMinRowsPerPartitionTask + broadcast_row_count) {
+        if (row_count > 0 && task_row_count * row_cost_factor >= kMinRowsPerPartitionTask + broadcast_row_count) {
             ranges.push_back({.begin = ranges.back().end, .end = ranges.back().end});
             task_row_count = 0;
         }

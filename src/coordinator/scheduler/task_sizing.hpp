@@ -35,6 +35,6 @@ struct PartitionRange {
 
 /// Groups adjacent partitions into tasks, so that a shuffle that turns out to be small has few of them.
 std::vector<PartitionRange> CoalescePartitions(std::span<const uint64_t> partition_row_counts,
-                                               uint64_t broadcast_row_count);
+                                               uint64_t broadcast_row_count, uint64_t row_cost_factor = 1);
 
 }  // namespace splitplan
