@@ -1,7 +1,6 @@
 """Starts a testbed, records a history under a seeded fault schedule, and checks it."""
 
 import argparse
-import os
 import re
 import sys
 from concurrent.futures import ThreadPoolExecutor

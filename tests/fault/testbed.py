@@ -26,7 +26,7 @@ LEASE_TTL_SECONDS = 8
 SETTINGS = {
     "catalog": {"lease_ttl_seconds": LEASE_TTL_SECONDS},
     # Small tables get many tasks and real shuffles.
-    "coordinator": {"row_cost_factor": 30, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
+    "coordinator": {"row_cost_factor": 200, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
     "maintenance": {"retention_seconds": 0, "compaction_interval_seconds": 2, "collection_interval_seconds": 3},
     # Most reads miss the memory cache and reach the cache files.
     "worker": {
