@@ -23,6 +23,10 @@ public:
     virtual std::string GetObjectRange(const std::string& key, uint64_t offset, uint64_t byte_count) = 0;
     /// Returns the keys that start with `prefix` and sort after `start_after`, in ascending order.
     virtual std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) = 0;
+    /// Like ListObjects, but also finds the keys that a replica with an old disk omits. Every endpoint must answer.
+    virtual std::vector<std::string> ListObjectsAtAllEndpoints(const std::string& prefix) {
+        return ListObjects(prefix, "");
+    }
     virtual void DeleteObjects(const std::vector<std::string>& keys) = 0;
 };
 

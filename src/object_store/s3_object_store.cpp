@@ -18,6 +18,7 @@
 #include <csignal>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <thread>
 
@@ -151,23 +152,15 @@ public:
     }
 
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
-        auto request = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(prefix);
-        if (!start_after.empty()) {
-            request.SetStartAfter(start_after);
+        return ListKeys(prefix, start_after, std::nullopt);
+    }
+
+    std::vector<std::string> ListObjectsAtAllEndpoints(const std::string& prefix) override {
+        std::set<std::string> keys;
+        for (size_t index = 0; index < clients_.size(); ++index) {
+            std::ranges::move(ListKeys(prefix, "", index), std::inserter(keys, keys.end()));
         }
-        std::vector<std::string> keys;
-        model::ListObjectsV2Outcome page;
-        do {
-            CallWithRetries("ListObjects", prefix, [&](const S3Client& client) {
-                page = client.ListObjectsV2(request);
-                return GetFailure(page);
-            });
-            for (const auto& object : page.GetResult().GetContents()) {
-                keys.push_back(object.GetKey());
-            }
-            request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
-        } while (page.GetResult().GetIsTruncated());
-        return keys;
+        return {keys.begin(), keys.end()};
     }
 
     void DeleteObjects(const std::vector<std::string>& keys) override {
@@ -177,23 +170,65 @@ public:
     }
 
 private:
+    std::vector<std::string> ListKeys(const std::string& prefix, const std::string& start_after,
+                                      std::optional<size_t> endpoint_index) {
+        auto request = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(prefix);
+        if (!start_after.empty()) {
+            request.SetStartAfter(start_after);
+        }
+        std::vector<std::string> keys;
+        model::ListObjectsV2Outcome page;
+        do {
+            CallWithRetries(
+                "ListObjects", prefix,
+                [&](const S3Client& client) {
+                    page = client.ListObjectsV2(request);
+                    return GetFailure(page);
+                },
+                endpoint_index);
+            for (const auto& object : page.GetResult().GetContents()) {
+                keys.push_back(object.GetKey());
+            }
+            request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
+        } while (page.GetResult().GetIsTruncated());
+        return keys;
+    }
+
+    /// A replica with an old disk can deny that an object exists; see journal/stale-object-replicas.md.
     std::string ReadObject(model::GetObjectRequest request) {
         request.SetBucket(config_.bucket());
-        std::string content;
-        CallWithRetries("GetObject", request.GetKey(), [&](const S3Client& client) -> Failure {
-            auto outcome = client.GetObject(request);
-            if (outcome.IsSuccess()) {
-                return ReadBody(outcome.GetResult(), content);
-            }
-            if (outcome.GetError().GetErrorType() == S3Errors::NO_SUCH_KEY) {
-                throw Error(ErrorCode::kObjectNotFound, "object_key={} does not exist in bucket={}", request.GetKey(),
-                            config_.bucket());
-            }
-            if (outcome.GetError().GetResponseCode() == HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE) {
-                return std::nullopt;
-            }
-            return GetFailure(outcome);
-        });
+        auto content = TryReadObject(request, std::nullopt);
+        for (size_t index = 0; !content && clients_.size() > 1 && index < clients_.size(); ++index) {
+            content = TryReadObject(request, index);
+        }
+        if (!content) {
+            throw Error(ErrorCode::kObjectNotFound, "object_key={} does not exist in bucket={}", request.GetKey(),
+                        config_.bucket());
+        }
+        return std::move(*content);
+    }
+
+    std::optional<std::string> TryReadObject(const model::GetObjectRequest& request,
+                                             std::optional<size_t> endpoint_index) {
+        std::optional<std::string> content;
+        CallWithRetries(
+            "GetObject", request.GetKey(),
+            [&](const S3Client& client) -> Failure {
+                auto outcome = client.GetObject(request);
+                content.emplace();
+                if (outcome.IsSuccess()) {
+                    return ReadBody(outcome.GetResult(), *content);
+                }
+                if (outcome.GetError().GetErrorType() == S3Errors::NO_SUCH_KEY) {
+                    content.reset();
+                    return std::nullopt;
+                }
+                if (outcome.GetError().GetResponseCode() == HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE) {
+                    return std::nullopt;
+                }
+                return GetFailure(outcome);
+            },
+            endpoint_index);
         return content;
     }
 
@@ -220,11 +255,14 @@ private:
     }
 
     /// Invokes `attempt` on successive endpoints until it succeeds. Later calls start at the endpoint that succeeded.
+    /// With `endpoint_index`, it uses only that endpoint.
     void CallWithRetries(std::string_view operation, std::string_view key,
-                         const std::function<Failure(const S3Client&)>& attempt) {
+                         const std::function<Failure(const S3Client&)>& attempt,
+                         std::optional<size_t> endpoint_index = std::nullopt) {
         std::optional<std::chrono::steady_clock::time_point> deadline;  // Counted from the first failure.
         auto backoff = 10ms;
-        for (size_t index = current_index_;; index = (index + 1) % clients_.size()) {
+        for (size_t index = endpoint_index.value_or(current_index_.load());;
+             index = endpoint_index.value_or((index + 1) % clients_.size())) {
             const Failure failure = attempt(*clients_[index]);
             if (!failure) {
                 return;

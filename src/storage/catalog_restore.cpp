@@ -74,7 +74,7 @@ std::vector<proto::CommitRecord> ReadRecords(CommitLog& commit_log, const std::v
 std::vector<std::string> FindMissingObjects(ObjectStore& object_store, ManifestStore& manifests,
                                             const proto::SnapshotReference& snapshot) {
     auto keys = ListReachableObjects(manifests, snapshot);
-    for (const auto& stored_key : object_store.ListObjects(kDataPrefix, "")) {
+    for (const auto& stored_key : object_store.ListObjectsAtAllEndpoints(kDataPrefix)) {
         keys.erase(stored_key);
     }
     return {keys.begin(), keys.end()};

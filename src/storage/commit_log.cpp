@@ -32,6 +32,15 @@ uint64_t ParseKeyComponent(const std::string& key, size_t index) {
     return number;
 }
 
+std::vector<LogPosition> ParsePositions(const std::vector<std::string>& keys) {
+    std::vector<LogPosition> positions;
+    positions.reserve(keys.size());
+    for (const auto& key : keys) {
+        positions.emplace_back(ParseKeyComponent(key, 1), ParseKeyComponent(key, 2));
+    }
+    return positions;
+}
+
 }  // namespace
 
 LogPosition GetLogPosition(const proto::CommitRecord& record) {
@@ -81,11 +90,11 @@ void CommitLog::WriteFence(uint64_t catalog_epoch) {
 }
 
 std::vector<LogPosition> CommitLog::ListPositions(const LogPosition& first) {
-    std::vector<LogPosition> positions;
-    for (const auto& key : object_store_.ListObjects(kRecordPrefix, MakeKeyStem(first))) {
-        positions.emplace_back(ParseKeyComponent(key, 1), ParseKeyComponent(key, 2));
-    }
-    return positions;
+    return ParsePositions(object_store_.ListObjects(kRecordPrefix, MakeKeyStem(first)));
+}
+
+std::vector<LogPosition> CommitLog::ListPositions() {
+    return ParsePositions(object_store_.ListObjectsAtAllEndpoints(kRecordPrefix));
 }
 
 void CommitLog::WriteHorizon(uint64_t horizon) {
@@ -97,7 +106,7 @@ void CommitLog::WriteHorizon(uint64_t horizon) {
 }
 
 uint64_t CommitLog::ReadHorizon() {
-    const auto keys = object_store_.ListObjects(kHorizonPrefix, "");
+    const auto keys = object_store_.ListObjectsAtAllEndpoints(kHorizonPrefix);
     return keys.empty() ? 0 : ParseKeyComponent(keys.back(), 1);
 }
 

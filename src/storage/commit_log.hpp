@@ -38,7 +38,9 @@ public:
     /// Makes catalogs of earlier epochs stop serving.
     void WriteFence(uint64_t catalog_epoch);
     /// Returns the records and fences at or after `first`, in ascending order.
-    std::vector<LogPosition> ListPositions(const LogPosition& first = {});
+    std::vector<LogPosition> ListPositions(const LogPosition& first);
+    /// Lists all positions, at every endpoint of the object store.
+    std::vector<LogPosition> ListPositions();
 
     void WriteHorizon(uint64_t horizon);
     /// Returns the highest horizon written.

@@ -135,7 +135,12 @@ proto::CommitRecord Committer::RunProtocol(const WriteIdentity& write, const Tab
 }
 
 void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change) {
-    const auto keys = database_.GetObjectStore().ListObjects(MakeWriterPrefix(lease_id), "");
+    auto keys = database_.GetObjectStore().ListObjects(MakeWriterPrefix(lease_id), "");
+    const auto is_listed = [&](const auto& segment) { return std::ranges::binary_search(keys, segment.object_key()); };
+    if (!std::ranges::all_of(change.added_segments, is_listed) ||
+        !std::ranges::all_of(change.rewritten_segments, is_listed)) {
+        keys = database_.GetObjectStore().ListObjectsAtAllEndpoints(MakeWriterPrefix(lease_id));
+    }
     absl::flat_hash_set<std::string_view> unused_keys(keys.begin(), keys.end());
     for (const auto* segments : {&change.added_segments, &change.rewritten_segments}) {
         for (const auto& segment : *segments) {

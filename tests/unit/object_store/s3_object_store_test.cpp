@@ -31,8 +31,10 @@ public:
     }
     ~ScriptedServer() { shutdown(port_.GetDescriptor(), SHUT_RDWR); }
 
+    [[nodiscard]] std::string GetUrl() const { return "http://" + port_.GetAddress(); }
+
     [[nodiscard]] std::unique_ptr<ObjectStore> CreateClient(proto::ObjectStoreConfig config = {}) const {
-        config.add_endpoints("http://" + port_.GetAddress());
+        config.add_endpoints(GetUrl());
         config.set_bucket("bucket");
         config.set_access_key_id("id");
         config.set_secret_access_key("secret");
@@ -87,6 +89,19 @@ TEST(S3ObjectStoreTest, FailsOverToNextEndpoint) {
 TEST(S3ObjectStoreTest, ReportsMissingObject) {
     const ScriptedServer server({MakeErrorResponse(404, "NoSuchKey")});
     EXPECT_THAT([&] { server.CreateClient()->GetObject("key"); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+}
+
+TEST(S3ObjectStoreTest, FindsObjectThatFirstEndpointLacks) {
+    const std::string not_found = MakeErrorResponse(404, "NoSuchKey");
+    const ScriptedServer stale_server({not_found, not_found, MakeResponse(200, "<ListBucketResult/>")});
+    const ScriptedServer server(
+        {MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "content"),
+         MakeResponse(200, "<ListBucketResult><Contents><Key>key</Key></Contents></ListBucketResult>")});
+    proto::ObjectStoreConfig config;
+    config.add_endpoints(stale_server.GetUrl());
+    const auto store = server.CreateClient(config);
+    EXPECT_EQ(store->GetObject("key"), "content");
+    EXPECT_THAT(store->ListObjectsAtAllEndpoints(""), testing::ElementsAre("key"));
 }
 
 TEST(S3ObjectStoreTest, ListsEveryPage) {
