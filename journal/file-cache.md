@@ -36,3 +36,9 @@ checksummed at every bind (about 6% of a cached query's profile). For 2 GB, read
 much as the cached query, so large files rely on the change time, which a program cannot set, and are not cached while
 it is within one tick of the present. A write to an already dirty page of a shared mapping updates no timestamp, so
 recording first starts writeback, which write-protects those pages.
+
+That was wrong on tmpfs, which has no writeback: a mapped page stays writable, and the cache served old rows. Overlayfs
+can have tmpfs below it, and network file systems cache attributes, so large files are now cached only on an allow list
+(ext4, XFS, Btrfs; only ext4 and tmpfs were tested). Checksumming them elsewhere was rejected, because local-only queries
+would read the file twice. The reader also reuses the bytes that its sniffer read before the flush, so recording binds it
+again afterwards.

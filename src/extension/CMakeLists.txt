@@ -1,4 +1,4 @@
-add_module(extension MODULES planner LIBRARIES absl::flat_hash_map)
+add_module(extension MODULES planner ingest LIBRARIES absl::flat_hash_map)
 
 add_library(duckdb_extension MODULE main.cpp)
 target_link_libraries(duckdb_extension PRIVATE splitplan_extension)

@@ -1,6 +1,8 @@
 #include "extension/file_cache/file_version.hpp"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <chrono>
 #include <format>
@@ -17,6 +19,15 @@ bool IsWithinTimestampResolution(const timespec& timestamp) {
     const auto resolution = timestamp.tv_nsec == 0 ? 2020ms : 20ms;
     const auto time = std::chrono::seconds(timestamp.tv_sec) + std::chrono::nanoseconds(timestamp.tv_nsec);
     return std::chrono::system_clock::now().time_since_epoch() < time + resolution;
+}
+
+/// Returns whether the first write to a page after fsync updates the timestamps, even through a memory mapping. That is
+/// false on tmpfs, and unknown on overlay, FUSE and network file systems.
+bool HasReliableTimestamps(const File& file) {
+    struct statfs status{};
+    return fstatfs(file.GetDescriptor(), &status) == 0 &&
+           (status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC ||
+            status.f_type == BTRFS_SUPER_MAGIC);
 }
 
 uint64_t ComputeFileChecksum(const File& file, uint64_t byte_count) {
@@ -41,7 +52,7 @@ std::optional<std::string> ReadFileVersion(const std::filesystem::path& path) {
     }
     const auto byte_count = static_cast<uint64_t>(status.st_size);
     const bool is_checksummed = byte_count <= kMaxChecksummedFileBytes;
-    if (!is_checksummed && IsWithinTimestampResolution(status.st_ctim)) {
+    if (!is_checksummed && (!HasReliableTimestamps(file) || IsWithinTimestampResolution(status.st_ctim))) {
         return std::nullopt;
     }
     return std::format("{} {} {} {}.{} {}.{} {}", status.st_dev, status.st_ino, byte_count, status.st_mtim.tv_sec,
@@ -49,11 +60,13 @@ std::optional<std::string> ReadFileVersion(const std::filesystem::path& path) {
                        is_checksummed ? ComputeFileChecksum(file, byte_count) : 0);
 }
 
-void ArmChangeDetection(const std::filesystem::path& path) {
+bool ArmChangeDetection(const std::filesystem::path& path) {
     const File file(path, O_RDONLY);
-    if (file.GetSize() > kMaxChecksummedFileBytes) {
-        sync_file_range(file.GetDescriptor(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+    if (file.GetSize() <= kMaxChecksummedFileBytes) {
+        return false;
     }
+    file.Sync();
+    return true;
 }
 
 }  // namespace splitplan

@@ -11,11 +11,11 @@ namespace splitplan {
 inline constexpr uint64_t kMaxChecksummedFileBytes = 16 << 20;
 
 /// Returns a value that differs after every later edit of the file. Returns nullopt if `path` is not a non-empty
-/// regular file, or if the file is large and changed so recently that another edit could get the same timestamp.
+/// regular file, or if the file is large and an edit could leave its timestamps unchanged.
 std::optional<std::string> ReadFileVersion(const std::filesystem::path& path);
 
 /// Makes the next write through an existing memory mapping change the file's version. The kernel updates timestamps
-/// only when a write makes a clean page dirty.
-void ArmChangeDetection(const std::filesystem::path& path);
+/// only when a write makes a clean page dirty. Returns true if content that was read before the call can be stale.
+bool ArmChangeDetection(const std::filesystem::path& path);
 
 }  // namespace splitplan

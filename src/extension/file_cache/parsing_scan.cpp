@@ -9,9 +9,20 @@ namespace {
 
 using ColumnIds = duckdb::vector<duckdb::column_t>;
 
-bool CanRecord(const CsvBindData& data, const ColumnIds& column_ids) {
-    return data.is_recording_enabled && !data.has_retyped_columns &&
-           std::ranges::none_of(column_ids, duckdb::IsVirtualColumn);
+/// Returns false if the scan cannot be recorded.
+bool TryPrepareRecording(CsvBindData& data, const ColumnIds& column_ids) {
+    if (!data.is_recording_enabled || data.has_retyped_columns ||
+        std::ranges::any_of(column_ids, duckdb::IsVirtualColumn)) {
+        return false;
+    }
+    try {
+        if (!std::exchange(data.is_change_detection_armed, true) && ArmChangeDetection(data.file_path)) {
+            data.reader_data.reset();  // It holds the bytes that the sniffer read.
+        }
+    } catch (const std::exception&) {
+        data.is_recording_enabled = false;
+    }
+    return data.is_recording_enabled;
 }
 
 /// Parsing any other column that the query does not read could raise a conversion error that plain DuckDB would not.
@@ -79,7 +90,7 @@ class ParsingScan final : public CsvScan {
 public:
     ParsingScan(duckdb::ClientContext& context, CsvBindData& data, const ColumnIds& column_ids)
         : data_(data),
-          is_recording_(CanRecord(data, column_ids)),
+          is_recording_(TryPrepareRecording(data, column_ids)),
           reader_input_(&data.BindReader(context), is_recording_ ? AppendCachedColumns(data, column_ids) : column_ids,
                         {}, nullptr) {
         Record([this] { StartEntry(); });
@@ -191,7 +202,6 @@ private:
             recorded_types_.push_back(data_.types[column_id]);
         }
         writer_ = std::make_unique<CacheEntryWriter>(data_.entry_path, data_.cache_capacity_bytes, std::move(footer));
-        ArmChangeDetection(data_.file_path);
     }
 
     void PublishEntry() {

@@ -11,6 +11,7 @@
 #include "base/digest.hpp"
 #include "extension/file_cache/cache_entry.hpp"
 #include "extension/file_cache/file_version.hpp"
+#include "ingest/temporary_directory.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,6 +21,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
+
+/// A large file is not cached within this interval after a change.
+constexpr std::chrono::milliseconds kTimestampResolution{20};
 
 class FileCacheTest : public testing::Test {
 protected:
@@ -55,9 +59,7 @@ protected:
             std::format("COPY (SELECT range AS id, nullif(range % 7, 0) / 3 AS ratio, md5(range::VARCHAR) AS note, "
                         "DATE '2026-01-01' + (range % 900)::INT AS day FROM range({})) TO FILE",
                         row_count));
-        while (!ReadFileVersion(path_)) {
-            std::this_thread::yield();
-        }
+        std::this_thread::sleep_for(kTimestampResolution);
     }
 
     [[nodiscard]] std::vector<fs::path> ListEntries() const {
@@ -95,6 +97,11 @@ TEST_F(FileCacheTest, PreservesValuesAndOrderOfParallelScan) {
         ExpectEqualResults(std::format("SELECT count(*) FROM FILE WHERE {}", filter));
     }
     ExpectEqualResults("SELECT day, id FROM FILE LIMIT 3 OFFSET 400000");
+}
+
+TEST_F(FileCacheTest, CreatesPrivateEntries) {
+    WriteRows(10);
+    ExpectEqualResults("FROM FILE");
     ASSERT_THAT(ListEntries(), SizeIs(1));
     EXPECT_EQ(fs::status(cache_directory_).permissions(), fs::perms::owner_all);
     EXPECT_EQ(fs::status(ListEntries()[0]).permissions(), fs::perms::owner_read | fs::perms::owner_write);
@@ -126,12 +133,17 @@ TEST_F(FileCacheTest, DetectsEditsThatKeepSizeAndModificationTime) {
 }
 
 TEST_F(FileCacheTest, DetectsEditsThroughMemoryMapping) {
-    for (const int row_count : {10, 500'000}) {
+    const TemporaryDirectory tmpfs_directory("/dev/shm");
+    const fs::path tmpfs_path = tmpfs_directory.GetPath() / "input.csv";
+    for (const auto& [path, row_count] :
+         {std::pair{path_, 10}, {path_, 500'000}, {tmpfs_path, 10}, {tmpfs_path, 500'000}}) {
+        path_ = path;
         WriteRows(row_count);
         const File file(path_, O_RDWR);
         auto* content = static_cast<char*>(mmap(nullptr, 100, PROT_WRITE, MAP_SHARED, file.GetDescriptor(), 0));
         for (const char digit : {'5', '6', '7'}) {
             content[sizeof("id,ratio,note,day")] = digit;
+            std::this_thread::sleep_for(kTimestampResolution);
             ExpectEqualResults("SELECT sum(id) FROM FILE");
         }
         munmap(content, 100);
