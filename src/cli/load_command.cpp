@@ -72,11 +72,10 @@ LoadObserver MakeTerminalObserver() {
             PrintToTerminal(std::format("  {} {}\n", column.name(), column.type()));
         }
     };
-    const auto report_segment = [byte_count =
-                                     std::make_shared<std::atomic<uint64_t>>()](const proto::Segment& segment) {
-        PrintToTerminal(std::format("{} MiB stored\r", (*byte_count += segment.byte_count()) >> 20));
+    const auto report_progress = [](double read_percent, uint64_t stored_bytes) {
+        PrintToTerminal(std::format("{:.0f}% read, {} MiB stored\r", read_percent, stored_bytes >> 20));
     };
-    return {.report_new_table = report_new_table, .report_segment = report_segment};
+    return {.report_new_table = report_new_table, .report_progress = report_progress};
 }
 
 void RunLoad(LoadArguments arguments) {
@@ -115,6 +114,7 @@ void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
     group.add_flag("--header,!--no-header", csv.has_header, "Whether the first row names the columns");
     group.add_flag("--keep-empty-rows,!--skip-empty-rows", csv.keeps_empty_rows,
                    "Whether a row that has only delimiters is loaded as NULLs");
+    group.add_flag("--keep-summary-rows", csv.keeps_summary_rows, "Load a row that looks like totals or units");
     group.add_option("--decimal-separator", csv.decimal_separator, "Character before the fraction of a number")
         ->check(CLI::IsMember({".", ","}));
     group.add_option("--thousands-separator", csv.thousands_separator, "Character between groups of three digits");

@@ -1,32 +1,14 @@
 #include "ingest/csv_inspection.hpp"
 
-#include <array>
 #include <regex>
+
+#include "ingest/text_notation.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr uint64_t kMaxSampleRowCount = 100'000;
 constexpr uint64_t kMaxSampleValueCount = 2'000'000;
-
-/// A column is ambiguous if every value matches `all_pattern` and some value contains `any_pattern`.
-struct AmbiguousNotation {
-    std::string_view all_pattern;
-    std::string_view any_pattern;
-    std::string_view remedy;
-};
-
-constexpr std::array<AmbiguousNotation, 4> kAmbiguousNotations = {{
-    {R"(\s*[-+]?(\d+|\d{1,3}([,. '\x{a0}\x{202f}]\d{3})+)([,.]\d+)?\s*)", R"([,'\x{a0}\x{202f}])",
-     "for numbers, pass --decimal-separator or --thousands-separator"},
-    {R"((?i)\s*([-+]?\d*\.?\d+|\d{4}-\d\d-\d\d[\d :.]*|NA|#?N/A|NULL|None|\\N|-)\s*)", R"((?i)N|^\s*-\s*$)",
-     "if it marks a missing value, pass it as --null-text"},
-    {R"((?i)\s*(\d\d?[-/. ](\d\d?|[a-z]{3,9})[-/. ]|[a-z]{3,9} \d\d?, )\d{4}([ T][\d:.]+ ?([AP]M)?)?\s*)", ".",
-     "for dates, pass --date-format or --timestamp-format"},
-    {R"(\s*\(?[-+\x{2212}]?\p{Sc}? ?\p{Nd}[\p{Nd},.\x{ff0e}]* ?\p{Sc}?[-)]?\s*)",
-     R"([()\x{2212}\p{Sc}\x{ff10}-\x{ff19}]|\d-)",
-     "for numbers, write only ASCII digits, a leading minus sign and a decimal separator"},
-}};
 
 std::string BuildDialectSql(const CsvOptions& options) {
     std::vector<std::string> null_texts = {"''"};
@@ -89,11 +71,11 @@ uint64_t GetSampleRowCount(const InputFile& file) {
     return std::min(kMaxSampleRowCount, kMaxSampleValueCount / file.column_names.size());
 }
 
+}  // namespace
+
 std::string BuildSampleSql(const InputFile& file) {
     return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}), GetSampleRowCount(file));
 }
-
-}  // namespace
 
 InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
     if (std::filesystem::is_empty(path)) {
@@ -148,11 +130,7 @@ void RejectAmbiguousText(IngestSession& session, const InputFile& file, const st
     std::vector<std::string> aggregates;
     for (const size_t column_index : column_indexes) {
         for (const auto& notation : kAmbiguousNotations) {
-            aggregates.push_back(
-                std::format(R"(CASE WHEN bool_and(regexp_full_match({0}, {1})) AND bool_or(regexp_matches({0}, '\d')) )"
-                            "THEN min(CASE WHEN regexp_matches({0}, {2}) THEN {0} END) END",
-                            GetInputColumnAlias(column_index), QuoteSqlString(std::string(notation.all_pattern)),
-                            QuoteSqlString(std::string(notation.any_pattern))));
+            aggregates.push_back(BuildNotationExampleSql(GetInputColumnAlias(column_index), notation));
         }
     }
     const auto examples =
@@ -163,7 +141,7 @@ void RejectAmbiguousText(IngestSession& session, const InputFile& file, const st
                         "file '{0}', column '{1}': value '{2}' is ambiguous; {3}; for text, pass --column-type "
                         "'{1}=VARCHAR'",
                         file.path, file.column_names[column_indexes[index / kAmbiguousNotations.size()]],
-                        example.ToString(), kAmbiguousNotations.at(index % kAmbiguousNotations.size()).remedy);
+                        example.ToString(), kAmbiguousNotations.at(index % kAmbiguousNotations.size()).load_remedy);
         }
     }
 }

@@ -8,6 +8,9 @@ namespace splitplan {
 
 InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options);
 
+/// Returns a FROM item with the rows from which types are detected.
+std::string BuildSampleSql(const InputFile& file);
+
 /// Returns the types that DuckDB detects in the first rows of `file`.
 std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const InputFile& file,
                                                 const CsvOptions& options);

@@ -19,6 +19,7 @@ struct CsvOptions {
     std::string date_format;  ///< For strptime. Empty: ISO 8601.
     std::string timestamp_format;
     std::vector<std::string> null_texts;  ///< In addition to an empty field.
+    bool keeps_summary_rows = false;      ///< If false, a row that looks like totals or units is refused.
 };
 
 }  // namespace splitplan

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <duckdb/main/connection_manager.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
@@ -53,6 +54,14 @@ void IngestSession::SetThreadCount(uint32_t thread_count) {
 void IngestSession::RestrictFileAccess() {
     RunQuery(std::format("SET allowed_directories = [{}]", QuoteSqlString(resources_.directory)));
     RunQuery("SET enable_external_access = false");
+}
+
+double IngestSession::GetProgressPercent() {
+    double percent = 0;
+    for (const auto& context : duckdb::ConnectionManager::Get(*GetDatabase().instance).GetConnectionList()) {
+        percent = std::max(percent, context->GetQueryProgress().GetPercentage());
+    }
+    return percent;
 }
 
 Error ConvertIngestError(const duckdb::ErrorData& error) {

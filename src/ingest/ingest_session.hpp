@@ -30,6 +30,9 @@ public:
     /// Denies access to every file outside the session's directory.
     void RestrictFileAccess();
 
+    /// Returns the progress of the running query that tracks it, or 0.
+    double GetProgressPercent();
+
     duckdb::DuckDB& GetDatabase() { return database_; }
     [[nodiscard]] const IngestResources& GetResources() const { return resources_; }
 

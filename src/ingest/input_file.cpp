@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "ingest/csv_inspection.hpp"
+#include "ingest/summary_rows.hpp"
 
 namespace splitplan {
 namespace {
@@ -68,7 +69,11 @@ std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::
 InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
     try {
         if (!IsParquetFile(path)) {
-            return InspectCsvFile(session, path, options);
+            InputFile file = InspectCsvFile(session, path, options);
+            if (!options.keeps_summary_rows) {
+                RejectLabelledTotals(session, file);
+            }
+            return file;
         }
         const auto result = session.RunQuery(std::format("FROM read_parquet({}) LIMIT 0", QuoteSqlPaths({path})));
         return {.path = path, .column_names = result->names, .column_types = result->types};

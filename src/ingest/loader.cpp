@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "base/periodic_task.hpp"
 #include "ingest/compressed_input.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
@@ -95,9 +96,15 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     if (!files.empty()) {
         const auto source_sql = BuildInputQuery(session, table, files, options.csv, options.allows_missing_columns);
+        std::atomic<uint64_t> stored_bytes = 0;
+        double read_percent = 0;
+        const PeriodicTask progress_task("report_load_progress", std::chrono::milliseconds(250), [&] {
+            read_percent = std::max(read_percent, session.GetProgressPercent());
+            observer.report_progress(read_percent, stored_bytes);
+        });
         const auto segments = WriteSegments(session, table, source_sql, [&](const std::filesystem::path& path) {
             auto segment = transaction.PutSegment(path);
-            observer.report_segment(segment);
+            stored_bytes += segment.byte_count();
             return segment;
         });
         request.mutable_added_segments()->Add(segments.begin(), segments.end());

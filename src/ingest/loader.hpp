@@ -21,7 +21,8 @@ struct LoadOptions {
 
 struct LoadObserver {
     std::function<void(const proto::TableSchema&)> report_new_table;
-    std::function<void(const proto::Segment&)> report_segment;  ///< Called from any thread for each stored segment.
+    /// Called periodically from another thread. `read_percent` covers reading and sorting.
+    std::function<void(double read_percent, uint64_t stored_bytes)> report_progress;
 };
 
 /// Commits every row of the files or none.

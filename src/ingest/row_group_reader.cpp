@@ -71,9 +71,11 @@ uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, const duckdb::Value&
 RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
                                const std::stop_token& stop_token)
     : connection_(session.GetDatabase()), stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
+    auto& config = duckdb::ClientConfig::GetConfig(*connection_.context);
+    config.enable_progress_bar = true;  // For IngestSession::GetProgressPercent.
+    config.print_progress_bar = false;
     // With the default of 1 MB, only one thread at a time can produce rows.
-    duckdb::ClientConfig::GetConfig(*connection_.context).streaming_buffer_size =
-        uint64_t{session.GetResources().thread_count} * (16 << 20);
+    config.streaming_buffer_size = uint64_t{session.GetResources().thread_count} * (16 << 20);
     result_ = connection_.SendQuery(BuildLayoutQuery(session, table, source_sql));
 }
 

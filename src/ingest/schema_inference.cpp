@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "ingest/csv_inspection.hpp"
+#include "ingest/summary_rows.hpp"
 #include "ingest/table_definition.hpp"
 
 namespace splitplan {
@@ -26,6 +27,10 @@ std::vector<duckdb::LogicalType> DetectColumnTypes(IngestSession& session, const
         }
     }
     RejectAmbiguousText(session, file, text_indexes);
+    if (!csv_options.keeps_summary_rows) {
+        RejectTextOutliers(session, file, text_indexes);
+        RejectColumnSums(session, file, types, csv_options);
+    }
     return types;
 }
 

@@ -95,6 +95,29 @@ TEST_F(InputTest, AmbiguousOrMalformedCsvNamesTheOption) {
     }
 }
 
+TEST_F(InputTest, TotalsAndUnitsAreLoadedOnlyOnRequest) {
+    for (const std::string& content : std::vector<std::string>{
+             "id,weight\n,kg\n1,2.5\n2,4\n", "id,weight\n1,2.5\n2,4\nAll,7\n", "name,weight\na,2\nb,4\nTotal:,6\n",
+             "name;weight\r\na;2\r\n\"Grand Total\";2\r\n\r\n", "id,weight\n1,0.1\n2,0.2\n3,4\n,4.3\n",
+             "name,weight\n" + duckdb::StringUtil::Repeat("a,1\n", 150'000) + "TOTAL,150000\n"}) {
+        table.Clear();
+        csv_options.keeps_summary_rows = false;
+        EXPECT_THAT([&] { LoadCsv(content); }, FailsWith(ErrorCode::kInvalidInput, "input.csv", "--keep-summary-rows"))
+            << content.substr(0, 50);
+        csv_options.keeps_summary_rows = true;
+        EXPECT_NO_THROW(LoadCsv(content));
+    }
+}
+
+TEST_F(InputTest, DataThatResemblesTotalsIsLoaded) {
+    for (const char* content :
+         {"id,total\n1,10\n2,20\n3,30\n", "kind,amount\ntotal,1\ntotal,5\n", "id\n007\n008\nA12\n",
+          "name,amount\na,1\nTotal Freight,5\n", "amount\n0\n0\n0\n0\n0\n", "q1,total\n"}) {
+        table.Clear();
+        EXPECT_NO_THROW(LoadPaths({WriteTextFile("input.csv", content)})) << content;
+    }
+}
+
 TEST_F(InputTest, OptionsDescribeASpreadsheetExport) {
     csv_options = {.encoding = "latin-1",
                    .skipped_row_count = 1,
