@@ -97,7 +97,7 @@ void RejectTextOutliers(IngestSession& session, const InputFile& file, const std
 
 void RejectColumnSums(IngestSession& session, const InputFile& file, const std::vector<duckdb::LogicalType>& types,
                       const CsvOptions& options) {
-    std::vector<std::string> conditions = {"NULL::BOOLEAN"};
+    std::vector<std::string> conditions = {"bool_and(NULL)"};
     for (size_t index = 0; index < types.size(); ++index) {
         if (types[index].IsNumeric()) {
             const std::string number =
