@@ -24,15 +24,8 @@ IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const Ke
 
 void IntegerKeySet::BuildBitmap(const KeySource& source) {
     bitmap_.resize(((bounds_.GetWidth() + 1) / 32) + 1);
-    source([&](std::span<const int64_t> keys) {
-        for (const int64_t key : keys) {
-            SetBit(bitmap_, key - bounds_.minimum);
-        }
-    });
-    for (RankWord& word : bitmap_) {
-        word.rank = key_count_;
-        key_count_ += word.bits == 0 ? 0 : std::popcount(word.bits);
-    }
+    source([&](std::span<const int64_t> keys) { SetKeyBits(keys, bounds_.minimum, bitmap_); });
+    key_count_ = ComputeRanks(bitmap_);
 }
 
 uint32_t IntegerKeySet::CountKeysThrough(int64_t value) const {
@@ -101,7 +94,7 @@ void IntegerKeySet::LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ra
 }
 
 uint64_t IntegerKeySet::GetMemoryBytes() const {
-    return GetSortedKeys().size_bytes() + GetBitmap().size_bytes() + std::span(bloom_filter_).size_bytes() +
+    return (key_count_ * sizeof(int64_t)) + GetBitmap().size_bytes() + std::span(bloom_filter_).size_bytes() +
            (sparse_ranks_.capacity() * (sizeof(*sparse_ranks_.begin()) + 1));
 }
 

@@ -18,6 +18,7 @@ namespace simd = hwy::HWY_NAMESPACE;
 constexpr simd::CappedTag<uint32_t, 16> kLanes;
 constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
 constexpr size_t kGatherPrefetchRows = 128;
+constexpr size_t kScatterPrefetchRows = 32;
 constexpr size_t kSequentialPrefetchBytes = 4096;
 
 void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
@@ -245,6 +246,23 @@ uint64_t BoundMagnitudes(std::span<const int64_t> values) {
     return bits;
 }
 
+void SetKeyBits(std::span<const int64_t> keys, int64_t base, std::span<RankWord> bitmap) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+        hwy::Prefetch(
+            &bitmap[static_cast<uint64_t>(keys[std::min(index + kScatterPrefetchRows, keys.size() - 1)] - base) / 32]);
+        SetBit(bitmap, keys[index] - base);
+    }
+}
+
+uint32_t ComputeRanks(std::span<RankWord> bitmap) {
+    uint32_t bit_count = 0;
+    for (RankWord& word : bitmap) {
+        word.rank = bit_count;
+        bit_count += std::popcount(word.bits);
+    }
+    return bit_count;
+}
+
 ValueRange FindExtremes(std::span<const int64_t> values) {
     int64_t minimum = INT64_MAX;
     int64_t maximum = INT64_MIN;
@@ -312,6 +330,14 @@ HWY_EXPORT(SelectValuesInRange);
 size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes) {
     return HWY_DYNAMIC_DISPATCH(SelectValuesInRange)(values, minimum, maximum, indexes);
 }
+
+HWY_EXPORT(SetKeyBits);
+void SetKeyBits(std::span<const int64_t> keys, int64_t base, std::span<RankWord> bitmap) {
+    HWY_DYNAMIC_DISPATCH(SetKeyBits)(keys, base, bitmap);
+}
+
+HWY_EXPORT(ComputeRanks);
+uint32_t ComputeRanks(std::span<RankWord> bitmap) { return HWY_DYNAMIC_DISPATCH(ComputeRanks)(bitmap); }
 
 HWY_EXPORT(LookUpRanks);
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks) {

@@ -54,21 +54,35 @@ public:
     }
 
     void AppendValues(std::span<const uint64_t> values) {
-        BitPacker packer = *this;  // The output cannot alias a local copy, which therefore stays in registers.
-        if (bit_width_ <= 28) {
-            packer.bit_width_ = 2 * bit_width_;
-            for (const uint32_t shift = bit_width_; values.size() >= 2; values = values.subspan(2)) {
-                packer.AppendValue(values[0] | (values[1] << shift));
-            }
-            packer.bit_width_ = bit_width_;
-        }
-        for (const uint64_t value : values) {
-            packer.AppendValue(value);
-        }
-        *this = packer;
+        AppendGroups<8>(values);
+        AppendGroups<4>(values);
+        AppendGroups<3>(values);
+        AppendGroups<2>(values);
+        AppendGroups<1>(values);
     }
 
 private:
+    /// Consumes `kGroupSize` values per store, if that many fit in one.
+    template <size_t kGroupSize>
+    void AppendGroups(std::span<const uint64_t>& values) {
+        const uint32_t bit_width = bit_width_;
+        if (kGroupSize > 1 && kGroupSize * bit_width > 57) {
+            return;
+        }
+        BitPacker packer = *this;  // The output cannot alias a local copy, which therefore stays in registers.
+        packer.bit_width_ = kGroupSize * bit_width;
+        for (auto group = values; group.size() >= kGroupSize; group = group.subspan(kGroupSize)) {
+            uint64_t bits = 0;
+            for (size_t index = kGroupSize; index > 0; --index) {
+                bits = (bits << (bit_width % 64)) | group[index - 1];
+            }
+            packer.AppendValue(bits);
+        }
+        values = values.last(values.size() % kGroupSize);
+        *this = packer;
+        bit_width_ = bit_width;
+    }
+
     uint8_t* output_;
     uint32_t bit_width_;
     uint32_t pending_bit_count_ = 0;
