@@ -1,5 +1,5 @@
 // Prints the CPU milliseconds of queries in one scan task: with every optimization, with each one disabled, and in
-// DuckDB on its native storage with one thread. See docs/scan.md.
+// DuckDB with one thread, on its native storage and on the segments. See docs/scan.md.
 #include <CLI/CLI.hpp>
 
 #include <ctime>
@@ -15,7 +15,7 @@ struct Variant {
     std::optional<ScanOptions> options;  ///< Unset for DuckDB.
 };
 
-constexpr std::array<Variant, 9> kVariants = {
+constexpr std::array<Variant, 10> kVariants = {
     {{.name = "default", .options = ScanOptions{}},
      {.name = "no_keys", .options = ScanOptions{.use_key_filters = false}},
      {.name = "no_runs", .options = ScanOptions{.use_run_index = false}},
@@ -24,7 +24,8 @@ constexpr std::array<Variant, 9> kVariants = {
      {.name = "no_arith", .options = ScanOptions{.use_vector_arithmetic = false}},
      {.name = "no_dense", .options = ScanOptions{.use_dense_aggregation = false}},
      {.name = "no_top_n", .options = ScanOptions{.use_top_n_threshold = false}},
-     {.name = "duckdb"}}};
+     {.name = "native"},
+     {.name = "parquet"}}};
 
 struct BenchmarkOptions {
     std::string database_path;
@@ -48,6 +49,9 @@ void RunBenchmark(const BenchmarkOptions& options) {
     RunSql(peer, "SET autoinstall_known_extensions = false");
     ScanHarness harness(database, options.table, options.segment_row_count, 1 << 20);
     RunSql(peer, "SET threads = 1");
+    duckdb::Connection parquet_peer(database);
+    RunSql(parquet_peer, std::format("CREATE TEMPORARY VIEW {} AS FROM '{}/*.parquet'", options.table,
+                                     harness.GetSegmentDirectory().string()));
     const auto variants = std::span(kVariants).first(options.variant_count);
     std::cout << std::format("{:<24}{:>9}", "query", "first");
     for (const Variant& variant : variants) {
@@ -58,7 +62,7 @@ void RunBenchmark(const BenchmarkOptions& options) {
         const ScanPlan plan = harness.PlanQuery(sql);
         const auto measure_variant = [&](const Variant& variant) {
             if (!variant.options) {
-                return MeasureCpuMilliseconds([&] { RunSql(peer, sql); });
+                return MeasureCpuMilliseconds([&] { RunSql(variant.name == "native" ? peer : parquet_peer, sql); });
             }
             return MeasureCpuMilliseconds(
                 [&] { harness.ExecutePlan(plan, *variant.options, [](duckdb::DataChunk&) {}); });

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
 
 #include <set>
 
@@ -142,19 +143,21 @@ struct PredicateExecutor {
     duckdb::ExpressionExecutor executor;
 };
 
-const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+/// Returns nullopt unless `expression` refers to exactly one column.
+std::optional<Slot> FindOnlySlot(const Expression& expression) {
     std::set<Slot> slots;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundReferenceExpression>(
+        expression, [&](const auto& reference) { slots.insert(reference.index); });
+    return slots.size() == 1 ? std::optional(*slots.begin()) : std::nullopt;
+}
+
+const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+    const auto slot = FindOnlySlot(*predicate);
+    if (!slot || !pipeline.IsScannedColumn(*slot)) {
+        return nullptr;
+    }
     duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
-        predicate, [&](duckdb::BoundReferenceExpression& reference, duckdb::unique_ptr<Expression>& /*owner*/) {
-            slots.insert(std::exchange(reference.index, 0));
-        });
-    if (slots.size() != 1 || !pipeline.IsScannedColumn(*slots.begin())) {
-        return nullptr;
-    }
-    const duckdb::LogicalType& type = pipeline.GetBatch().GetType(*slots.begin());
-    if (type.InternalType() != duckdb::PhysicalType::VARCHAR) {
-        return nullptr;
-    }
+        predicate, [](auto& reference, auto& /*owner*/) { reference.index = 0; });
     const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
     const auto test_values = [executor](duckdb::DataChunk& values, uint32_t* results) {
         VectorArray<uint32_t> indexes;
@@ -163,7 +166,7 @@ const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::uniq
             results[index] = 0;
         }
     };
-    return &pipeline.GetSelector().AddFilter(*slots.begin(), CreateDictionaryFilter(test_values));
+    return &pipeline.GetSelector().AddFilter(*slot, CreateDictionaryFilter(test_values));
 }
 
 /// Returns the filter's outcome for the current row group, or nullptr if `predicate` has no encoded form.
@@ -197,6 +200,15 @@ ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::un
         }
         return row_count;
     };
+}
+
+void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+    const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *predicate);
+    const auto select_rows = CreateRowPredicate(pipeline, std::move(predicate));
+    pipeline.AddPredicate([select_rows, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
+        const bool is_applied = outcome != nullptr && *outcome != FilterOutcome::kNotApplicable;
+        return is_applied ? batch.GetRowCount() : select_rows(indexes);
+    });
 }
 
 /// Returns a filter that passes at least the timestamps on `dates`.
@@ -235,20 +247,18 @@ void FuseKeyFilters(ScanPipeline& pipeline) {
     }
 }
 
-void FusePredicate(ScanPipeline& pipeline, const Expression& predicate) {
-    if (predicate.GetExpressionType() == duckdb::ExpressionType::CONJUNCTION_AND) {
-        for (const auto& operand : predicate.Cast<duckdb::BoundConjunctionExpression>().children) {
-            FusePredicate(pipeline, *operand);
-        }
-        return;
+void FusePredicates(ScanPipeline& pipeline, const duckdb::vector<duckdb::unique_ptr<Expression>>& predicates) {
+    duckdb::vector<duckdb::unique_ptr<Expression>> conjuncts;
+    for (const auto& predicate : predicates) {
+        conjuncts.push_back(pipeline.ResolveExpression(*predicate));
     }
-    auto resolved_predicate = pipeline.ResolveExpression(predicate);
-    const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *resolved_predicate);
-    const auto select_rows = CreateRowPredicate(pipeline, std::move(resolved_predicate));
-    pipeline.AddPredicate([select_rows, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
-        const bool is_applied = outcome != nullptr && *outcome != FilterOutcome::kNotApplicable;
-        return is_applied ? batch.GetRowCount() : select_rows(indexes);
-    });
+    duckdb::LogicalFilter::SplitPredicates(conjuncts);
+    // DuckDB's own table scan applies these first, so queries rely on them to guard the predicates that can fail.
+    std::ranges::stable_partition(
+        conjuncts, [](const auto& conjunct) { return !conjunct->CanThrow() && FindOnlySlot(*conjunct); });
+    for (auto& conjunct : conjuncts) {
+        FuseConjunct(pipeline, std::move(conjunct));
+    }
 }
 
 }  // namespace splitplan

@@ -88,7 +88,7 @@ struct JoinKeys {
     std::vector<uint32_t> build_columns;
     bool matches_nulls = false;
     bool has_build_casts = false;  ///< Only an index with integer keys can be probed with a wider type.
-    std::vector<duckdb::unique_ptr<duckdb::Expression>> residual_predicates;
+    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> residual_predicates;
 };
 
 JoinKeys SplitConditions(const duckdb::LogicalComparisonJoin& join, size_t scan_child_index,
@@ -195,9 +195,7 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
                                                                              source_index, load_storage));
         }
     }
-    for (const auto& predicate : keys.residual_predicates) {
-        FusePredicate(pipeline, *predicate);
-    }
+    FusePredicates(pipeline, keys.residual_predicates);
     return true;
 }
 

@@ -64,9 +64,7 @@ bool TryFuseOperator(ScanPipeline& pipeline, LogicalOperator& parent, const Logi
             FuseProjection(pipeline, parent);
             return true;
         case LogicalOperatorType::LOGICAL_FILTER:
-            for (const auto& predicate : parent.expressions) {
-                FusePredicate(pipeline, *predicate);
-            }
+            FusePredicates(pipeline, parent.expressions);
             return true;
         case LogicalOperatorType::LOGICAL_COMPARISON_JOIN:
             return TryFuseJoin(pipeline, parent.Cast<duckdb::LogicalComparisonJoin>(),

@@ -24,6 +24,7 @@ public:
     /// Writes `table` in its storage order, as segments of `segment_row_count` rows.
     ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count, uint32_t row_group_size);
 
+    [[nodiscard]] const std::filesystem::path& GetSegmentDirectory() const { return segments_.path; }
     /// `sql` must read the scanned table once.
     ScanPlan PlanQuery(const std::string& sql);
     ScanExecution ExecutePlan(const ScanPlan& plan, const ScanOptions& options,

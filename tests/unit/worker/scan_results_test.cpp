@@ -164,6 +164,7 @@ TEST_P(ScanResultsTest, FailsOnlyForRowsThatReachAnExpression) {
     ExpectQueryFailure("SELECT label::INTEGER, count(*) FROM facts GROUP BY 1");
     ExpectQueryFailure("SELECT count(*) FROM facts WHERE label::INTEGER > 1");
     ExpectQueryFailure("SELECT (id // 90)::TINYINT FROM facts ORDER BY id LIMIT 1");
+    ExpectCorrectResult("SELECT count(*) FROM facts WHERE extreme * v > id AND ratio = 1000");
     ExpectCorrectResult("SELECT count(*) FROM facts WHERE length(label) = 2 AND label::INTEGER > 1");
 }
 
@@ -329,6 +330,10 @@ TEST_P(ScanResultsTest, MatchesDuckDbOnRandomQueries) {
     QueryGenerator generator(ComputeChecksum(GetParam(), seed));
     for (int index = 0; index < 150 && !HasFailure(); ++index) {
         const std::string sql = generator.GenerateQuery();
+        // DuckDB 1.4.3 loses rows when it swaps the sides of a semi or anti join that has an inequality.
+        const bool has_inequality = sql.find(" AND f.v < ") != std::string::npos;
+        RunSql(reference, std::format("SET disabled_optimizers = 'statistics_propagation{}'",
+                                      has_inequality ? ",build_side_probe_side" : ""));
         EXPECT_NO_THROW(ExpectCorrectResult(sql, generator.GenerateOptions())) << sql;
     }
 }

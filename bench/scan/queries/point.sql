@@ -1,0 +1,1 @@
+FROM shipments WHERE tracking_code='FX0123456789ABCDEF'
