@@ -4,6 +4,7 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/settings.hpp"
+#include "planner/placement/anonymous_plan.hpp"
 #include "planner/placement/input_reduction.hpp"
 #include "planner/plan_codec.hpp"
 
@@ -20,7 +21,7 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);
     proto::StartQuery start;
     *start.mutable_snapshot() = RemoteTransaction::Get(context, catalog).GetSnapshotSelector(context);
-    start.set_plan(SerializePlan(plan));
+    start.set_plan(SerializeAnonymousPlan(plan));
     *start.mutable_settings() = CapturePlanSettings(context);
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_local_consumer(fragment.local_reason);
@@ -75,7 +76,7 @@ std::optional<std::string> RemoteResult::ReadBatch() {
             throw;
         }
     }
-    query_.ReplacePlan(SerializePlan(plan_));
+    query_.ReplacePlan(SerializeAnonymousPlan(plan_));
     return query_.ReadBatch();
 }
 
