@@ -8,8 +8,10 @@
 #include "extension/bridge/explain.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/file_cache/file_cache.hpp"
+#include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/placement/struct_updates.hpp"
 #include "planner/placement/subexpressions.hpp"
 
 namespace splitplan {
@@ -50,6 +52,8 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (ContainsRemoteTable(*plan)) {
         HideLocalStatistics(*plan);
+        RewriteStructUpdates(input.context, *plan);
+        BlockClientFilterPushdown(input.context, *plan);
         if (BindsEveryColumn(*plan)) {
             RequireCurrentSchemas(input.context);
         }

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include "planner/determinism.hpp"
@@ -105,13 +106,39 @@ void PullUpThroughTopN(duckdb::ClientContext& context, Plan& plan) {
     PullUpThroughTopN(context, plan->children[0]);
 }
 
+bool YieldsGroups(const LogicalOperator& node) {
+    if (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_FILTER || node.type == LOGICAL_ORDER_BY) {
+        return YieldsGroups(*node.children[0]);
+    }
+    return node.type == LOGICAL_AGGREGATE_AND_GROUP_BY || node.type == LOGICAL_DISTINCT;
+}
+
+bool IsPushdownBarrier(const LogicalOperator& node) {
+    const auto* limit = dynamic_cast<const duckdb::LogicalLimit*>(&node);
+    return limit != nullptr && limit->limit_val.Type() == duckdb::LimitNodeType::UNSET &&
+           limit->offset_val.Type() == duckdb::LimitNodeType::UNSET;
+}
+
 }  // namespace
+
+void BlockClientFilterPushdown(duckdb::ClientContext& context, LogicalOperator& plan) {
+    VisitOperators(plan, [&](LogicalOperator& node) {
+        if (node.type == LOGICAL_FILTER && YieldsGroups(node) && IsClientFilter(context, node)) {
+            SplitFilter(context, node);
+            auto barrier = duckdb::make_uniq<duckdb::LogicalLimit>(duckdb::BoundLimitNode(), duckdb::BoundLimitNode());
+            barrier->AddChild(std::move(node.children[0]));
+            node.children[0] = std::move(barrier);
+        }
+    });
+}
 
 void PullUpClientFunctions(duckdb::ClientContext& context, Plan& plan) {
     for (auto& child : plan->children) {
         PullUpClientFunctions(context, child);
     }
-    if (plan->type == LOGICAL_COMPARISON_JOIN) {
+    if (IsPushdownBarrier(*plan)) {
+        plan = std::move(plan->children[0]);
+    } else if (plan->type == LOGICAL_COMPARISON_JOIN) {
         PullUpThroughJoin(context, plan);
     } else if (plan->type == LOGICAL_TOP_N) {
         PullUpThroughTopN(context, plan);

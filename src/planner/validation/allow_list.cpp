@@ -54,7 +54,7 @@ constexpr std::string_view kScalarFunctionNames =
     "right_grapheme round row row_to_json rpad rtrim second set_bit sha1 sha256 sign signbit sin sinh split sqrt "
     "starts_with str_split str_split_regex strftime string_split string_split_regex string_to_array strip_accents "
     "strlen strpos strptime struct_concat struct_contains struct_extract struct_extract_at struct_has struct_indexof "
-    "struct_insert struct_pack struct_position struct_update substr substring substring_grapheme subtract suffix tan "
+    "struct_insert struct_pack struct_position substr substring substring_grapheme subtract suffix tan "
     "tanh time_bucket timetz_byte_comparable timezone timezone_hour timezone_minute to_base to_base64 to_binary "
     "to_centuries to_days to_decades to_hex to_hours to_json to_microseconds to_millennia to_milliseconds to_minutes "
     "to_months to_quarters to_seconds to_timestamp to_weeks to_years translate trim trunc try_strptime typeof ucase "
