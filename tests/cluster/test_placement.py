@@ -1,6 +1,5 @@
 """Placement: results equal plain DuckDB, downloads are bounded and private columns stay on the client."""
 
-import json
 import re
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import pandas as pd
 import pytest
 
 from harness.cluster import connect_plain_duckdb, connect_warehouse, get_last_query
+from harness.explain import list_operators
 from harness.proxy import CountingProxy
 from harness.results import assert_results_equal, compute_download_bound, fetch_result
 
@@ -70,13 +70,6 @@ def reference(plan_path):
         for name, sql in REMOTE_TABLES.items():
             connection.execute(f"CREATE TABLE wh.{name} AS {sql}")
         yield create_local_objects(connection, plan_path)
-
-
-def list_operators(connection, sql):
-    operators = json.loads(connection.execute(f"EXPLAIN (FORMAT JSON) {sql}").fetchone()[1])
-    for operator in operators:
-        operators.extend(operator["children"])
-    return operators
 
 
 @pytest.mark.parametrize(("flags", "sql"), [pytest.param(flags, sql, id=name) for name, flags, sql in CASES])

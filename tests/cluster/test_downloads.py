@@ -1,0 +1,104 @@
+"""The download guard, backpressure and LIMIT, counted on the client's socket."""
+
+import time
+
+import duckdb
+import pytest
+
+from harness.cluster import connect_warehouse, get_last_query, wait_until
+from harness.proxy import CountingProxy
+from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound, fetch_result
+
+ROW_COUNT = 4_000_000
+INCOMPRESSIBLE_BYTES = ROW_COUNT * 32
+
+
+@pytest.fixture(scope="module", autouse=True)
+def create_table(cluster):
+    sql = f"SELECT i AS id, 'key-' || hash(i) % 1000 AS key, sha256(i::VARCHAR) AS digest FROM range({ROW_COUNT}) r(i)"
+    cluster.load_query("documents", sql, "--create")
+
+
+@pytest.fixture
+def proxy(cluster):
+    with CountingProxy(cluster.endpoint) as counting_proxy:
+        yield counting_proxy
+
+
+@pytest.fixture
+def counted_client(cluster, proxy):
+    with connect_warehouse(proxy.endpoint, cluster.token, threads=4) as connection:
+        connection.execute(
+            "CREATE TABLE labels AS SELECT 'key-' || i AS key, 'label-' || i AS label FROM range(500) r(i)"
+        )
+        yield connection.create_function("get_length", lambda text: len(text), ["VARCHAR"], "BIGINT")
+
+
+def wait_for_idle_cluster(client):
+    wait_until(lambda: not client.execute("FROM splitplan_queries()").fetchall())
+
+
+@pytest.mark.parametrize("limit_bytes", [10_000, 3_000_000])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM wh.documents",
+        "CREATE TABLE copied AS FROM wh.documents JOIN labels USING (key) ORDER BY digest",
+        "SELECT sum(get_length(digest)) FROM wh.documents",
+    ],
+)
+def test_guard_stops_the_download_at_its_limit(counted_client, proxy, client, sql, limit_bytes):
+    counted_client.execute(f"SET splitplan_max_download_bytes = {limit_bytes}")
+    with pytest.raises(duckdb.Error, match="DOWNLOAD_LIMIT_EXCEEDED"):
+        counted_client.execute(sql).fetchall()
+    wait_for_idle_cluster(client)
+    assert proxy.bytes_downloaded <= limit_bytes + DOWNLOAD_ALLOWANCE_BYTES
+    assert counted_client.execute("SHOW TABLES").fetchall() == [("labels",)]
+    assert counted_client.execute("SELECT count(*) FROM wh.documents").fetchall() == [(ROW_COUNT,)]
+
+
+def test_download_pauses_with_the_reader_and_then_delivers_each_row_once(counted_client, proxy):
+    def is_download_paused():
+        previous_bytes = proxy.bytes_downloaded
+        time.sleep(1)
+        return proxy.bytes_downloaded == previous_bytes
+
+    ids = [counted_client.execute("SELECT id, digest FROM wh.documents").fetchone()[0]]
+    wait_until(is_download_paused)
+    assert proxy.bytes_downloaded < INCOMPRESSIBLE_BYTES / 3
+    while rows := counted_client.fetchmany(100_000):
+        ids += [row[0] for row in rows]
+    assert sorted(ids) == list(range(ROW_COUNT))
+
+
+def test_abandoned_result_ends_the_remote_query(counted_client, proxy, client):
+    assert counted_client.execute("FROM wh.documents").fetchone()
+    counted_client.execute("SELECT 1").fetchall()
+    wait_for_idle_cluster(client)
+    assert proxy.bytes_downloaded < INCOMPRESSIBLE_BYTES / 3
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM wh.documents LIMIT 10",
+        "FROM wh.documents WHERE digest LIKE '%abc%' LIMIT 10",
+        "FROM wh.documents LIMIT 10 OFFSET 20000",
+        "FROM wh.documents JOIN labels USING (key) LIMIT 10",
+        "FROM wh.documents LEFT JOIN labels USING (key) LIMIT 10",
+        pytest.param(
+            "FROM labels LEFT JOIN wh.documents USING (key) LIMIT 10",
+            marks=pytest.mark.xfail(reason="a join that preserves the local side scans every row", strict=True),
+        ),
+        "FROM wh.documents WHERE key NOT IN (SELECT key FROM labels) LIMIT 10",
+        "SELECT digest FROM wh.documents UNION ALL SELECT key FROM wh.documents LIMIT 10",
+        "SELECT digest, get_length(digest) FROM wh.documents LIMIT 10",
+        "FROM labels WHERE EXISTS (FROM wh.documents WHERE digest LIKE 'a%') LIMIT 10",
+    ],
+)
+def test_limit_stops_remote_work_early(counted_client, proxy, sql):
+    result = fetch_result(counted_client, sql)
+    assert len(result.rows) == 10
+    assert proxy.bytes_downloaded <= compute_download_bound(result)
+    full_scan_row_count = ROW_COUNT * sql.count("wh.documents")
+    assert 0 < get_last_query(counted_client)["rows_scanned"] < full_scan_row_count / 2
