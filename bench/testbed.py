@@ -11,7 +11,7 @@ from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
 from bench.freight.reference import ReferenceDatabase
-from bench.peer.duckdb_peer import create_peer_database
+from bench.peer.duckdb_peer import copy_peer_database
 from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster
 
 
@@ -84,7 +84,7 @@ def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
         with report_duration("Load the cluster"):
             dataset.load_tables(cluster, not options.unclustered)
         with report_duration("Load the peer"):
-            create_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
+            copy_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
         client_cores = all_cores - server_cores or all_cores
         yield Testbed(
             dataset, cluster, directory / "peer.duckdb", ReferenceDatabase(dataset), server_cores, client_cores

@@ -2,7 +2,6 @@
 
 import argparse
 import functools
-import itertools
 import json
 import math
 import random
@@ -19,11 +18,11 @@ from bench.load_generator import Arrival, LoadGenerator, Response
 from bench.peer.duckdb_peer import PeerConnection, run_peer
 from bench.sessions import ClusterSession, PeerSession
 from bench.testbed import Testbed, create_argument_parser, create_testbed, get_cpu_seconds, restrict_cores
+from bench.traffic_mix import TrafficMix
 from harness.cluster import quote_literal
 from harness.results import assert_results_equal
 
 COMMIT_INTERVAL_SECONDS = 10
-NEW_PLAN_SHARE = 0.2
 
 Summary = dict[str, Any]
 
@@ -66,7 +65,7 @@ class TrafficBenchmark:
         self._testbed = testbed
         self._options = options
         self._random = random.Random(options.seed)
-        self._new_analysts = itertools.count(options.session_count)
+        self._mix = TrafficMix(testbed.dataset, options.session_count)
         self._plan_paths = testbed.dataset.generate_route_plans(range(options.session_count))
         self._daily_plan_path = testbed.dataset.generate_daily_plan()
         with restrict_cores(testbed.client_cores):
@@ -75,8 +74,9 @@ class TrafficBenchmark:
 
     def run_round(self, arrival_rate: float | None = None) -> list[Summary]:
         """Runs one new list of requests on each system, in a closed loop or as Poisson arrivals at `arrival_rate`."""
-        arrivals = self._draw_arrivals(
-            self._options.steady_request_count if arrival_rate else self._options.request_count
+        arrivals = self._mix.draw_arrivals(
+            self._options.steady_request_count if arrival_rate else self._options.request_count,
+            self._options.checked_share,
         )
         new_plan_paths = {arrival.request.route_plan_path for arrival in arrivals} - set(self._plan_paths)
         self._peer_connection.load_plans(new_plan_paths)
@@ -122,25 +122,6 @@ class TrafficBenchmark:
         ]
         for system in self._systems:
             system.generator.run_closed_loop(arrivals, concurrency=8)
-
-    def _draw_arrivals(self, request_count: int) -> list[Arrival]:
-        """Each query has exactly its share of the requests. Session i is chosen in proportion to 1 / (i + 1)."""
-        queries = [query for query in list_queries() for _ in range(query.weight * request_count // 100)]
-        self._random.shuffle(queries)
-        sessions = range(self._options.session_count)
-        session_indexes = self._random.choices(sessions, [1 / (index + 1) for index in sessions], k=len(queries))
-        analysts = [
-            next(self._new_analysts) if self._random.random() < NEW_PLAN_SHARE else index for index in session_indexes
-        ]
-        plan_paths = self._testbed.dataset.generate_route_plans(analysts)
-        return [
-            Arrival(
-                session_index,
-                Request(query, plan_path, self._daily_plan_path, self._random.randint(0, MAX_DATE_SHIFT_DAYS)),
-                keeps_result=self._random.random() < self._options.checked_share,
-            )
-            for query, session_index, plan_path in zip(queries, session_indexes, plan_paths, strict=True)
-        ]
 
     def _measure_system(self, system: System, arrivals: list[Arrival], gaps_seconds: list[float] | None) -> Summary:
         system.writer.commit_seconds.clear()

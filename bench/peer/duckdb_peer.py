@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterable, Iterator
@@ -64,3 +65,12 @@ def create_peer_database(dataset: FreightDataset, output_path: Path, is_clustere
             source = f"read_parquet([{', '.join(map(quote_literal, paths))}])"
             connection.run_sql(f"CREATE TABLE wh.{name} AS FROM {source} {shipment_order * (name == 'shipments')}")
         connection.load_plans([dataset.generate_daily_plan()])
+
+
+def copy_peer_database(dataset: FreightDataset, output_path: Path, is_clustered: bool = True) -> None:
+    """Like `create_peer_database`, but keeps an unmodified copy in the data set's directory for later runs."""
+    cached_path = dataset.directory / f"peer-{'clustered' if is_clustered else 'unclustered'}.duckdb"
+    if not cached_path.exists():
+        create_peer_database(dataset, output_path, is_clustered)
+        output_path.rename(cached_path)
+    shutil.copyfile(cached_path, output_path)

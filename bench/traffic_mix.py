@@ -1,0 +1,40 @@
+"""Draws the requests of the freight traffic."""
+
+import itertools
+import random
+
+from bench.freight.dataset import FreightDataset
+from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
+from bench.load_generator import Arrival
+
+NEW_PLAN_SHARE = 0.2
+
+
+class TrafficMix:
+    """Session i is chosen in proportion to 1 / (i + 1). It uses route plan i, or a plan that no request has used."""
+
+    def __init__(self, dataset: FreightDataset, session_count: int) -> None:
+        self._dataset = dataset
+        self._sessions = range(session_count)
+        self._random = random.Random(dataset.seed)
+        self._new_analysts = itertools.count(session_count)
+
+    def draw_arrivals(self, request_count: int, checked_share: float = 0) -> list[Arrival]:
+        """Each query has exactly its share of the requests. Generates the plan files that they read."""
+        queries = [query for query in list_queries() for _ in range(query.weight * request_count // 100)]
+        self._random.shuffle(queries)
+        weights = [1 / (index + 1) for index in self._sessions]
+        session_indexes = self._random.choices(self._sessions, weights, k=len(queries))
+        analysts = [
+            next(self._new_analysts) if self._random.random() < NEW_PLAN_SHARE else index for index in session_indexes
+        ]
+        plan_paths = self._dataset.generate_route_plans(analysts)
+        daily_plan_path = self._dataset.generate_daily_plan()
+        return [
+            Arrival(
+                session_index,
+                Request(query, plan_path, daily_plan_path, self._random.randint(0, MAX_DATE_SHIFT_DAYS)),
+                keeps_result=self._random.random() < checked_share,
+            )
+            for query, session_index, plan_path in zip(queries, session_indexes, plan_paths, strict=True)
+        ]
