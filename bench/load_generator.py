@@ -79,6 +79,9 @@ class LoadGenerator:
             process.kill()
             process.join()
 
+    def list_pids(self) -> list[int]:
+        return [process.pid for process in self._processes if process.pid]
+
     def run_closed_loop(self, arrivals: Sequence[Arrival], concurrency: int) -> list[Response]:
         """Keeps `concurrency` requests in flight. Returns the responses in completion order."""
         responses = []

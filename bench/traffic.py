@@ -60,6 +60,17 @@ def summarize_responses(responses: list[Response], cpu_seconds: float) -> Summar
     }
 
 
+def summarize_queries(responses: list[Response]) -> dict[str, list[int]]:
+    """Returns the p50 and p99 latency of each query, in milliseconds."""
+    latencies: dict[str, list[float]] = {query.name: [] for query in list_queries()}
+    for response in responses:
+        latencies[response.arrival.request.query.name].append(1000 * (response.end_time - response.start_time))
+    return {
+        name: [round(compute_percentile(values, fraction)) for fraction in (0.5, 0.99)]
+        for name, values in latencies.items()
+    }
+
+
 class TrafficBenchmark:
     def __init__(self, testbed: Testbed, options: argparse.Namespace, stack: ExitStack) -> None:
         self._testbed = testbed
@@ -69,7 +80,9 @@ class TrafficBenchmark:
         self._plan_paths = testbed.dataset.generate_route_plans(range(options.session_count))
         self._daily_plan_path = testbed.dataset.generate_daily_plan()
         with restrict_cores(testbed.client_cores):
-            self._systems = [self._start_cluster_clients(stack), self._start_peer_clients(stack)]
+            self._systems = [self._start_cluster_clients(stack)]
+            if not options.skip_peer:
+                self._systems.append(self._start_peer_clients(stack))
         self._warm_caches()
 
     def run_round(self, arrival_rate: float | None = None) -> list[Summary]:
@@ -79,7 +92,8 @@ class TrafficBenchmark:
             self._options.checked_share,
         )
         new_plan_paths = {arrival.request.route_plan_path for arrival in arrivals} - set(self._plan_paths)
-        self._peer_connection.load_plans(new_plan_paths)
+        if not self._options.skip_peer:
+            self._peer_connection.load_plans(new_plan_paths)
         gaps_seconds = [self._random.expovariate(arrival_rate) for _ in arrivals] if arrival_rate else None
         summaries = []
         for system in self._systems:
@@ -92,7 +106,9 @@ class TrafficBenchmark:
 
     def _start_cluster_clients(self, stack: ExitStack) -> System:
         cluster = self._testbed.cluster
-        tokens = [cluster.create_token(f"analyst-{index}") for index in range(self._options.session_count)]
+        users = [f"analyst-{index}" for index in range(self._options.session_count)]
+        with ThreadPoolExecutor() as executor:
+            tokens = list(executor.map(cluster.create_token, users))
         factories = [functools.partial(ClusterSession, cluster.endpoint, token) for token in tokens]
         generator = stack.enter_context(LoadGenerator(factories, len(self._testbed.client_cores)))
         writer = create_cluster_writer(self._testbed.dataset, cluster, COMMIT_INTERVAL_SECONDS)
@@ -126,12 +142,16 @@ class TrafficBenchmark:
     def _measure_system(self, system: System, arrivals: list[Arrival], gaps_seconds: list[float] | None) -> Summary:
         system.writer.commit_seconds.clear()
         start_cpu_seconds = get_cpu_seconds(system.pids)
+        start_client_cpu_seconds = get_cpu_seconds(system.generator.list_pids())
         with restrict_cores(self._testbed.client_cores), system.writer:
             if gaps_seconds:
                 responses = system.generator.run_open_loop(arrivals, gaps_seconds)
             else:
                 responses = system.generator.run_closed_loop(arrivals, self._options.concurrency)
         summary = summarize_responses(responses, get_cpu_seconds(system.pids) - start_cpu_seconds)
+        client_cpu_seconds = get_cpu_seconds(system.generator.list_pids()) - start_client_cpu_seconds
+        summary["client_cpu_ms"] = round(1000 * client_cpu_seconds / len(responses), 1)
+        summary["query_p50_p99_ms"] = summarize_queries(responses)
         summary["max_commit_ms"] = round(1000 * max(system.writer.commit_seconds))
         return summary | {"checked_count": self._check_answers(responses, system.writer)}
 
@@ -157,22 +177,23 @@ def main() -> None:
     parser.add_argument("--steady-request-count", type=int, default=1000, help="requests of an open-loop round")
     parser.add_argument("--round-count", type=int, default=3, help="rounds at peak")
     parser.add_argument("--peer-admission-limit", type=int, default=4, help="queries that the peer runs at once")
+    parser.add_argument("--skip-peer", action="store_true", help="measure only the cluster")
     parser.add_argument("--checked-share", type=float, default=1, help="share of the answers to check")
     parser.add_argument(
         "--load-factors",
         type=float,
         nargs="*",
         default=[0.7] * 3,
-        help="one open-loop round for each value, at that multiple of the peer's peak throughput",
+        help="one open-loop round for each value, at that multiple of the last system's peak throughput",
     )
     options = parser.parse_args()
     with create_testbed(options) as testbed, ExitStack() as stack:
         benchmark = TrafficBenchmark(testbed, options, stack)
-        peer_rate = statistics.median(
-            benchmark.run_round()[1]["queries_per_second"] for _ in range(options.round_count)
+        peak_rate = statistics.median(
+            benchmark.run_round()[-1]["queries_per_second"] for _ in range(options.round_count)
         )
         for load_factor in options.load_factors:
-            benchmark.run_round(round(load_factor * peer_rate, 1))
+            benchmark.run_round(round(load_factor * peak_rate, 1))
 
 
 if __name__ == "__main__":
