@@ -1,7 +1,7 @@
 # Entry points. The only prerequisite is micromamba, mamba or conda on PATH.
 
 SPLITPLAN_ENVIRONMENT ?= $(CURDIR)/build/env
-CONDA := $(firstword $(shell command -v micromamba; command -v mamba; command -v conda))
+CONDA := $(firstword $(shell command -v micromamba; command -v mamba; command -v conda || true))
 DUCKDB_VERSION := $(shell sed -n 's/.*libduckdb=//p' environment.yml)
 DUCKDB_SOURCE_SHA256 := 502bcc065fabfd50fece0549300d2710063ea540e74a2c57e6c7d36342227186
 DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
