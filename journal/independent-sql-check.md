@@ -1,0 +1,82 @@
+# Independent check of split SQL
+
+## Problem
+
+The placement tests and the fuzzer were written with knowledge of the planner, and checked privacy through `EXPLAIN` and
+byte counts. This check uses queries written without reading `src/`, and decodes the socket.
+
+## Method
+
+| Check | File |
+|---|---|
+| Values, types, order and the download bound on the socket | `tests/sql/test_retail_queries.py` |
+| Decoded uploads and plans, `EXPLAIN`, `keys_only` | `tests/sql/test_uploaded_bytes.py` |
+| Six kinds of key, 0 to 300,000 keys | `tests/cluster/test_key_sets.py` |
+| Download guard, backpressure, `LIMIT` | `tests/cluster/test_downloads.py` |
+
+`tests/sql/retail/` has six remote tables (995,120 rows, string keys, no clustering) and nine local files. 101 queries were
+written before the first run; four were added with the fixes. Every download bound is at most 160,000 bytes, and a control
+shows that the matching join keys alone exceed that. Private text starts with `private-COLUMN-`, so it can be found in
+the traffic; a control shows that the decoder finds it when the cluster does compute on it. A further test changes only
+the private values and requires byte-identical plans and uploads, which covers numbers and statistics too.
+
+## First run (35a48c6)
+
+All 101 results equalled plain DuckDB, and 100 were within the download bound. The suite took 44 s. Most faults were in
+privacy, which no comparison of results can show.
+
+| Query | Fault | Cause |
+|---|---|---|
+| `udf_on_a_remote_group_key` | Downloaded 766,694 bytes; the bound is 66,816 | DuckDB pushes `HAVING udf(key)` below the aggregate |
+| `pivot_on_local_column` | Label values in the plan | `PIVOT` names columns after data, and aliases were serialized |
+| `funnel_by_shared_local_cte` | Label uploaded | Ids did not pass through `UNION ALL` |
+| `referral_depth_by_recursive_cte_from_a_file` | Label uploaded | Nor through a recursive CTE |
+| `pivot_with_many_columns` | Label uploaded | Nor through the operator that DuckDB uses for wide pivots |
+| `labelled_totals_by_cube` | Label uploaded | The final `CASE` on `grouping()` and the label ran remotely |
+| `bundle_sales_by_unnest` | Label uploaded | Equal nested values had different ids, so grouping needed values |
+| `month_over_month_by_shared_cte`, `conversion_by_joining_two_summaries`, `dense_calendar_by_cross_join`, `upsert_into_local_table` | Label uploaded as a join key, which `keys_only` allows | The label is joined only to local values, but the join runs remotely |
+
+Later tests found three more:
+
+| Query | Fault |
+|---|---|
+| `struct_update` on remote columns | `INTERNAL` error. The function reads its arguments' aliases at run time, and a rewrite had dropped them. |
+| `local LEFT JOIN remote LIMIT 10` | Scanned all 4 million rows. Nine other `LIMIT` shapes stopped early. |
+| One local key, joined through one remote table to a second, clustered one | Scanned all 3.3 million rows; the second table was not pruned. |
+
+The 98 queries that need no Python UDF gave the same CSV through `splitplan sql -f` as through DuckDB's shell, apart from
+floating-point rounding and unrequested order. A fault that remains is a strict expected failure in its test file.
+
+## Fixes
+
+- **Aliases** are removed while a plan is serialized, except for the arguments of functions that bind on them.
+- **`HAVING` with a UDF.** The first idea was to pull the filter back above the aggregate after optimization. That is
+  wrong: the optimized plan does not tell `HAVING` from `WHERE`, and `WHERE is_number(code)` can guard `sum(code::INTEGER)`.
+  A `LIMIT` without a row count now blocks the pushdown during optimization and is removed afterwards.
+- **`struct_update`** becomes `struct_pack` before optimization. Making it client-only would have downloaded raw rows.
+
+## Mistakes in the checks
+
+- `rows_scanned` counts whole row groups, so it shows a key set's effect only on a table clustered by that key.
+- `UNION ALL ... LIMIT` over two scans was first held to half of one table and failed in one of two runs. Like the other
+  shapes, it is now held to half of what the query scans without `LIMIT`.
+
+## Key sets beside plain DuckDB
+
+`PYTHONPATH=tests python -m bench.key_sets --row-count 16000000 --repeat-count 1`: an inner join grouped by a local label,
+on 16 million unclustered rows. Four workers with two threads each, against DuckDB 1.4.3 on native storage with eight
+threads. Keys are drawn with replacement from 32 million values, so 20 million rows hold about 15 million distinct keys.
+Each cell is one run in milliseconds, splitplan / DuckDB, upload included. The 32-core machine had a load average of 100
+to 225, so only large differences mean anything.
+
+| Keys | 0 | 100 | 50,000 | 1 million | 20 million | MB uploaded at 20 million |
+|---|---|---|---|---|---|---|
+| integer | 45 / 3 | 44 / 222 | 78 / 337 | 1,305 / 960 | 14,375 / 2,966 | 84 |
+| string | 34 / 23 | 61 / 1,189 | 317 / 914 | 2,687 / 1,314 | 54,875 / 5,947 | 178 |
+| date | 24 / 10 | 56 / 188 | 71 / 477 | 376 / 1,021 | 42,598 / 6,739 | 77 |
+| composite | 30 / 14 | 38 / 916 | 466 / 900 | 2,642 / 982 | 60,812 / 4,730 | 95 |
+| `timestamp::DATE` | 37 / 5 | 246 / 223 | 131 / 371 | 560 / 1,071 | 15,449 / 7,458 | 64 |
+| `upper(key)` | 236 / 7 | 646 / 1,033 | 544 / 867 | 3,074 / 1,089 | 65,631 / 17,085 | 179 |
+
+All 60 results, semi joins included, were exact, and no download exceeded 2,600 bytes. With 20 million keys each worker
+held 2 to 3 GB.
