@@ -44,7 +44,7 @@ bool TryShrinkResidentMemory(uint64_t limit_bytes) {
 }  // namespace splitplan
 
 // The standard library defines the array and nothrow forms in terms of these. Sanitizers replace every form.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(_GLIBCXX_TSAN)
+#ifndef NDEBUG_SANITIZER
 
 void* operator new(size_t byte_count) {
     void* pointer = malloc(byte_count);

@@ -193,8 +193,15 @@ TEST_F(WorkerServiceTest, ReportsFailuresAndKeepsServing) {
     request.add_complete_inputs()->mutable_upload()->set_batch_count(1);
     request.mutable_complete_inputs(0)->add_upload_addresses(consumer_.resources.config.internal_address());
     EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("UNAVAILABLE"));
+    EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(0, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
+}
+
+TEST_F(WorkerServiceTest, RefusesStateThatCannotSpillAndKeepsServing) {
+#ifdef NDEBUG_SANITIZER
+    GTEST_SKIP() << "sanitizers replace the operator new that counts a task's memory";
+#endif
     for (const char* aggregate : {"list", "median", "mode"}) {
-        request = MakeRequest(0, std::format("SELECT {}(range) FROM range(100000000)", aggregate));
+        const auto request = MakeRequest(0, std::format("SELECT {}(range) FROM range(100000000)", aggregate));
         EXPECT_THAT(producer_.RunTasks(request).at(0).error(), StartsWith("LIMIT_EXCEEDED"));
     }
     EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(0, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
