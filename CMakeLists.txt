@@ -20,9 +20,6 @@ if(SANITIZER)
     string(REPLACE address address,undefined sanitizers ${SANITIZER})
     # The macros keep the ABI of the prebuilt DuckDB and Abseil.
     add_compile_options(-O1 -g1 -DNDEBUG -DNDEBUG_SANITIZER)
-    if(SANITIZER STREQUAL thread)
-        add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
-    endif()
     # Abseil's headers do not compile with GCC's null pointer checks.
     add_compile_options(-fsanitize=${sanitizers} -fno-sanitize-recover=all
         -fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
