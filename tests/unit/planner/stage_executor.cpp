@@ -145,7 +145,8 @@ private:
 
     RowList ExecuteTask(const proto::Stage& stage, const RowList& split, const InputRows& inputs) {
         OperatorPointer plan;
-        worker_.context->RunFunctionInTransaction([&] { plan = DeserializeClientPlan(*worker_.context, stage.plan()); });
+        worker_.context->RunFunctionInTransaction(
+            [&] { plan = DeserializeClientPlan(*worker_.context, stage.plan()); });
         ReplaceLeaves(plan, split, inputs);
         plan->ResolveOperatorTypes();
         return FetchRows(*worker_.Query(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan))));
