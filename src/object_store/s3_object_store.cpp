@@ -88,10 +88,16 @@ Failure GetFailure(const Outcome& outcome) {
 Failure ReadBody(model::GetObjectResult& result, std::string& content) {
     content.resize(result.GetContentLength());
     const auto byte_count = result.GetBody().read(content.data(), std::ssize(content)).gcount();
-    if (byte_count != std::ssize(content)) {
+    // libcurl reports a response that ends within its headers as a success with no body. No object that is read is
+    // empty.
+    if (content.empty() || byte_count != std::ssize(content)) {
         return std::format("the response ended after {} of {} bytes", byte_count, content.size());
     }
     return std::nullopt;
+}
+
+Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
+    return page.IsSuccess() && page.GetResult().GetName().empty() ? "the response has no body" : GetFailure(page);
 }
 
 /// Garage refuses the whitespace that the SDK puts between XML elements.
@@ -183,7 +189,7 @@ private:
                 "ListObjects", prefix,
                 [&](const S3Client& client) {
                     page = client.ListObjectsV2(request);
-                    return GetFailure(page);
+                    return GetListingFailure(page);
                 },
                 endpoint_index);
             for (const auto& object : page.GetResult().GetContents()) {

@@ -18,6 +18,10 @@ std::string MakeErrorResponse(int status, const std::string& code) {
     return MakeResponse(status, "<Error><Code>" + code + "</Code></Error>");
 }
 
+std::string MakeListing(const std::string& elements) {
+    return MakeResponse(200, "<ListBucketResult><Name>bucket</Name>" + elements + "</ListBucketResult>");
+}
+
 /// An HTTP server that answers successive requests with the given responses.
 class ScriptedServer {
 public:
@@ -75,6 +79,14 @@ TEST(S3ObjectStoreTest, RetriesServerErrorsAndTruncatedReads) {
     EXPECT_EQ(server.CreateClient()->GetObject("key"), "content");
 }
 
+TEST(S3ObjectStoreTest, RetriesResponsesThatEndWithinTheHeaders) {
+    const std::string truncated = "HTTP/1.1 200 OK\r\nContent-Type: text/xml\r\nContent-Le";
+    const ScriptedServer server({truncated, MakeResponse(200, "content")});
+    EXPECT_EQ(server.CreateClient()->GetObject("key"), "content");
+    const ScriptedServer listing_server({truncated, MakeListing("<Contents><Key>a</Key></Contents>")});
+    EXPECT_THAT(listing_server.CreateClient()->ListObjects("", ""), testing::ElementsAre("a"));
+}
+
 TEST(S3ObjectStoreTest, FailsOverToNextEndpoint) {
     const ReservedPort closed_port;
     proto::ObjectStoreConfig config;
@@ -93,10 +105,9 @@ TEST(S3ObjectStoreTest, ReportsMissingObject) {
 
 TEST(S3ObjectStoreTest, FindsObjectThatFirstEndpointLacks) {
     const std::string not_found = MakeErrorResponse(404, "NoSuchKey");
-    const ScriptedServer stale_server({not_found, not_found, MakeResponse(200, "<ListBucketResult/>")});
-    const ScriptedServer server(
-        {MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "content"),
-         MakeResponse(200, "<ListBucketResult><Contents><Key>key</Key></Contents></ListBucketResult>")});
+    const ScriptedServer stale_server({not_found, not_found, MakeListing("")});
+    const ScriptedServer server({MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "content"),
+                                 MakeListing("<Contents><Key>key</Key></Contents>")});
     proto::ObjectStoreConfig config;
     config.add_endpoints(stale_server.GetUrl());
     const auto store = server.CreateClient(config);
@@ -105,11 +116,9 @@ TEST(S3ObjectStoreTest, FindsObjectThatFirstEndpointLacks) {
 }
 
 TEST(S3ObjectStoreTest, ListsEveryPage) {
-    ScriptedServer server(
-        {MakeResponse(200,
-                      "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next"
-                      "</NextContinuationToken><Contents><Key>a</Key></Contents></ListBucketResult>"),
-         MakeResponse(200, "<ListBucketResult><Contents><Key>b</Key></Contents></ListBucketResult>")});
+    ScriptedServer server({MakeListing("<IsTruncated>true</IsTruncated><NextContinuationToken>next"
+                                       "</NextContinuationToken><Contents><Key>a</Key></Contents>"),
+                           MakeListing("<Contents><Key>b</Key></Contents>")});
     EXPECT_THAT(server.CreateClient()->ListObjects("", ""), testing::ElementsAre("a", "b"));
     EXPECT_THAT(server.CollectRequests().at(1), HasSubstr("continuation-token=next"));
 }
