@@ -78,6 +78,9 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     if (error.Type() == duckdb::ExceptionType::INTERNAL) {
         return {ErrorCode::kInternal, "{}", message};
     }
+    if (error.Type() == duckdb::ExceptionType::IO && text.starts_with("Could not write")) {
+        return {ErrorCode::kUnavailable, "{}; check that disk", message};
+    }
     if (text.starts_with("Error when sniffing file")) {
         return {ErrorCode::kInvalidInput,
                 "the text is not valid CSV; check that every quote is closed and that all lines end alike (LF or "
