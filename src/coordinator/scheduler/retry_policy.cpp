@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kMaxFailureCount = 9;
 constexpr std::chrono::milliseconds kBackoffUnit{50};
 constexpr uint32_t kMaxCrashCount = 2;
+constexpr std::chrono::seconds kUnrelatedCrashInterval{10};
 
 constexpr size_t kMaxConcurrentAttempts = 3;
 constexpr std::chrono::seconds kStragglerDelay{1};
@@ -32,11 +33,21 @@ bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time
     });
 }
 
+// The tasks of a long scan are in flight for many seconds, so they meet failures that they did not cause. A committed
+// task of similar size shows that the plan can run. See journal/fault-harness.md.
+bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task) {
+    return !task.row_groups.empty() && stage.CountCommittedTasks() > 0 &&
+           SchedulerClock::now() - task.earliest_start_time > kUnrelatedCrashInterval;
+}
+
 }  // namespace
 
-void RecordTaskFailure(TaskState& task, const Error& error, bool is_connection_lost) {
+void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost) {
     // An internal error invalidates the worker's DuckDB instance, so it counts as a crash.
     const bool is_internal = error.GetCode() == ErrorCode::kInternal;
+    if (is_connection_lost && IsPreviousCrashUnrelated(stage, task)) {
+        task.crash_count = 0;
+    }
     if ((is_internal || is_connection_lost) && ++task.crash_count >= kMaxCrashCount) {
         if (is_internal) {
             throw Error(error);

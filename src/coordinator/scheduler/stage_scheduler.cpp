@@ -189,7 +189,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
 
 void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const TaskOutcome& outcome, const Error& error) {
     const NodeDescription& worker = outcome.worker->GetDescription();
-    RecordTaskFailure(task, error, outcome.is_connection_lost);
+    RecordTaskFailure(stage, task, error, outcome.is_connection_lost);
     spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
                  query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,
                  error.GetCodeName());
@@ -274,7 +274,7 @@ bool StageScheduler::TryFetchOutput(const StageState& stage, TaskState& task, Ba
         if (error.GetCode() != ErrorCode::kUnitLost) {
             throw;
         }
-        RecordTaskFailure(task, error, /*is_connection_lost=*/false);
+        RecordTaskFailure(stage, task, error, /*is_connection_lost=*/false);
     }
     DiscardOutputOfWorkers(addresses);
     return false;
