@@ -155,7 +155,6 @@ class Reader(Client):
         result = QueryResult([(column[0], str(column[1])) for column in cursor.description], [])
         while rows := cursor.fetchmany(10000):
             result.rows += rows
-            time.sleep(0.02)  # Keeps a large result's stream open, so that faults interrupt it.
         statistics = get_last_query(self._connection)
         socket_bytes = sum(proxy.bytes_downloaded for proxy in self._proxies)
         return {

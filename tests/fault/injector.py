@@ -101,13 +101,10 @@ class FaultInjector:
             time.sleep(self._duration_seconds)
 
     def fail_http_requests(self, setting_name: str) -> None:
-        shims = [store.shim for store in self._list_hosts("object_store")]
-        percent = self._generator.choice([30, 100])
-        with ExitStack() as stack:
-            for shim in shims:
-                stack.enter_context(shim.override_settings(**{setting_name: percent}))
-            wait_for_trigger(shims)
-            time.sleep(self._duration_seconds)
+        self._fail_socket_calls(setting_name, percent=self._generator.choice([30, 100]))
+
+    def interrupt_streams(self) -> None:
+        self._fail_socket_calls("interrupted_send_percent", percent=2)
 
     def fill_disk(self) -> None:
         def shrink_disk():  # Fails if the host writes between the measurement and the remount.
@@ -177,6 +174,14 @@ class FaultInjector:
                 path.unlink(missing_ok=True)
         time.sleep(1 + self._duration_seconds)
         bucket.put_object(key, content)
+
+    def _fail_socket_calls(self, setting_name: str, percent: int) -> None:
+        shims = [host.shim for host in self._list_hosts(self.host.role)]
+        with ExitStack() as stack:
+            for shim in shims:
+                stack.enter_context(shim.override_settings(**{setting_name: percent}))
+            wait_for_trigger(shims)
+            time.sleep(self._duration_seconds)
 
     def _list_hosts(self, role: str) -> list[IsolatedHost]:
         return [host for host in self._hosts if host.role == role]

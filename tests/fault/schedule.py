@@ -28,6 +28,7 @@ FAULT_TYPES = (
     *itertools.product(("corrupt_cache_files", "delete_cache_files"), ["worker"]),
     *itertools.product(("corrupt_segment", "delete_segment"), ["object_store"]),
     *itertools.product(["fail_http_requests"], ["object_store"], HTTP_SETTINGS),
+    ("interrupt_streams", "load_balancer"),
     # etcd is linked statically, so the shim cannot change its clock.
     *itertools.product(["jump_clock"], ("object_store", "worker", "coordinator"), (-3600, 3600, 30 * 86400)),
 )

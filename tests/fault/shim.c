@@ -32,6 +32,7 @@ struct Control {
     _Atomic int64_t rejected_request_percent;
     _Atomic int64_t rejected_response_percent;
     _Atomic int64_t truncated_response_percent;
+    _Atomic int64_t interrupted_send_percent;
     _Atomic int64_t should_stall;
     char fault_point[64];
 };
@@ -163,4 +164,13 @@ ssize_t writev(int descriptor, const struct iovec* buffers, int buffer_count) {
         }
     }
     return GET_ORIGINAL(writev)(descriptor, buffers, buffer_count);
+}
+
+// The load balancer, whose large sends are parts of results and segments.
+
+ssize_t send(int descriptor, const void* data, size_t byte_count, int flags) {
+    if (byte_count > 8192 && ShouldTrigger(control->interrupted_send_percent)) {
+        return SendAndDisconnect(descriptor, data, 1000);
+    }
+    return GET_ORIGINAL(send)(descriptor, data, byte_count, flags);
 }

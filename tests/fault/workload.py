@@ -29,10 +29,12 @@ QUERIES = {
     "ordered_top": "SELECT label, batch_number FROM {orders} ORDER BY ALL LIMIT 100",
     "unordered_limit": """
         SELECT count(*), count(DISTINCT (batch_number, row_index, label)) FROM (FROM {events} LIMIT 30000)""",
+    # The noise makes the output too large to be returned inline. The slow bucket keeps it partly consumed.
     "random_shuffle": """
-        SELECT count(*), sum(hash(label)), min(rank) FROM (
-            SELECT label, row_number() OVER (PARTITION BY bucket) AS rank
-            FROM (SELECT label, (random() * 1000)::INTEGER AS bucket FROM {events}))""",
+        SELECT count(*), sum(hash(label)), min(rank), min(length(noise)) FROM (
+            SELECT *, row_number() OVER (PARTITION BY bucket) AS rank
+            FROM (SELECT label, (random() * 1000)::INTEGER AS bucket, uuid()::TEXT AS noise FROM {events}))
+        WHERE CASE WHEN bucket = 1 THEN levenshtein(repeat(noise, 25), repeat(rank::TEXT, 400)) > 0 ELSE true END""",
     "stream": "SELECT batch_number, label FROM {orders}",
     "ordered_stream": "SELECT label, row_index FROM {events} ORDER BY ALL",
     "random_stream": """
