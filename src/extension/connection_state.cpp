@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/csv_diagnostics/error_hints.hpp"
 
 namespace splitplan {
 namespace {
@@ -46,9 +47,11 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
     const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
     const auto cause = Error::Parse(error.RawMessage());
-    return is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) || !VerifyCachedSchemas(context)
-               ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
-               : duckdb::RebindQueryInfo::DO_NOT_REBIND;
+    if (is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) || !VerifyCachedSchemas(context)) {
+        return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
+    }
+    RethrowWithCsvHints(context, error);
+    return duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
 duckdb::RebindQueryInfo ConnectionState::OnFinalizePrepare(duckdb::ClientContext& context,

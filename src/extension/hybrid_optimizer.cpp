@@ -7,6 +7,7 @@
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/catalog/schema_validation.hpp"
+#include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/placement.hpp"
@@ -69,6 +70,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (InvalidateParameters(*plan)) {
         return;
     }
+    RejectAmbiguousDates(input.context, *plan);
     EnableFileCacheRecording(*plan);
     PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));

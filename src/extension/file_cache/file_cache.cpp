@@ -8,6 +8,7 @@
 
 #include "base/digest.hpp"
 #include "bridge/column_bounds.hpp"
+#include "extension/csv_diagnostics/error_hints.hpp"
 #include "extension/file_cache/csv_binding.hpp"
 #include "planner/staging/predicate_ranges.hpp"
 
@@ -105,6 +106,7 @@ duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb:
                                                  duckdb::vector<std::string>& names) {
     input.table_function = input.info->Cast<OriginalReader>().function;
     input.info = input.table_function.function_info.get();
+    RecordCsvCall(context, input);
     auto data = TryBindCacheableCsv(context, input);
     if (!data) {
         return input.table_function.bind(context, input, types, names);
@@ -139,6 +141,14 @@ void EnableFileCacheRecording(duckdb::LogicalOperator& plan) {
     for (auto& child : plan.children) {
         EnableFileCacheRecording(*child);
     }
+}
+
+const duckdb::FunctionData* FindCsvReaderData(ClientContext& context, duckdb::LogicalGet& get) {
+    if (get.function.function == ReadChunk) {
+        return IdentifyCachedScan(get) ? nullptr : &get.bind_data->Cast<CsvBindData>().BindReader(context);
+    }
+    const bool is_csv_reader = get.function.name == "read_csv" || get.function.name == "read_csv_auto";
+    return is_csv_reader && !get.parameters.empty() ? get.bind_data.get() : nullptr;
 }
 
 std::optional<std::string> IdentifyCachedScan(const duckdb::LogicalOperator& node) {
