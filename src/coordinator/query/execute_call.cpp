@@ -11,6 +11,8 @@
 namespace splitplan {
 namespace {
 
+constexpr std::chrono::milliseconds kProgressInterval{500};
+
 class ExecuteCall final : public QueryListener {
 public:
     ExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
@@ -64,6 +66,7 @@ public:
             description.set_completed_task_count(progress.completed_task_count);
             description.set_cpu_microseconds(progress.cpu_microseconds);
         });
+        SendProgress(progress);
     }
 
     void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
@@ -144,6 +147,17 @@ private:
         return query;
     }
 
+    void SendProgress(const QueryProgress& progress) {
+        // The extra task represents the stages that have not started.
+        const auto percent = static_cast<uint32_t>(100 * progress.completed_task_count / (progress.task_count + 1));
+        if (percent > progress_percent_ && SchedulerClock::now() >= progress_time_ + kProgressInterval) {
+            progress_percent_ = percent;
+            progress_time_ = SchedulerClock::now();
+            response_.set_progress_percent(percent);
+            SendResponse();
+        }
+    }
+
     void SendSummary(proto::QuerySummary summary) {
         if (auto last_chunk = result_->FinishResult()) {
             *response_.mutable_result() = std::move(*last_chunk);
@@ -190,6 +204,8 @@ private:
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;
+    uint32_t progress_percent_ = 0;
+    SchedulerClock::time_point progress_time_ = SchedulerClock::now();
     uint64_t scanned_segment_count_ = 0;
     uint64_t pruned_segment_count_ = 0;
 };

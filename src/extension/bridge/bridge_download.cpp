@@ -13,8 +13,12 @@
 namespace splitplan {
 namespace {
 
+/// The weight of all uploads in the progress bar, relative to that of the remote work.
+constexpr double kUploadProgressRatio = 0.25;
+
 struct DownloadState final : duckdb::GlobalSourceState {
     std::unique_ptr<FragmentReader> reader;
+    std::atomic<bool> has_reader = false;  ///< Publishes `reader` to the thread that draws the progress bar.
 };
 
 /// A single-threaded source, so that the order of a sorted result is kept. It reads only as fast as its consumer.
@@ -64,8 +68,15 @@ public:
         auto& state = input.global_state.Cast<DownloadState>();
         if (!state.reader) {
             state.reader = OpenReader(context.client);
+            state.has_reader = true;
         }
         return state.reader->ReadChunk(chunk, input.interrupt_state);
+    }
+
+    duckdb::ProgressData GetProgress(duckdb::ClientContext& context,
+                                     duckdb::GlobalSourceState& global_state) const override {
+        const auto& state = global_state.Cast<DownloadState>();
+        return {.done = state.has_reader ? state.reader->GetProgressPercent() : 0.0, .total = 100};
     }
 
     ExplainParameters ExtraSourceParams(duckdb::GlobalSourceState& global_state,
@@ -121,6 +132,9 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));
     for (auto* upload : uploads) {
         download.children.push_back(*upload);
+        upload->Cast<PhysicalBridgeUpload>().SetProgressWeight(kUploadProgressRatio *
+                                                               static_cast<double>(estimated_cardinality + 1) /
+                                                               static_cast<double>(uploads.size()));
     }
     return download;
 }

@@ -35,12 +35,21 @@ public:
     duckdb::SinkFinalizeType Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event, duckdb::ClientContext& context,
                                       duckdb::OperatorSinkFinalizeInput& input) const override;
 
+    /// DuckDB weights a pipeline by its source's rows, by which a large input would outweigh all remote work.
+    void SetProgressWeight(double weight) { progress_weight_ = weight; }
+    duckdb::ProgressData GetSinkProgress(duckdb::ClientContext& context, duckdb::GlobalSinkState& state,
+                                         duckdb::ProgressData progress) const override {
+        progress.Normalize(progress_weight_);
+        return progress;
+    }
+
 private:
     std::vector<UploadColumn> columns_;
     std::optional<std::string> cache_key_;
     SharedInput cached_input_;
     bool preserves_order_;
     bool uses_batch_index_;
+    double progress_weight_ = 1;
 };
 
 }  // namespace splitplan

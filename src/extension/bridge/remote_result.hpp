@@ -26,6 +26,8 @@ public:
     duckdb::DataChunk* ReadChunk(const std::function<void()>& on_ready);
     void Cancel() { query_.Cancel(); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
+    /// Thread-safe.
+    [[nodiscard]] uint32_t GetProgressPercent() const { return query_.GetProgressPercent(); }
 
 private:
     std::optional<std::string> ReadBatch();

@@ -146,6 +146,7 @@ void RemoteQuery::ReceiveResponse() {
         ++statistics_.round_trip_count;
         SendUploads(response.missing_uploads().digests());
     }
+    progress_percent_ = std::max(progress_percent_.load(), response.has_summary() ? 100 : response.progress_percent());
     if (response.has_pin()) {
         pin_ = response.pin();
         statistics_.snapshot_id = pin_.snapshot().snapshot_id();

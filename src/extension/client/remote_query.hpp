@@ -46,6 +46,8 @@ public:
     void Cancel();
     /// Must not be called while the query is receiving.
     [[nodiscard]] const QueryStatistics& GetStatistics() const { return statistics_; }
+    /// Thread-safe.
+    [[nodiscard]] uint32_t GetProgressPercent() const { return progress_percent_; }
 
 private:
     [[nodiscard]] bool IsInterrupted() const { return interrupted_ || is_cancelled_; }
@@ -61,6 +63,7 @@ private:
     std::map<uint32_t, SharedUpload> uploads_;
     const InterruptFlag& interrupted_;
     InterruptFlag is_cancelled_ = false;
+    std::atomic<uint32_t> progress_percent_ = 0;
     /// While it is pending, the receiving thread owns every other member.
     std::future<void> reception_;
     std::unique_ptr<ExecuteStream> stream_;
