@@ -8,8 +8,11 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 @pytest.fixture(scope="session", autouse=True)
-def isolate_cache_directory(tmp_path_factory):
+def isolate_user_environment(tmp_path_factory):
     os.environ["XDG_CACHE_HOME"] = str(tmp_path_factory.mktemp("cache"))
+    os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("config"))
+    for name in ("ENDPOINT", "TOKEN", "CA_FILE", "PROFILE"):
+        os.environ.pop(f"SPLITPLAN_{name}", None)
 
 
 @pytest.fixture(scope="module")

@@ -10,8 +10,9 @@ namespace splitplan {
 
 /// There is no option for the token, because other users of a machine can read command lines.
 inline void AddClientFlags(CLI::App& command, ClientOptions& options) {
-    command.add_option("--endpoint", options.endpoints, "Comma-separated host:port list; the token is SPLITPLAN_TOKEN")
-        ->envname("SPLITPLAN_ENDPOINT");
+    command.add_option("--endpoint", options.endpoints,
+                       "Comma-separated host:port list (default: SPLITPLAN_ENDPOINT); the token is SPLITPLAN_TOKEN");
+    command.add_option("--profile", options.profile, "Saved endpoint and token (default: SPLITPLAN_PROFILE)");
 }
 
 /// Adds a subcommand that sends one request and prints the response. Returns it with the request, for its options.

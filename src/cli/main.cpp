@@ -17,6 +17,7 @@ int RunCommand(int argument_count, char** arguments) {
     app.require_subcommand(1);
     AddLoadCommand(app);
     AddSqlCommand(app);
+    AddProfileCommand(app);
     AddTableCommand(app);
     AddMaintenanceCommands(app);
     AddTokenCommand(app);

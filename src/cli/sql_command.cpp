@@ -28,9 +28,11 @@ struct SqlArguments {
 
 std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, bool is_interactive) {
     // The extension reads the token from the environment, so it appears on no command line.
-    const std::string attach_sql =
-        std::format("SET autoinstall_known_extensions = false; LOAD {}; ATTACH {} AS wh",
-                    QuoteSqlString(GetExtensionPath()), QuoteSqlString("splitplan:" + arguments.client.endpoints));
+    const std::string attach_sql = std::format(
+        "SET autoinstall_known_extensions = false; LOAD {}; ATTACH {} AS wh (PROFILE {}); SET search_path = "
+        "'memory.main,wh.main'",
+        QuoteSqlString(GetExtensionPath()), QuoteSqlString("splitplan:" + arguments.client.endpoints),
+        QuoteSqlString(arguments.client.profile));
     std::vector<std::string> shell_arguments = {GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd",
                                                 attach_sql};
     const auto add_arguments = [&](std::initializer_list<std::string> added_arguments) {

@@ -1,6 +1,7 @@
 // The entry point that DuckDB calls on LOAD.
 #include <duckdb/main/extension/extension_loader.hpp>
 
+#include "extension/catalog/attach_options.hpp"
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/catalog/scan_function.hpp"
 #include "extension/connection_state.hpp"
@@ -22,6 +23,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     splitplan::RegisterHybridOptimizer(database);
     splitplan::RegisterRemoteCatalog(database);
     splitplan::RegisterFileCache(database);
+    splitplan::RegisterWarehouseSecret(loader);
     splitplan::RegisterStatusFunctions(loader);
     splitplan::RegisterQueryListFunctions(loader);
     loader.RegisterFunction(splitplan::MakeRemoteScanFunction());

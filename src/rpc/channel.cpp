@@ -81,11 +81,6 @@ std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& add
                                                                    std::move(interceptors));
 }
 
-std::string GetOptionOrVariable(const std::string& option, const char* variable_name) {
-    const char* variable = std::getenv(variable_name);
-    return std::string(absl::StripAsciiWhitespace(option.empty() && variable != nullptr ? variable : option.c_str()));
-}
-
 Header CreateAuthorizationHeader(const std::string& token) {
     if (token.empty()) {
         throw Error(ErrorCode::kUnauthenticated, "no token was given; set SPLITPLAN_TOKEN");
@@ -108,16 +103,17 @@ std::shared_ptr<grpc::ChannelCredentials> CreateClientCredentials(const Address&
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(const ClientOptions& options) {
+ClusterConnection::ClusterConnection(const ClientOptions& partial_options) {
+    const ClientOptions options = ResolveClientOptions(partial_options);
     // gRPC would print each failed handshake to the user's terminal; the call's error reports it.
     absl::SetMinLogLevel(absl::LogSeverityAtLeast::kError);
-    const std::vector<std::string> addresses = absl::StrSplit(
-        GetOptionOrVariable(options.endpoints, "SPLITPLAN_ENDPOINT"), absl::ByAnyChar(", "), absl::SkipEmpty());
+    const std::vector<std::string> addresses =
+        absl::StrSplit(options.endpoints, absl::ByAnyChar(", "), absl::SkipEmpty());
     if (addresses.empty()) {
         throw Error(ErrorCode::kInvalidArgument, "no endpoint was given; pass host:port or set SPLITPLAN_ENDPOINT");
     }
-    const Header header = CreateAuthorizationHeader(GetOptionOrVariable(options.token, "SPLITPLAN_TOKEN"));
-    const std::string ca_file = GetOptionOrVariable(options.ca_file, "SPLITPLAN_CA_FILE");
+    const Header header = CreateAuthorizationHeader(options.token);
+    const std::string ca_file = options.ca_file;
     for (const auto& address : addresses) {
         const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
         endpoints_.emplace_back(address, CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive));

@@ -13,22 +13,17 @@
 #include <vector>
 
 #include "proto/config.pb.h"
+#include "rpc/client_options.hpp"
 
 namespace splitplan {
 
 inline constexpr uint32_t kProtocolVersion = 1;
 inline constexpr int kMaxMessageBytes = 256 << 20;
 
-struct ClientOptions {
-    std::string endpoints;  ///< Comma-separated host:port list. Empty: SPLITPLAN_ENDPOINT.
-    std::string token;      ///< Empty: SPLITPLAN_TOKEN.
-    std::string ca_file;    ///< Empty: SPLITPLAN_CA_FILE.
-};
-
 /// A client's connection to any one of a cluster's coordinators. Thread-safe.
 class ClusterConnection {
 public:
-    explicit ClusterConnection(const ClientOptions& options);
+    explicit ClusterConnection(const ClientOptions& partial_options);
 
     /// Invokes `call` with the current endpoint. If it throws UNAVAILABLE or COMMIT_RESULT_UNKNOWN, moves to the next
     /// endpoint and invokes it again, with backoff, until the failover timeout. `call` must be safe to repeat.

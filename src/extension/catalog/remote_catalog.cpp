@@ -7,26 +7,12 @@
 #include <duckdb/storage/storage_extension.hpp>
 
 #include "base/error.hpp"
+#include "extension/catalog/attach_options.hpp"
 #include "extension/catalog/remote_schema_entry.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 
 namespace splitplan {
 namespace {
-
-ClientOptions ParseAttachOptions(const std::string& path, const duckdb::AttachOptions& attach_options) {
-    ClientOptions options{.endpoints = path};
-    for (const auto& [name, value] : attach_options.options) {
-        if (duckdb::StringUtil::CIEquals(name, "token")) {
-            options.token = value.ToString();
-        } else if (duckdb::StringUtil::CIEquals(name, "ca_file")) {
-            options.ca_file = value.ToString();
-        } else {
-            throw Error(ErrorCode::kInvalidArgument, "ATTACH has no option '{}'; the options are TOKEN and CA_FILE",
-                        name);
-        }
-    }
-    return options;
-}
 
 duckdb::unique_ptr<duckdb::Catalog> AttachWarehouse(duckdb::optional_ptr<duckdb::StorageExtensionInfo> storage_info,
                                                     duckdb::ClientContext& context, duckdb::AttachedDatabase& database,
@@ -36,7 +22,7 @@ duckdb::unique_ptr<duckdb::Catalog> AttachWarehouse(duckdb::optional_ptr<duckdb:
         throw Error(ErrorCode::kPermissionDenied, "cannot attach the warehouse {} while enable_external_access=false",
                     name);
     }
-    auto catalog = duckdb::make_uniq<RemoteCatalog>(database, ParseAttachOptions(info.path, options));
+    auto catalog = duckdb::make_uniq<RemoteCatalog>(database, ParseAttachOptions(context, info.path, options));
     catalog->DescribeDatabase(context, {});
     return catalog;
 }
