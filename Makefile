@@ -47,6 +47,7 @@ bench: build
 package: build
 	scripts/package.sh build/package/splitplan
 	tar -czf build/package/splitplan-$$(build/bin/splitplan --version)-linux-x86_64.tar.gz -C build/package splitplan
+	scripts/package_wheel.sh build/package/splitplan build/package
 
 # The bundled libraries stay in a private directory, where they cannot shadow the system's.
 install: build

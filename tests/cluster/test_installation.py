@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 
 import psutil
 
@@ -34,3 +35,19 @@ def test_package_is_relocatable(tmp_path):
         assert {path for path in libraries if not path.startswith((str(prefix), *SYSTEM_DIRECTORIES))} == set()
     finally:
         run_command("cluster", "down", "--data-dir", "cluster")
+
+
+def test_wheel_runs_the_example(cluster, tmp_path):
+    def run_program(*command):
+        environment = {**cluster.get_environment(), "PYTHONPATH": str(tmp_path / "site")}
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+
+    run_program(REPOSITORY_ROOT / "scripts" / "package.sh", "package")
+    run_program(REPOSITORY_ROOT / "scripts" / "package_wheel.sh", "package", ".")
+    (wheel_path,) = tmp_path.glob("*.whl")
+    run_program(sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--target", "site", wheel_path)
+    for _ in range(2):
+        run_program(sys.executable, REPOSITORY_ROOT / "examples" / "revenue_by_region.py")
+    assert (tmp_path / "revenue_by_region.png").read_bytes().startswith(b"\x89PNG")
+    sql = "SELECT count(*) AS row_count FROM wh.example_shipments"
+    assert run_program("site/bin/splitplan", "sql", "--format", "csv", "-c", sql).split() == ["row_count", "1000000"]

@@ -12,14 +12,13 @@ from typing import Any
 import duckdb
 import psutil
 
+import splitplan
+from splitplan.connection import quote_literal as quote_literal
+
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("SPLITPLAN_BUILD_DIRECTORY", REPOSITORY_ROOT / "build"))
 BINARY_PATH = BUILD_DIRECTORY / "bin" / "splitplan"
 EXTENSION_PATH = BUILD_DIRECTORY / "lib" / "splitplan.duckdb_extension"
-
-
-def quote_literal(value: object) -> str:
-    return "'" + str(value).replace("'", "''") + "'"
 
 
 def wait_until(predicate: Callable[[], object], timeout_seconds: float = 60) -> None:
@@ -37,12 +36,16 @@ def connect_plain_duckdb(database: str | Path = ":memory:", **config: Any) -> du
     return connection
 
 
-def connect_warehouse(endpoint: str, token: str, **config: Any) -> duckdb.DuckDBPyConnection:
+def connect_warehouse(
+    endpoint: str, token: str, ca_file: Path | None = None, **config: Any
+) -> duckdb.DuckDBPyConnection:
     """Opens a new DuckDB instance with the cluster at `endpoint` attached as `wh`."""
-    connection = connect_plain_duckdb(allow_unsigned_extensions=True, **config)
-    connection.execute(f"LOAD {quote_literal(EXTENSION_PATH)}")
-    connection.execute(f"ATTACH {quote_literal('splitplan:' + endpoint)} AS wh (TOKEN {quote_literal(token)})")
-    return connection
+    database = config.pop("database", ":memory:")
+    config = {"autoinstall_known_extensions": False, **config}
+    connection = splitplan.connect(
+        endpoint, token, ca_file=ca_file, database=database, config=config, extension_path=EXTENSION_PATH
+    )
+    return connection.execute("SET enable_progress_bar = false")
 
 
 def get_last_query(connection: duckdb.DuckDBPyConnection) -> dict[str, Any]:

@@ -10,7 +10,7 @@ from typing import Any
 
 import duckdb
 
-from harness.cluster import EXTENSION_PATH, LocalCluster, connect_plain_duckdb, quote_literal
+from harness.cluster import LocalCluster, connect_warehouse
 
 
 class DeployedHost(LocalCluster):
@@ -36,10 +36,7 @@ class DeployedHost(LocalCluster):
         return {**super().get_environment(), "SPLITPLAN_CA_FILE": str(self.ca_path)}
 
     def connect_client(self, **config: Any) -> duckdb.DuckDBPyConnection:
-        connection = connect_plain_duckdb(allow_unsigned_extensions=True, **config)
-        connection.load_extension(str(EXTENSION_PATH))
-        options = f"TOKEN {quote_literal(self.token)}, CA_FILE {quote_literal(self.ca_path)}"
-        return connection.execute(f"ATTACH 'splitplan:{self.endpoint}' AS wh ({options})")
+        return connect_warehouse(self.endpoint, self.token, self.ca_path, **config)
 
 
 class Deployment:
