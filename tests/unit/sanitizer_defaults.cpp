@@ -9,7 +9,8 @@ extern "C" const char* __asan_default_options() { return "detect_container_overf
 
 /// The sanitizer cannot see the atomic operations that order these libraries' threads.
 extern "C" const char* __tsan_default_suppressions() {
-    return "race:libduckdb.so\nrace:libgrpc\nrace:libgpr.so\nrace:libaws-\n";
+    return "race:libduckdb.so\nrace:libgrpc\nrace:libgpr.so\nrace:libabsl_\nrace:libcares.so\nrace:libaws-\n"
+           "race:spdlog::details::registry::registry\n";
 }
 
 // NOLINTEND(readability-identifier-naming)
