@@ -9,7 +9,6 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kProbeInterval{50};
-constexpr std::chrono::milliseconds kProbeOverdueDelay{150};
 // Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
 constexpr std::chrono::minutes kCallTimeout{5};
 
@@ -21,8 +20,9 @@ bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
 
 }  // namespace
 
-WorkerClient::WorkerClient(NodeDescription description, ChannelPool& channels)
+WorkerClient::WorkerClient(NodeDescription description, ChannelPool& channels, std::chrono::milliseconds probe_timeout)
     : description_(std::move(description)),
+      probe_timeout_(probe_timeout),
       name_hash_(ComputeChecksum(description_.name)),
       channel_(channels.GetChannel(description_.address)),
       stub_(proto::WorkerService::NewStub(channel_)) {
@@ -59,7 +59,7 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
     if (now < probe_time || !next_probe_time_.compare_exchange_strong(probe_time, SchedulerClock::time_point::max())) {
         return;
     }
-    SetUnresponsiveNoLaterThan(now + kProbeOverdueDelay);
+    SetUnresponsiveNoLaterThan(now + probe_timeout_);
     // A release of no queries needs no CPU slot, so a busy worker answers it at once.
     StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this](bool is_ok) {
         if (is_ok) {
@@ -101,8 +101,9 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
     return hashes;
 }
 
-WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels)
-    : get_membership_(std::move(get_membership)), channels_(channels) {}
+WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
+                       std::chrono::milliseconds probe_timeout)
+    : get_membership_(std::move(get_membership)), channels_(channels), probe_timeout_(probe_timeout) {}
 
 WorkerList SelectUsableWorkers(const WorkerList& workers) {
     const auto now = SchedulerClock::now();
@@ -131,7 +132,8 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
     for (const NodeDescription& description : *membership) {
         const auto& known_worker = known_workers[description.name];
         const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
-        workers.push_back(is_unchanged ? known_worker : std::make_shared<WorkerClient>(description, channels_));
+        workers.push_back(is_unchanged ? known_worker
+                                       : std::make_shared<WorkerClient>(description, channels_, probe_timeout_));
     }
     membership_ = std::move(membership);
     workers_ = std::make_shared<WorkerList>(std::move(workers));

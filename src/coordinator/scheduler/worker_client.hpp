@@ -15,11 +15,14 @@ namespace splitplan {
 
 using SchedulerClock = std::chrono::steady_clock;
 
+/// A probe is overdue after this delay.
+inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
+
 /// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until a probe
 /// succeeds. The estimate affects only placement and hedging, never a result. Thread-safe.
 class WorkerClient : public std::enable_shared_from_this<WorkerClient> {
 public:
-    WorkerClient(NodeDescription description, ChannelPool& channels);
+    WorkerClient(NodeDescription description, ChannelPool& channels, std::chrono::milliseconds probe_timeout);
 
     [[nodiscard]] const NodeDescription& GetDescription() const { return description_; }
     [[nodiscard]] uint64_t GetNameHash() const { return name_hash_; }
@@ -47,6 +50,7 @@ private:
         Request request, std::function<void(bool is_ok)> on_done = [](bool) {});
 
     NodeDescription description_;
+    std::chrono::milliseconds probe_timeout_;
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
@@ -66,7 +70,8 @@ class WorkerPool {
 public:
     using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
 
-    WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels);
+    WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
+               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
 
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
@@ -74,6 +79,7 @@ public:
 private:
     std::function<Membership()> get_membership_;
     ChannelPool& channels_;
+    std::chrono::milliseconds probe_timeout_;
     std::mutex mutex_;
     Membership membership_;
     std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();

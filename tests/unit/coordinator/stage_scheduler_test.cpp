@@ -40,7 +40,7 @@ public:
             descriptions->push_back(
                 {.name = std::format("worker-{}", index), .address = workers.back()->GetAddress(), .thread_count = 2});
         }
-        pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels);
+        pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels, probe_timeout);
     }
 
     proto::Stage& AddStage(proto::Stage::Parallelism parallelism) {
@@ -100,6 +100,8 @@ public:
         return security;
     }
 
+    /// Long, so that a slow machine does not cause hedging, which changes the task counts.
+    std::chrono::milliseconds probe_timeout = std::chrono::minutes(1);
     ExecutableQuery query;
     std::multiset<std::string> rows;
     std::multiset<std::string> expected_rows;
@@ -235,6 +237,7 @@ class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInte
 
 // One worker crashes, pauses or loses its units when a random task starts.
 TEST_P(SeededFaultTest, DeliversEachRowExactlyOnce) {
+    probe_timeout = kDefaultProbeTimeout;
     std::mt19937 generator(GetParam());
     proto::Stage& join = AddConsumer(proto::Stage::PARTITIONS, {&AddScan(6), &AddScan(12)});
     AddConsumer(generator() % 2 == 0 ? proto::Stage::SINGLE : proto::Stage::PARTITIONS, {&join});
