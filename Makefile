@@ -24,8 +24,8 @@ build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
 
 test: build
-	(command -v haproxy && command -v ip && command -v nft && command -v curl) >/dev/null \
-		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 nftables curl)
+	(command -v haproxy && command -v ip && command -v curl) >/dev/null \
+		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl)
 	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadfile $(PYTEST_ARGUMENTS)
 
 test-sanitizers: build-sanitizer-address build-sanitizer-thread
