@@ -137,7 +137,9 @@ void ClusterConnection::CallWithFailover(
             if (error.GetCode() != ErrorCode::kUnavailable && error.GetCode() != ErrorCode::kCommitResultUnknown) {
                 throw;
             }
-            if (endpoint.channel->GetState(false) == GRPC_CHANNEL_READY) {
+            // A channel is idle after it loses an established connection, but not after it fails to connect.
+            if (const auto state = endpoint.channel->GetState(false);
+                state == GRPC_CHANNEL_READY || state == GRPC_CHANNEL_IDLE) {
                 has_connected_ = true;
             }
             endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
