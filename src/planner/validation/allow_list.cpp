@@ -20,7 +20,7 @@ constexpr std::string_view kAggregateFunctionNames =
     "var_samp variance ";
 
 constexpr std::string_view kScalarFunctionNames =
-    "!__postfix !~~ !~~* % & && * ** + - ->> / // <-> << <=> <@ >> @ @> ^ ^@ abs acos acosh add age aggregate alias "
+    "!__postfix !~~ !~~* % & && * ** + - ->> / // <-> << <=> <@ >> @ @> ^ ^@ abs acos acosh add age aggregate "
     "apply array_aggr array_aggregate array_apply array_cat array_concat array_contains array_cosine_distance "
     "array_cosine_similarity array_cross_product array_distance array_distinct array_dot_product array_extract "
     "array_filter array_grade_up array_has array_has_all array_has_any array_indexof array_inner_product array_length "

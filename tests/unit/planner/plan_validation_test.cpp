@@ -48,11 +48,12 @@ TEST_F(PlanValidationTest, ClassifiesEveryBuiltInFunction) {
         refused_names += IsAllowedFunction(row[0].ToString()) ? "" : row[0].ToString() + " ";
     }
     EXPECT_EQ(refused_names,
+              "alias "
               "combine current_connection_id current_database current_date current_localtime current_localtimestamp "
               "current_query current_query_id current_schema current_schemas current_setting current_transaction_id "
               "currval finalize get_current_time get_current_timestamp getvariable in_search_path json_deserialize_sql "
-              "json_serialize_plan json_serialize_sql nextval now parse_duckdb_log_message setseed stats today "
-              "transaction_timestamp txid_current vector_type write_log ");
+              "json_serialize_plan json_serialize_sql nextval now parse_duckdb_log_message setseed stats "
+              "struct_update today transaction_timestamp txid_current vector_type write_log ");
 }
 
 TEST_F(PlanValidationTest, RefusesWrongBindingsAndTypes) {
