@@ -47,9 +47,14 @@ Later tests found three more:
 The 98 queries that need no Python UDF gave the same CSV through `splitplan sql -f` as through DuckDB's shell, apart from
 floating-point rounding and unrequested order. A fault that remains is a strict expected failure in its test file.
 
+In one timed run on a loaded machine, the median query took 0.45 of plain DuckDB's time, with a warm file cache. The worst were
+`udf_on_a_file_column` (1,470 against 339 ms) and `audience_size_by_union` (159 against 80 ms).
+
 ## Fixes
 
 - **Aliases** are removed while a plan is serialized, except for the arguments of functions that bind on them.
+  `alias()` now runs on the client. The pivot still uploads one boolean per label, so `keys_only` refuses it; its
+  `keys_only` flag was removed.
 - **`HAVING` with a UDF.** The first idea was to pull the filter back above the aggregate after optimization. That is
   wrong: the optimized plan does not tell `HAVING` from `WHERE`, and `WHERE is_number(code)` can guard `sum(code::INTEGER)`.
   A `LIMIT` without a row count now blocks the pushdown during optimization and is removed afterwards.

@@ -49,7 +49,7 @@ PIVOT (SELECT manager, channel, quantity FROM wh.orders JOIN 'accounts.csv' USIN
 ON channel USING sum(quantity) GROUP BY manager
 ORDER BY manager;
 
--- pivot_on_local_column keys_only
+-- pivot_on_local_column
 PIVOT (SELECT segment, channel, unit_price FROM wh.orders JOIN 'accounts.csv' USING (customer_id))
 ON segment USING sum(unit_price) AS revenue, count(*) AS order_count GROUP BY channel
 ORDER BY channel;
