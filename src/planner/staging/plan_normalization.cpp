@@ -8,6 +8,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
+#include "planner/staging/distinct_key_join.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan::staging {
@@ -64,27 +65,32 @@ bool IsCheapToRecompute(LogicalOperator& definition) {
     return !is_expensive && IsDeterministic(definition);
 }
 
+/// `rewrite` must preserve the order of an operator's output columns, but can change their bindings.
+void RewriteBottomUp(OperatorPointer& plan, const std::function<OperatorPointer(OperatorPointer)>& rewrite) {
+    const size_t child_count = plan->type == LOGICAL_RECURSIVE_CTE ? 1 : plan->children.size();
+    for (size_t index = 0; index < child_count; ++index) {
+        const auto previous_bindings = plan->children[index]->GetColumnBindings();
+        RewriteBottomUp(plan->children[index], rewrite);
+        ReplaceBindings(*plan, previous_bindings, plan->children[index]->GetColumnBindings());
+    }
+    plan = rewrite(std::move(plan));
+}
+
 class Normalizer {
 public:
     explicit Normalizer(StageBuilder& builder) : builder_(builder) {}
 
-    /// Preserves the order of the output columns of `plan`, but not their bindings.
-    void NormalizeOperator(OperatorPointer& plan) {
-        const size_t child_count = plan->type == LOGICAL_RECURSIVE_CTE ? 1 : plan->children.size();
-        for (size_t index = 0; index < child_count; ++index) {
-            const auto previous_bindings = plan->children[index]->GetColumnBindings();
-            NormalizeOperator(plan->children[index]);
-            ReplaceBindings(*plan, previous_bindings, plan->children[index]->GetColumnBindings());
-        }
-        if (plan->type == LOGICAL_DELIM_JOIN) {
-            plan = RewriteDelimJoin(std::move(plan));
-        } else if (plan->type == LOGICAL_MATERIALIZED_CTE) {
-            plan = DefineCte(plan->Cast<duckdb::LogicalMaterializedCTE>().table_index, std::move(plan->children[0]),
-                             std::move(plan->children[1]));
-        } else if (plan->type == LOGICAL_WINDOW) {
-            plan = RewriteWindow(std::move(plan));
-        } else {
-            plan = RewriteWithAggregates(builder_, std::move(plan));
+    OperatorPointer NormalizeOperator(OperatorPointer node) {
+        switch (node->type) {
+            case LOGICAL_DELIM_JOIN:
+                return RewriteDelimJoin(std::move(node));
+            case LOGICAL_MATERIALIZED_CTE:
+                return DefineCte(node->Cast<duckdb::LogicalMaterializedCTE>().table_index, std::move(node->children[0]),
+                                 std::move(node->children[1]));
+            case LOGICAL_WINDOW:
+                return RewriteWindow(std::move(node));
+            default:
+                return RewriteWithAggregates(builder_, std::move(node));
         }
     }
 
@@ -145,7 +151,10 @@ private:
 
 }  // namespace
 
-void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) { Normalizer(builder).NormalizeOperator(plan); }
+void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
+    RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
+    RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
+}
 
 void ReplaceCteReferences(duckdb::ClientContext& context, OperatorPointer& plan, idx_t cte_index,
                           LogicalOperator& definition) {

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
@@ -53,6 +54,13 @@ bool TryReadInputDirectly(Fragment& fragment, duckdb::idx_t spare_index) {
     }
     branch = {.plan = std::move(*node), .bindings = fragment.columns};
     return true;
+}
+
+bool ReadsInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
+    return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
+        const auto* input = dynamic_cast<LogicalInput*>(&node);
+        return input != nullptr && input->input_id == input_id;
+    });
 }
 
 }  // namespace
@@ -134,7 +142,54 @@ Fragment StageBuilder::MaterializeKeys(Fragment fragment, const KeyList& keys) {
     return ProjectFragment(context_, AllocateTableIndex(), std::move(fragment), std::move(expressions), columns);
 }
 
+void StageBuilder::ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFilter>& filters) {
+    auto source = duckdb::make_uniq<LogicalInput>();
+    source->input_id = input_id;
+    source->column_types = DeserializeTypes(inputs_.at(input_id).description.column_types());
+    source->bindings =
+        duckdb::LogicalOperator::GenerateColumnBindings(AllocateTableIndex(), source->column_types.size());
+    const auto columns = MakeOutputReferences(*source);
+
+    // One grouping set per column yields each column's distinct values, padded with NULLs, which key filters ignore.
+    const auto group_index = AllocateTableIndex();
+    auto grouping = duckdb::make_uniq<duckdb::LogicalAggregate>(group_index, AllocateTableIndex(), ExpressionList());
+    std::vector<proto::KeyFilter*> redirected_filters;
+    for (auto& filter : filters) {
+        if (filter.input_id() == input_id) {
+            grouping->grouping_sets.push_back({redirected_filters.size()});
+            grouping->groups.push_back(columns[filter.input_column_index()]->Copy());
+            filter.set_input_column_index(redirected_filters.size());
+            redirected_filters.push_back(&filter);
+        }
+    }
+    grouping->children.push_back(std::move(source));
+    const auto keys = ShareRows(MakeFragment(std::move(grouping), static_cast<double>(GetInputRowCount(input_id))));
+    for (auto* filter : redirected_filters) {
+        filter->set_input_id(dynamic_cast<LogicalInput&>(*keys).input_id);
+    }
+}
+
+void StageBuilder::ShrinkKeyFilterInputs(duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
+        if (scan == nullptr) {
+            return;
+        }
+        std::set<uint32_t> large_input_ids;
+        for (const auto& filter : scan->key_filters) {
+            if (GetInputRowCount(filter.input_id()) > options_.max_gather_rows &&
+                !ReadsInput(plan, filter.input_id())) {
+                large_input_ids.insert(filter.input_id());
+            }
+        }
+        for (const auto input_id : large_input_ids) {
+            ExtractKeyColumns(input_id, scan->key_filters);
+        }
+    });
+}
+
 proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_count) {
+    ShrinkKeyFilterInputs(plan);
     if (stage_plan_.stages_size() == kMaxStageCount) {
         throw Error(ErrorCode::kLimitExceeded, "the query needs more than {} stages; divide it into several queries",
                     kMaxStageCount);

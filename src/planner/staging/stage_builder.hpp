@@ -63,6 +63,10 @@ private:
     };
 
     void RegisterUpload(const LogicalInput& leaf);
+    /// Adds a stage with the distinct keys that `filters` read from `input_id`, and makes them read that stage.
+    void ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFilter>& filters);
+    /// Avoids sending every worker a large input that only the key filters of `plan` read.
+    void ShrinkKeyFilterInputs(duckdb::LogicalOperator& plan);
     proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
     /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.
     proto::Stage& CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns);

@@ -1,0 +1,88 @@
+#include "planner/staging/distinct_key_join.hpp"
+
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
+
+#include <algorithm>
+
+#include "planner/determinism.hpp"
+#include "planner/staging/cardinality.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+/// Returns the aggregate that groups by all output columns of `plan`, below at most one identity projection.
+duckdb::LogicalAggregate* FindGrouping(duckdb::LogicalOperator& plan) {
+    const bool is_identity = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION &&
+                             duckdb::Expression::ListEquals(plan.expressions, MakeOutputReferences(*plan.children[0]));
+    auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(is_identity ? plan.children[0].get() : &plan);
+    const bool is_plain = grouping != nullptr && grouping->expressions.empty() && grouping->grouping_sets.size() <= 1 &&
+                          grouping->grouping_functions.empty();
+    return is_plain ? grouping : nullptr;
+}
+
+/// Returns false for types such as DOUBLE, in which 0.0 equals -0.0.
+bool AreEqualValuesIdentical(const duckdb::LogicalType& type) {
+    return type.id() == duckdb::LogicalTypeId::VARCHAR ||
+           (duckdb::TypeIsInteger(type.InternalType()) && type.id() != duckdb::LogicalTypeId::TIME_TZ);
+}
+
+/// Orders the conditions of `join` like the columns of its child `side`, and returns true if they are those columns.
+bool TrySortConditionsByColumn(duckdb::LogicalComparisonJoin& join, size_t side) {
+    const auto columns = join.children[side]->GetColumnBindings();
+    auto next = join.conditions.begin();
+    for (const auto& column : columns) {
+        const auto match = std::find_if(next, join.conditions.end(), [&](auto& condition) {
+            return GetReferencedBinding(*GetOperand(condition, side)) == column &&
+                   AreEqualValuesIdentical(condition.left->return_type) &&
+                   condition.left->return_type == condition.right->return_type;
+        });
+        if (match == join.conditions.end()) {
+            return false;
+        }
+        std::iter_swap(next++, match);
+    }
+    return next == join.conditions.end();
+}
+
+OperatorPointer MakeSemiJoin(StageBuilder& builder, duckdb::LogicalComparisonJoin& join, size_t key_side,
+                             duckdb::LogicalAggregate& grouping) {
+    const auto key_columns = join.children[key_side]->GetColumnBindings();
+    const auto output_columns = join.GetColumnBindings();
+    auto outputs = MakeOutputReferences(join);
+    auto semi_join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(duckdb::JoinType::SEMI);
+    for (size_t index = 0; index < key_columns.size(); ++index) {
+        auto& probe_key = GetOperand(join.conditions[index], 1 - key_side);
+        if (const auto output_index = FindBinding(output_columns, key_columns[index])) {
+            outputs[*output_index] = probe_key->Copy();
+        }
+        semi_join->conditions.push_back(MakeJoinCondition(join.conditions[index].comparison, std::move(probe_key),
+                                                          std::move(grouping.groups[index])));
+    }
+    semi_join->children.push_back(std::move(join.children[1 - key_side]));
+    semi_join->children.push_back(std::move(grouping.children[0]));
+    return MakeProjection(builder.AllocateTableIndex(), std::move(outputs), std::move(semi_join));
+}
+
+}  // namespace
+
+OperatorPointer RewriteJoinToDistinctKeys(StageBuilder& builder, OperatorPointer node) {
+    if (!IsEquiJoin(*node) || GetJoinType(*node) != duckdb::JoinType::INNER || HasVolatileExpression(*node)) {
+        return node;
+    }
+    auto& join = node->Cast<duckdb::LogicalComparisonJoin>();
+    for (const size_t side : {kRightSide, kLeftSide}) {
+        auto* grouping = FindGrouping(*join.children[side]);
+        // Deduplicating a large upload once is cheaper than indexing it on every worker.
+        if (grouping != nullptr && !IsDistributed(*grouping) &&
+            EstimateRowCount(builder, *grouping->children[0]) <=
+                static_cast<double>(builder.GetOptions().max_gather_rows) &&
+            TrySortConditionsByColumn(join, side)) {
+            return MakeSemiJoin(builder, join, side, *grouping);
+        }
+    }
+    return node;
+}
+
+}  // namespace splitplan::staging
