@@ -109,8 +109,11 @@ ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer
 }
 
 ExpressionPointer AddOutputColumn(ExpressionList& outputs, duckdb::idx_t table_index, ExpressionPointer expression) {
-    const auto match = std::ranges::find_if(
-        outputs, [&](const auto& output) { return output->Equals(*expression) && !expression->IsVolatile(); });
+    constexpr size_t kMaxComparisonCount = 64;  // Keeps the cost linear for very wide operators.
+    const auto first_candidate = outputs.end() - static_cast<ptrdiff_t>(std::min(outputs.size(), kMaxComparisonCount));
+    const auto match = std::find_if(first_candidate, outputs.end(), [&](const auto& output) {
+        return output->Equals(*expression) && !expression->IsVolatile();
+    });
     const auto column_index = static_cast<duckdb::idx_t>(match - outputs.begin());
     if (match == outputs.end()) {
         outputs.push_back(std::move(expression));

@@ -42,7 +42,8 @@ ExpressionPointer MakeIsNotNull(ExpressionPointer operand);
 /// Returns `CASE WHEN condition THEN value END`.
 ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value);
 
-/// Appends `expression` to `outputs`, the columns of `table_index`, unless it is present. Returns a reference to it.
+/// Appends `expression` to `outputs`, the columns of `table_index`, unless it was added recently.
+/// Returns a reference to it.
 ExpressionPointer AddOutputColumn(ExpressionList& outputs, duckdb::idx_t table_index, ExpressionPointer expression);
 
 /// Binds a function of the system catalog. Requires an active transaction.

@@ -1,6 +1,8 @@
 #include "extension/bridge/local_input.hpp"
 
 #include <duckdb/common/types/column/column_data_collection_segment.hpp>
+#include <duckdb/common/types/hyperloglog.hpp>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parallel/task_executor.hpp>
 
 #include "base/digest.hpp"
@@ -15,6 +17,7 @@ struct ChunkRange {
     uint64_t chunk_count = 0;
     uint64_t first_row = 0;
     std::vector<std::string> batches;
+    std::vector<duckdb::HyperLogLog> distinct_values;  ///< One for each column, or none.
 };
 
 class FunctionTask final : public duckdb::BaseExecutorTask {
@@ -46,6 +49,24 @@ std::vector<ChunkRange> DivideIntoRanges(const duckdb::ColumnDataCollection& row
     return ranges;
 }
 
+void SketchDistinctValues(duckdb::DataChunk& chunk, std::vector<duckdb::HyperLogLog>& sketches) {
+    for (size_t index = 0; index < sketches.size(); ++index) {
+        duckdb::Vector hashes(duckdb::LogicalTypeId::UBIGINT);
+        duckdb::VectorOperations::Hash(chunk.data[index], hashes, chunk.size());
+        sketches[index].Update(chunk.data[index], hashes, chunk.size());
+    }
+}
+
+void SetDistinctCounts(std::vector<ChunkRange>& ranges, proto::Upload& description) {
+    for (size_t index = 0; !ranges.empty() && index < ranges[0].distinct_values.size(); ++index) {
+        duckdb::HyperLogLog merged;
+        for (const auto& range : ranges) {
+            merged.Merge(range.distinct_values[index]);
+        }
+        description.add_distinct_counts(merged.Count());
+    }
+}
+
 void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<UploadColumn>& columns,
                  const std::map<size_t, IdDictionary>& dictionaries, ChunkRange& range) {
     duckdb::vector<duckdb::LogicalType> remote_types;
@@ -74,6 +95,7 @@ void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<Upl
             }
         }
         first_row += local_chunk.size();
+        SketchDistinctValues(remote_chunk, range.distinct_values);
         encoder.AppendChunk(remote_chunk);
         if (encoder.IsFull() || chunk_offset + 1 == range.chunk_count) {
             range.batches.push_back(encoder.FinishBatch());
@@ -87,6 +109,7 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDa
     auto ranges = DivideIntoRanges(rows);
     duckdb::TaskExecutor executor(context);
     for (auto& range : ranges) {
+        range.distinct_values.resize(ranges.size() > 1 ? columns.size() : 0);
         executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
             CheckInterrupt(context.interrupted);
             EncodeRange(rows, columns, dictionaries, range);
@@ -105,6 +128,7 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDa
         }
     }
 
+    SetDistinctCounts(ranges, description);
     description.set_digest(digest.FinishDigest());
     description.set_row_count(rows.Count());
     description.set_batch_count(upload->batches.size());

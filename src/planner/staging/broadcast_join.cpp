@@ -126,11 +126,20 @@ Fragment FilterBroadcastRows(StageBuilder& builder, BroadcastJoin join, JoinType
     return JoinInOneTask(builder, std::move(join), required);
 }
 
+bool CanEvaluateTwice(const Fragment& rows) {
+    constexpr size_t kMaxOperatorCount = 200;  // Nested outer joins would otherwise double the plan at each level.
+    size_t operator_count = 0;
+    return std::ranges::all_of(rows.branches, [&](const Branch& branch) {
+        VisitOperators(*branch.plan, [&](duckdb::LogicalOperator&) { ++operator_count; });
+        return operator_count <= kMaxOperatorCount && IsDeterministic(*branch.plan);
+    });
+}
+
 /// Computes an outer join that preserves the broadcast rows as the union of a join that does not and of the unmatched
 /// broadcast rows. It evaluates the distributed rows twice.
 Fragment SplitOuterJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
     auto& rows = join.distributed_rows;
-    if (!std::ranges::all_of(rows.branches, [](const Branch& branch) { return IsDeterministic(*branch.plan); })) {
+    if (!CanEvaluateTwice(rows)) {
         auto keys = rows.MakeReferences();
         rows.partition_columns.clear();
         rows = builder.ColocateRows(std::move(rows), MakeKeyList(keys));
@@ -209,6 +218,11 @@ Fragment ApplyAsofJoin(StageBuilder& builder, BroadcastJoin join, const BindingL
 
 Fragment ApplyBroadcastJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
     if (join.distributed_rows.IsComplete()) {
+        if (IsEquiJoin(*join.node) && duckdb::HasInverseJoinType(GetJoinType(*join.node))) {
+            // DuckDB builds its hash table on the right side.
+            MoveBroadcastToSide(
+                join, join.broadcast_rows.row_count <= join.distributed_rows.row_count ? kRightSide : kLeftSide);
+        }
         return JoinInOneTask(builder, std::move(join), required);
     }
     if (join.node->type == LOGICAL_ASOF_JOIN) {

@@ -24,14 +24,20 @@ constexpr double kUnknownCount = std::numeric_limits<double>::infinity();
 constexpr double kEqualitySelectivity = 0.2;
 
 double EstimateScanRowCount(const StageBuilder& builder, LogicalRemoteScan& scan) {
-    // A sparse key domain, such as that of timestamps or hashes, overstates the distinct count.
+    // Keys can be skewed, and the value range of a sparse column, such as timestamps or hashes, says nothing.
     constexpr double kMinSelectivity = 0.01;
+    constexpr double kMaxRangePerRow = 4;
+    const auto row_count = static_cast<double>(scan.estimated_cardinality);
     double selectivity = 1;
     for (const auto& filter : scan.key_filters) {
-        const auto key_count = static_cast<double>(builder.GetInputRowCount(filter.input_id()));
-        selectivity = std::min(selectivity, key_count / builder.EstimateDistinctCount(scan, filter.column_id()));
+        const double distinct_count = builder.EstimateDistinctCount(scan, filter.column_id());
+        if (distinct_count <= kMaxRangePerRow * row_count) {
+            selectivity =
+                std::min(selectivity, builder.EstimateDistinctCount(filter.input_id(), filter.input_column_index()) /
+                                          distinct_count);
+        }
     }
-    return static_cast<double>(scan.estimated_cardinality) * std::max(selectivity, kMinSelectivity);
+    return row_count * std::max(selectivity, kMinSelectivity);
 }
 
 double EstimateJoinRowCount(LogicalOperator& join, double left_count, double right_count) {
@@ -107,7 +113,8 @@ double EstimateGroupCount(const StageBuilder& builder, LogicalOperator& plan, co
         auto* scan = dynamic_cast<LogicalRemoteScan*>(column->leaf);
         combination_counts.try_emplace(column->leaf, 1).first->second *=
             scan != nullptr ? builder.EstimateDistinctCount(*scan, scan->column_ids[column->column_index])
-                            : kUnknownCount;
+                            : builder.EstimateDistinctCount(dynamic_cast<LogicalInput&>(*column->leaf).input_id,
+                                                            column->column_index);
     };
     for (const auto& key : keys) {
         duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(*key, add_column);

@@ -17,8 +17,12 @@ namespace {
 
 using duckdb::LogicalOperator;
 
-/// The cost of shuffling a row and joining it in DuckDB, relative to one worker receiving and indexing a broadcast row.
-constexpr double kShuffleCostPerRow = 2;
+// CPU nanoseconds per row, from journal/join-distribution.md.
+constexpr double kShuffleAndJoinCost = 180;
+constexpr double kGatherCost = 100;
+constexpr double kProbeInOneTaskCost = 80;
+constexpr double kSingleKeyIndexCost = 60;
+constexpr double kCompositeKeyIndexCost = 200;
 
 struct SideEstimate {
     double row_count = 0;
@@ -35,25 +39,45 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
             .is_distributed = IsDistributed(side)};
 }
 
+double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, size_t key_count,
+                             uint32_t worker_count) {
+    const double gather_cost = side.is_distributed ? side.row_count * kGatherCost : 0;
+    if (!other_side.is_distributed) {
+        return gather_cost + (other_side.row_count * kProbeInOneTaskCost);
+    }
+    return gather_cost +
+           (side.row_count * worker_count * (key_count > 1 ? kCompositeKeyIndexCost : kSingleKeyIndexCost));
+}
+
 /// Returns nullopt if both sides should be shuffled.
 std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOperator& join) {
+    const auto& options = builder.GetOptions();
     const std::array sides = {EstimateSide(builder, *join.children[kLeftSide]),
                               EstimateSide(builder, *join.children[kRightSide])};
+    const size_t smaller_side = sides[kLeftSide].row_count < sides[kRightSide].row_count ? kLeftSide : kRightSide;
+    const auto is_small = [&](size_t side) {
+        return sides[side].fits_broadcast && sides[side].row_count <= static_cast<double>(options.max_gather_rows);
+    };
     for (const size_t side : {kRightSide, kLeftSide}) {
-        // Workers need an upload for its key filter anyway, and cache its join index between queries.
-        if (!sides[side].is_distributed && sides[side].fits_broadcast) {
+        // Workers need a small upload for its key filter anyway, and cache its join index between queries.
+        if (!sides[side].is_distributed && is_small(side)) {
             return side;
         }
     }
-    const size_t side = sides[kLeftSide].row_count < sides[kRightSide].row_count ? kLeftSide : kRightSide;
-    const auto& options = builder.GetOptions();
-    const double shuffle_cost = kShuffleCostPerRow * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
-    const bool is_cheaper = sides[side].row_count <= static_cast<double>(options.max_gather_rows) ||
-                            sides[side].row_count * options.worker_count <= shuffle_cost;
-    if ((sides[side].fits_broadcast && is_cheaper) || (GetKeyConditions(join).empty() && !IsMembershipTest(join))) {
-        return side;
+    const size_t key_count = IsMembershipTest(join) ? 1 : GetKeyConditions(join).size();
+    if (key_count == 0 || is_small(smaller_side)) {
+        return smaller_side;
     }
-    return std::nullopt;
+    std::optional<size_t> cheapest_side;
+    double lowest_cost = kShuffleAndJoinCost * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
+    for (const size_t side : {kRightSide, kLeftSide}) {
+        const double cost = EstimateBroadcastCost(sides[side], sides[1 - side], key_count, options.worker_count);
+        if (sides[side].fits_broadcast && cost < lowest_cost) {
+            cheapest_side = side;
+            lowest_cost = cost;
+        }
+    }
+    return cheapest_side;
 }
 
 KeyList GetJoinKeys(LogicalOperator& join, size_t side) {

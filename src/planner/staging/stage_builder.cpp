@@ -73,6 +73,7 @@ StageBuilder::StageBuilder(duckdb::ClientContext& context, const StagePlannerOpt
         input.description.set_input_id(upload.input_id());
         input.description.set_upload_digest(upload.digest());
         input.row_count = upload.row_count();
+        input.distinct_counts.assign(upload.distinct_counts().begin(), upload.distinct_counts().end());
     }
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (const auto* leaf = dynamic_cast<LogicalInput*>(&node)) {
@@ -104,6 +105,13 @@ double StageBuilder::EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t col
         }
     }
     return entry->second;
+}
+
+double StageBuilder::EstimateDistinctCount(uint32_t input_id, size_t column_index) const {
+    const auto& input = inputs_.at(input_id);
+    return std::max(
+        1.0, static_cast<double>(column_index < input.distinct_counts.size() ? input.distinct_counts[column_index]
+                                                                             : input.row_count));
 }
 
 void StageBuilder::SetLeafRowCounts(duckdb::LogicalOperator& plan) const {

@@ -21,6 +21,7 @@ public:
     [[nodiscard]] uint64_t GetInputRowCount(uint32_t input_id) const { return inputs_.at(input_id).row_count; }
     /// Returns infinity if the count is unknown.
     [[nodiscard]] double EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t column_id) const;
+    [[nodiscard]] double EstimateDistinctCount(uint32_t input_id, size_t column_index) const;
     duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
 
     /// Replaces the client's estimates by the row counts of the uploads and of the segments that each scan reads.
@@ -60,6 +61,7 @@ private:
     struct Input {
         proto::StageInput description;
         uint64_t row_count = 0;
+        std::vector<uint64_t> distinct_counts;
     };
 
     void RegisterUpload(const LogicalInput& leaf);

@@ -174,10 +174,12 @@ class PlanValidator {
 public:
     void ValidateOperator(LogicalOperator& node) {
         CheckPlanLimit("operators", ++operator_count_, kMaxPlanOperatorCount);
-        join_count_ += node.type >= LOGICAL_JOIN && node.type < LOGICAL_UNION ? 1 : 0;
-        CheckPlanLimit("joins", join_count_, kMaxPlanJoinCount);
+        const size_t join_count = node.type >= LOGICAL_JOIN && node.type < LOGICAL_UNION ? 1 : 0;
+        join_depth_ += join_count;
+        CheckPlanLimit("nested joins", join_depth_, kMaxPlanJoinDepth);
         RequirePlan(node.children.size() == GetExpectedChildCount(node), "an operator has a wrong number of children");
         ValidateChildren(node);
+        join_depth_ -= join_count;
         TypeResolver::ResolveOwnTypes(node);
         ValidateSourceColumns(node);
         ValidateOutput(node);
@@ -237,7 +239,7 @@ private:
     }
 
     size_t operator_count_ = 0;
-    size_t join_count_ = 0;
+    size_t join_depth_ = 0;
     std::multimap<duckdb::idx_t, TypeList> cte_types_;
     TypeList delim_types_;
 };

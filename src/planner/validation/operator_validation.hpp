@@ -6,7 +6,7 @@
 namespace splitplan {
 
 inline constexpr size_t kMaxPlanOperatorCount = 5000;
-inline constexpr size_t kMaxPlanJoinCount = 250;
+inline constexpr size_t kMaxPlanJoinDepth = 128;
 inline constexpr size_t kMaxOperatorColumnCount = 10'000;
 
 /// Validates `plan` and resolves its types. Throws INVALID_PLAN, LIMIT_EXCEEDED, or a duckdb::InternalException from

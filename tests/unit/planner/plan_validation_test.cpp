@@ -122,6 +122,12 @@ TEST_F(PlanValidationTest, MutatedPlansAreRefusedOrRunWithoutCrashing) {
     options.count_scan_rows = [](const proto::StageScan&) { return 30; };
     int accepted_count = 0;
     for (const char* sql : {
+             "SELECT list_aggregate([k, v], 'sum'), date_part(['year', 'day'], day), strftime(day, '%Y'), label "
+             "COLLATE de < 'b', map([1], [k])[1], union_value(a := k) FROM dimensions USING SAMPLE 5",
+             "SELECT approx_quantile(v, 0.5), reservoir_quantile(v, 0.5), quantile_disc(amount, [0.1, 0.2]), "
+             "string_agg(label ORDER BY id), arg_max(label, v) FROM dimensions",
+             "PIVOT (SELECT k, g, v FROM dimensions) ON k IN (0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20) "
+             "USING sum(v)",
              "SELECT b.label, avg(a.amount * b.amount), count(DISTINCT a.v) FILTER (a.g IN (1, 2)), median(a.v) FROM "
              "dimensions a FULL JOIN local_keys b USING (k) GROUP BY ROLLUP (b.label) ORDER BY 2 LIMIT 3",
              "SELECT CASE WHEN v BETWEEN 1 AND 9 THEN upper(label) END, g IN (SELECT g FROM dimensions b WHERE a.k = "
@@ -134,7 +140,7 @@ TEST_F(PlanValidationTest, MutatedPlansAreRefusedOrRunWithoutCrashing) {
              "ASOF JOIN local_keys b ON a.id > b.id",
          }) {
         const auto plan_bytes = PlanQuery(sql);
-        for (int iteration = 0; iteration < 3000; ++iteration) {
+        for (int iteration = 0; iteration < 2000; ++iteration) {
             proto::StagePlan plan;
             try {
                 plan = DividePlan(MutateBytes(plan_bytes, random));

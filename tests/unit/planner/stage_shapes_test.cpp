@@ -63,6 +63,7 @@ TEST_F(StageShapesTest, SmallWorkTakesFewStages) {
     EXPECT_EQ(DescribeStages("SELECT a.id, b.label FROM facts a LEFT JOIN local_keys b USING (k)"), "SPLITS");
     for (const char* sql :
          {"SELECT b.label, avg(a.v) FROM facts a JOIN local_keys b USING (k) GROUP BY ALL ORDER BY ALL",
+          "SELECT g FROM local_keys a WHERE NOT EXISTS (FROM facts b WHERE a.id = b.k)",
           "FROM facts WHERE k IN (SELECT k FROM local_keys) ORDER BY amount LIMIT 100",
           "SELECT g, count(*) FROM local_keys a WHERE NOT EXISTS (FROM facts b WHERE a.k = b.k) GROUP BY ALL ORDER BY "
           "ALL"}) {
@@ -77,6 +78,23 @@ TEST_F(StageShapesTest, PartitioningIsReused) {
               "SPLITS SPLITS PARTITIONS");
     EXPECT_EQ(DescribeStages("SELECT b.k, median(a.v + b.v) FROM facts a JOIN events b ON a.k = b.k GROUP BY b.k"),
               "SPLITS SPLITS PARTITIONS");
+}
+
+TEST_F(StageShapesTest, LargeUploadReachesScansAsDistinctKeys) {
+    options.max_gather_rows = 100;
+    const std::string sql = "SELECT a.id, b.id FROM dimensions a JOIN local_wide b USING (k, day)";
+    EXPECT_EQ(DescribeStages(sql), "SINGLE SPLITS SINGLE");
+    EXPECT_FALSE(DividePlan(PlanQuery(sql)).stages(1).inputs(0).has_upload_digest());
+    ExpectCorrectResult(sql);
+}
+
+TEST_F(StageShapesTest, NestedOuterJoinsDoNotGrowExponentially) {
+    std::string sql = "SELECT id FROM facts";
+    for (int depth = 0; depth < 25; ++depth) {
+        sql = std::format("SELECT b.id FROM local_keys a LEFT JOIN ({}) b USING (id)", sql);
+    }
+    EXPECT_LT(DividePlan(PlanQuery(sql)).ByteSizeLong(), 1 << 20);
+    ExpectCorrectResult(sql);
 }
 
 TEST_F(StageShapesTest, NoTaskGathersTheRowsOfALargeTable) {
