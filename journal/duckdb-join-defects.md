@@ -1,0 +1,33 @@
+# Two joins that DuckDB 1.4.3 computes wrongly
+
+## Problem
+
+The differential tests failed for two joins, and only when they were shuffled. My first guess was a fault in the
+partitioning. In both cases DuckDB's operator was wrong, and its wrong rows depended on which rows shared a task.
+
+**Right semi and anti hash joins.** For `a SEMI JOIN b ON a.k = b.k AND a.v > b.v` with a small `a`, the optimizer
+builds on `a` (`RIGHT_SEMI`). `ScanStructure::NextRightSemiOrAntiJoin` then marks the rest of the hash chain as matched
+after one match, including rows that fail the inequality.
+
+**ASOF joins.** `PhysicalAsOfJoin` records a NULL-sensitive condition under the number of inequalities seen so far
+instead of the condition's index. With `ON a.g = b.g AND a.v >= b.id`, a left row with a NULL `v` matches the last row
+of its partition. The stock shell reproduces it.
+
+## Options
+
+1. Keep DuckDB's behaviour. The result would depend on the partition count.
+2. Rewrite the joins in every stage plan. Chosen: `staging/join_workarounds.cpp` mirrors the first join back to
+   `SEMI` or `ANTI`, and gives the second a first condition that is NULL whenever another left operand is.
+
+A first ASOF rewrite appended `true = true`, on the wrong guess that the index counted equality conditions. It changed
+nothing; only the first condition is always checked.
+
+For these queries the cluster returns the rows that SQL defines, and plain DuckDB 1.4.3 may not. Remove the file once
+the tests pass without it on a newer DuckDB.
+
+## Seen, and not worked around
+
+- `EXISTS (... b.k = a.k AND b.v <> a.v)` under `OR` treats a NULL `a.v` differently with the optimizer on and off. The
+  client's optimizer makes that plan, so the cluster agrees with optimized DuckDB.
+- A lateral `generate_series` over timestamp columns with NULLs returned the rows of only the first input row. The
+  rewrite to `UNNEST` returns all of them.
