@@ -76,12 +76,13 @@ def test_profile_supplies_credentials_only_for_its_endpoint(cluster, tmp_path, m
         connect(cluster.endpoint.replace("127.0.0.1", "localhost"))
 
 
-def test_persistent_secret_supplies_credentials(cluster, tmp_path):
-    config = {"secret_directory": str(tmp_path)}
-    with cluster.connect_client(**config) as connection:
+def test_persistent_secret_supplies_credentials(cluster, tmp_path, monkeypatch):
+    # DuckDB 1.4.3 ignores secret_directory in the config of duckdb.connect.
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with cluster.connect_client() as connection:
         options = f"TYPE splitplan, ENDPOINT '{cluster.endpoint}', TOKEN '{cluster.token}'"
         connection.execute(f"CREATE PERSISTENT SECRET staging ({options})")
         assert cluster.token not in str(connection.execute("FROM duckdb_secrets()").fetchall())
-    assert count_sales(secret="staging", config=config) == 100_000
+    assert count_sales(secret="staging") == 100_000
     with pytest.raises(duckdb.Error, match=r"INVALID_ARGUMENT.*it's"):
-        connect(secret="it's", config=config)
+        connect(secret="it's")
