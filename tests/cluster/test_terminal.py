@@ -2,38 +2,16 @@
 
 import json
 import os
-import re
-import select
 import signal
-import subprocess
-import termios
-from contextlib import contextmanager
 
 import pytest
 
 from harness.cluster import BINARY_PATH, wait_until
+from harness.terminal import open_terminal, read_until
 
 
-@contextmanager
 def run_in_terminal(cluster, home_directory, *arguments):
-    terminal, child_terminal = os.openpty()
-    termios.tcsetwinsize(terminal, (40, 200))
-    environment = {**cluster.get_environment(), "HOME": str(home_directory), "TERM": "xterm"}
-    streams = dict.fromkeys(["stdin", "stdout", "stderr"], child_terminal)
-    with subprocess.Popen([BINARY_PATH, *arguments], env=environment, **streams) as process:
-        os.close(child_terminal)
-        try:
-            yield process, terminal
-        finally:
-            process.kill()
-            os.close(terminal)
-
-
-def read_until(terminal, pattern):
-    output = ""
-    while not re.search(pattern, re.sub(r"\x1b\[[\d;]*\w", "", output), re.DOTALL):
-        assert select.select([terminal], [], [], 120)[0], output
-        output += os.read(terminal, 65536).decode(errors="replace")
+    return open_terminal([BINARY_PATH, *arguments], {**cluster.get_environment(), "HOME": str(home_directory)})
 
 
 @pytest.fixture(scope="module", autouse=True)
