@@ -10,6 +10,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "planner/staging/key_semi_join.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -53,12 +54,7 @@ BroadcastJoin DeriveJoin(StageBuilder& builder, const BroadcastJoin& join, JoinT
 
 /// Drops the distributed rows whose keys match no broadcast row.
 void DropUnmatchedKeys(StageBuilder& builder, BroadcastJoin& join) {
-    auto semi_join = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::SEMI);
-    for (auto* key : GetKeyConditions(*join.node)) {
-        semi_join->conditions.push_back(MakeJoinCondition(key->comparison,
-                                                          GetOperand(*key, 1 - join.broadcast_side)->Copy(),
-                                                          GetOperand(*key, join.broadcast_side)->Copy()));
-    }
+    auto semi_join = MakeKeySemiJoin(*join.node, 1 - join.broadcast_side);
     if (!semi_join->conditions.empty()) {
         const auto columns = join.distributed_rows.columns;
         join.distributed_rows =

@@ -11,6 +11,7 @@
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/join_distribution.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "planner/staging/outer_join_limit.hpp"
 #include "planner/staging/plan_normalization.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
@@ -84,8 +85,7 @@ std::optional<uint64_t> GetInputRowLimit(LogicalOperator& node) {
 /// Returns an operator that discards those of one task's rows which cannot affect the result of `node`, or null.
 OperatorPointer MakePartialOperator(duckdb::ClientContext& context, LogicalOperator& node) {
     if (const auto row_limit = GetInputRowLimit(node)) {
-        return duckdb::make_uniq<duckdb::LogicalLimit>(
-            duckdb::BoundLimitNode(LimitNodeType::CONSTANT_VALUE, *row_limit, -1, nullptr), duckdb::BoundLimitNode());
+        return MakeLimit(*row_limit);
     }
     if ((node.type != LOGICAL_TOP_N && node.type != LOGICAL_DISTINCT) || HasVolatileExpression(node)) {
         return nullptr;
@@ -100,6 +100,9 @@ OperatorPointer MakePartialOperator(duckdb::ClientContext& context, LogicalOpera
 /// Distributes a unary operator that needs all rows with equal partition keys, or all rows if it has no such keys.
 Fragment RunAfterExchange(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
     const double row_count = EstimateRowCount(builder, *node);
+    if (const auto row_limit = GetInputRowLimit(*node)) {
+        LimitOuterJoinInput(builder, node->children[0], *row_limit);
+    }
     auto input = DistributeChild(builder, *node, 0, required);
     node->children.clear();
     const auto keys = GetPartitionKeys(*node);

@@ -1,5 +1,7 @@
 #include "planner/staging/plan_normalization.hpp"
 
+#include <duckdb/planner/expression/bound_between_expression.hpp>
+#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cross_product.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
@@ -63,6 +65,21 @@ bool IsCheapToRecompute(LogicalOperator& definition) {
                expression_count > kMaxExpressionCount;
     });
     return !is_expensive && IsDeterministic(definition);
+}
+
+/// DuckDB's optimizer merges two comparisons into a BETWEEN, which its executor cannot select with on a nested type.
+void SplitNestedBetweens(LogicalOperator& node) {
+    for (auto& expression : node.expressions) {
+        auto* between = dynamic_cast<duckdb::BoundBetweenExpression*>(expression.get());
+        if (between != nullptr && between->input->return_type.IsNested()) {
+            auto lower =
+                MakeComparison(between->LowerComparisonType(), between->input->Copy(), std::move(between->lower));
+            auto upper =
+                MakeComparison(between->UpperComparisonType(), between->input->Copy(), std::move(between->upper));
+            expression = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(duckdb::ExpressionType::CONJUNCTION_AND,
+                                                                               std::move(lower), std::move(upper));
+        }
+    }
 }
 
 /// `rewrite` must preserve the order of an operator's output columns, but can change their bindings.
@@ -152,6 +169,7 @@ private:
 }  // namespace
 
 void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
+    VisitOperators(*plan, SplitNestedBetweens);
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
     RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
 }

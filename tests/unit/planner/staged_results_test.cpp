@@ -58,12 +58,17 @@ TEST_F(StagedResultsTest, Joins) {
 }
 
 TEST_F(StagedResultsTest, AsofJoinNeverMatchesNull) {
-    const std::string reference_sql =
-        "SELECT id, (SELECT max(id) FROM facts b WHERE a.g = b.g AND a.v >= b.id) FROM local_wide a";
-    const std::string sql = "SELECT a.id, b.id FROM local_wide a ASOF LEFT JOIN facts b ON a.g = b.g AND a.v >= b.id";
-    ExpectCorrectResult(sql, reference_sql);
+    const auto expect_nearest_values = [&] {
+        for (const std::string comparison : {">=", ">", "<=", "<"}) {
+            const auto condition = std::format("a.k = b.k AND a.v {} b.v", comparison);
+            ExpectCorrectResult("SELECT a.id, b.v FROM local_wide a ASOF LEFT JOIN facts b ON " + condition,
+                                std::format("SELECT id, (SELECT {}(b.v) FROM facts b WHERE {}) FROM local_wide a",
+                                            comparison[0] == '>' ? "max" : "min", condition));
+        }
+    };
+    expect_nearest_values();
     ForceShuffles();
-    ExpectCorrectResult(sql, reference_sql);
+    expect_nearest_values();
 }
 
 TEST_F(StagedResultsTest, AsofAndCrossJoins) {
@@ -149,6 +154,9 @@ TEST_F(StagedResultsTest, OrderingAndWindows) {
         "SELECT count(*) FROM facts USING SAMPLE 100% (bernoulli)",
         "SELECT list(id) FROM (FROM facts ORDER BY v, id)",
         "SELECT DISTINCT g, label FROM facts",
+        "SELECT a.id, b.id FROM local_keys a LEFT JOIN facts b USING (k) LIMIT 500",
+        "SELECT count(*), count(b) FROM (SELECT b.id AS b FROM local_wide a LEFT JOIN facts b USING (id) LIMIT 9 "
+        "OFFSET 3)",
         "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM facts GROUP BY k) GROUP BY ROLLUP (k)",
         "SELECT count(*) FROM (SELECT DISTINCT label COLLATE nocase FROM facts)",
         "SELECT count(*) FROM facts GROUP BY label COLLATE nocase",
@@ -185,6 +193,8 @@ TEST_F(StagedResultsTest, CommonTableExpressions) {
 }
 
 TEST_F(StagedResultsTest, NestedTypesAndPivots) {
+    ExpectCorrectResult("SELECT id FROM facts WHERE [g, k] BETWEEN [1] AND [2, 2]",
+                        "SELECT id FROM facts WHERE ([g, k] >= [1])::INTEGER + ([g, k] <= [2, 2])::INTEGER = 2");
     ExpectCorrectResults({
         "SELECT id, unnest([k, v]), list_transform([1, 2], x -> x + v), {'a': label}.a FROM facts",
         "SELECT {'g': g, 'l': [label]} AS s, count(*) FROM facts GROUP BY s",
