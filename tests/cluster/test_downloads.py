@@ -86,10 +86,7 @@ def test_abandoned_result_ends_the_remote_query(counted_client, proxy, client):
         "FROM wh.documents LIMIT 10 OFFSET 20000",
         "FROM wh.documents JOIN labels USING (key) LIMIT 10",
         "FROM wh.documents LEFT JOIN labels USING (key) LIMIT 10",
-        pytest.param(
-            "FROM labels LEFT JOIN wh.documents USING (key) LIMIT 10",
-            marks=pytest.mark.xfail(reason="a join that preserves the local side scans every row", strict=True),
-        ),
+        "FROM labels LEFT JOIN wh.documents USING (key) LIMIT 10",
         "FROM wh.documents WHERE key NOT IN (SELECT key FROM labels) LIMIT 10",
         "SELECT digest FROM wh.documents UNION ALL SELECT key FROM wh.documents LIMIT 10",
         "SELECT digest, get_length(digest) FROM wh.documents LIMIT 10",
