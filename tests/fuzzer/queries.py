@@ -202,7 +202,9 @@ class QueryGenerator:
         right = self.make_select(items, f"FROM ({right.sql})", right.row_count)
         key, time = right.columns
         condition = f"{left_keys[0]} = {key} AND {left_keys[1]} {self.random.choice(['>=', '<', '>'])} {time}"
-        sql = f"FROM ({left.sql}) ASOF {self.random.choice(['', 'LEFT'])} JOIN ({right.sql}) ON {condition}"
+        # DuckDB 1.4.3 matches a NULL left operand; StagedResultsTest.AsofJoinNeverMatchesNull covers that case.
+        left_sql = f"FROM ({left.sql}) WHERE ({left_keys[1]}) IS NOT NULL"
+        sql = f"FROM ({left_sql}) ASOF {self.random.choice(['', 'LEFT'])} JOIN ({right.sql}) ON {condition}"
         return Relation(sql, left.columns | right.columns, left.row_count)
 
     def generate_recursive_cte(self, start, edges):
