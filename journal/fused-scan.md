@@ -72,6 +72,9 @@ for every row, most of it in the gather instruction.
   116 ms. The price is an encoding pass on arrival and one more indirection, about 15% on warm short queries. A new upload
   of that size still costs each worker about 300 ms, a third of it in the kernel, and is the largest remaining cost of the
   freight mix.
+- *A general hash map of strings is good enough for the index.* It allocates per key and rereads every key when it grows.
+  With one heap and a table of hashes, the first run of a join with 4 million string keys fell from 7,000 to 1,474 ms (one
+  run each, side by side). Probing is unchanged.
 - *A left join must look up every row.* Splitting a sorted row group into matched and unmatched runs takes q10 from 74 to 50 ms.
 
 ## What differential testing found

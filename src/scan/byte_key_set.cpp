@@ -9,30 +9,34 @@ constexpr size_t kBitmapBitsPerKey = 32;
 constexpr size_t kMinBitmapBits = 1 << 14;
 constexpr size_t kPrefetchKeyCount = 16;
 
-}  // namespace
-
-void ByteKeySet::InsertKey(std::string_view key) { numbers_.try_emplace(key, numbers_.size()); }
-
-void ByteKeySet::FinishKeys() {
-    const size_t bit_count =
-        std::clamp<size_t>(std::bit_ceil(numbers_.size() * kBitmapBitsPerKey), kMinBitmapBits, kMaxFingerprint + 1);
-    fingerprint_bitmap_.resize(bit_count / 32);
-    memory_bytes_ =
-        std::span(fingerprint_bitmap_).size_bytes() + (numbers_.capacity() * (sizeof(*numbers_.begin()) + 1));
-    for (const auto& [key, number] : numbers_) {
-        SetBit(fingerprint_bitmap_, ComputeFingerprint(key) % bit_count);
-        memory_bytes_ += key.size();
+/// Calls `visit(index, hash)` for each key, after prefetching its slot.
+template <typename Function>
+void VisitHashes(const StringTable& table, std::span<const std::string_view> keys, const Function& visit) {
+    VectorArray<uint32_t> hashes;
+    std::ranges::transform(keys, hashes.begin(), StringTable::HashBytes);
+    for (size_t index = 0; index < keys.size(); ++index) {
+        table.PrefetchSlot(hashes[std::min(index + kPrefetchKeyCount, keys.size() - 1)]);
+        visit(index, hashes[index]);
     }
 }
 
+}  // namespace
+
+ByteKeySet::ByteKeySet(size_t max_key_count)
+    : fingerprint_bitmap_(
+          std::clamp<size_t>(std::bit_ceil(max_key_count * kBitmapBitsPerKey), kMinBitmapBits, kMaxFingerprint + 1) /
+          32) {}
+
+void ByteKeySet::InsertKeys(std::span<const std::string_view> keys) {
+    VisitHashes(keys_, keys, [&](size_t index, uint32_t hash) {
+        keys_.InsertEntry(keys[index], hash);
+        SetBit(fingerprint_bitmap_, hash & ((fingerprint_bitmap_.size() * 32) - 1));
+    });
+}
+
 void ByteKeySet::LookUpKeys(std::span<const std::string_view> keys, const uint32_t* indexes, uint32_t* numbers) const {
-    for (size_t index = 0; index < keys.size(); ++index) {
-        if (index + kPrefetchKeyCount < keys.size()) {
-            numbers_.prefetch(keys[index + kPrefetchKeyCount]);
-        }
-        const auto entry = numbers_.find(keys[index]);
-        numbers[indexes[index]] = entry == numbers_.end() ? kNoMatch : entry->second;
-    }
+    VisitHashes(keys_, keys,
+                [&](size_t index, uint32_t hash) { numbers[indexes[index]] = keys_.FindEntry(keys[index], hash); });
 }
 
 size_t ByteKeySet::SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const {

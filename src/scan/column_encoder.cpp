@@ -10,6 +10,10 @@
 namespace splitplan {
 namespace {
 
+/// A dictionary of this size stops using its hash index if it has had more than kMaxMissesPerHit misses per hit.
+constexpr size_t kLargeEntryCount = 1 << 16;
+constexpr size_t kMaxMissesPerHit = 8;
+
 ColumnEncoding ChooseEncoding(const duckdb::LogicalType& type) {
     if (type.IsNested()) {
         return ColumnEncoding::kBatches;
@@ -74,9 +78,23 @@ void ColumnEncoder::AppendDictionaryCodes(duckdb::Vector& vector, size_t row_cou
     for (size_t index = 0; index < row_count; ++index) {
         const bool is_valid = validity.RowIsValid(index);
         codes.null_flags[index] = static_cast<uint8_t>(!is_valid);
-        codes.values[index] = is_valid ? dictionary_.AssignCode(values[index]) : 0;
+        codes.values[index] = is_valid ? AssignCode(values[index]) : 0;
     }
     integers_.TryAppendIntegers(codes, row_count);
+}
+
+uint32_t ColumnEncoder::AssignCode(std::string_view bytes) {
+    const uint32_t entry_count = dictionary_.GetEntryCount();
+    if (entry_count > 0 && dictionary_.GetEntry(last_code_) == bytes) {
+        return last_code_;
+    }
+    if (entry_count >= std::max(kLargeEntryCount, dictionary_hit_count_ * kMaxMissesPerHit)) {
+        last_code_ = dictionary_.AppendEntry(bytes);
+    } else {
+        last_code_ = dictionary_.InsertEntry(bytes, StringTable::HashBytes(bytes));
+        dictionary_hit_count_ += last_code_ < entry_count ? 1 : 0;
+    }
+    return last_code_;
 }
 
 void ColumnEncoder::AppendBatch(duckdb::Vector& vector, size_t row_count) {

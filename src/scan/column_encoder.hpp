@@ -4,8 +4,8 @@
 #include <duckdb/common/types/vector.hpp>
 
 #include "scan/column_image.hpp"
-#include "scan/dictionary_builder.hpp"
 #include "scan/integer_buffer.hpp"
+#include "scan/string_table.hpp"
 
 namespace splitplan {
 
@@ -21,6 +21,8 @@ public:
 private:
     void SwitchToDictionary();
     void AppendDictionaryCodes(duckdb::Vector& vector, size_t row_count);
+    /// Returns the code of an entry that equals `bytes`. Codes are assigned in order of first occurrence.
+    uint32_t AssignCode(std::string_view bytes);
     void AppendBatch(duckdb::Vector& vector, size_t row_count);
     [[nodiscard]] ImageHeader PlanImage() const;
     void WriteCodes(const ImageHeader& header, ColumnImage& image) const;
@@ -29,7 +31,9 @@ private:
     ColumnEncoding encoding_;
     uint32_t row_count_ = 0;
     IntegerBuffer integers_;  ///< The values or the dictionary codes.
-    DictionaryBuilder dictionary_;
+    StringTable dictionary_;
+    size_t dictionary_hit_count_ = 0;
+    uint32_t last_code_ = 0;
 };
 
 }  // namespace splitplan

@@ -74,7 +74,7 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image) {
         file.open(directory_ / file_name, std::ios::binary);
     }
     const ChecksumBytes checksum = ComputeImageChecksum(key, image);
-    if (!file.write(image.data(), std::ssize(image)).write(checksum.data(), checksum.size()).flush()) {
+    if (!(file << image).write(checksum.data(), checksum.size()).flush()) {
         spdlog::warn("Cannot write cache file {} in directory={}", file_name, directory_.string());
         std::error_code ignored_error;
         std::filesystem::remove(directory_ / file_name, ignored_error);

@@ -61,11 +61,17 @@ void IntegerKeySet::BuildHashTable(const KeySource& source) {
         std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) /
         32);
     sparse_ranks_.reserve(sorted_keys_.size());
-    for (const int64_t key : sorted_keys_) {
-        sparse_ranks_.emplace(key, sparse_ranks_.size());
-        VectorArray<uint32_t> bits;
-        HashKeys({&key, 1}, std::countr_zero(bloom_filter_.size() * 32), bits.data());
-        SetBit(bloom_filter_, bits[0]);
+    VectorArray<uint32_t> bits;
+    for (size_t first_rank = 0; first_rank < key_count_; first_rank += kVectorSize) {
+        const auto keys = std::span(sorted_keys_).subspan(first_rank, std::min(kVectorSize, key_count_ - first_rank));
+        HashKeys(keys, std::countr_zero(bloom_filter_.size() * 32), bits.data());
+        for (size_t index = 0; index < keys.size(); ++index) {
+            sparse_ranks_.prefetch(keys[index]);
+            SetBit(bloom_filter_, bits[index]);
+        }
+        for (const int64_t key : keys) {
+            sparse_ranks_.emplace(key, sparse_ranks_.size());
+        }
     }
 }
 

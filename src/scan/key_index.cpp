@@ -88,14 +88,15 @@ KeyIndex::KeyIndex(ColumnList key_columns) : columns_(std::move(key_columns)) {
             });
         });
     } else {
+        byte_keys_ = std::make_unique<ByteKeySet>(GetRowCount());
         VisitVectors([&](duckdb::DataChunk& chunk) {
             const KeyBytes bytes(chunk);
             keyed_row_count_ += bytes.keys.size();
-            std::ranges::for_each(bytes.keys, std::bind_front(&ByteKeySet::InsertKey, &byte_keys_));
+            byte_keys_->InsertKeys(bytes.keys);
         });
-        byte_keys_.FinishKeys();
     }
-    if (IsUnique()) {
+    // Without NULLs, the number of a unique byte key already is its row.
+    if (IsUnique() && (HasIntegerKeys() || HasNullKeys())) {
         std::vector<uint32_t> rows(keyed_row_count_ + 1, kNoMatch);
         VisitKeyIds([&](uint32_t number, uint32_t row) { rows[number + 1] = row; });
         unique_rows_ = std::move(rows);
@@ -188,7 +189,7 @@ void KeyIndex::LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint
 void KeyIndex::LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const {
     const KeyBytes bytes(keys);
     std::fill_n(key_ids, keys.size(), kNoMatch);
-    byte_keys_.LookUpKeys(bytes.keys, bytes.indexes.data(), key_ids);
+    byte_keys_->LookUpKeys(bytes.keys, bytes.indexes.data(), key_ids);
     ConvertToKeyIds({key_ids, keys.size()});
 }
 
@@ -197,20 +198,20 @@ void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, 
     VectorArray<uint32_t> indexes;
     UnpackCodes(column.GetFingerprints(), entries, fingerprints.data());
     std::vector<std::string_view> keys(
-        byte_keys_.SelectFingerprints({fingerprints.data(), entries.count}, indexes.data()));
+        byte_keys_->SelectFingerprints({fingerprints.data(), entries.count}, indexes.data()));
     for (size_t index = 0; index < keys.size(); ++index) {
         keys[index] = column.GetHeapEntry(entries.rows[indexes[index]]);
-        hwy::Prefetch(keys[index].data());
+        hwy::Prefetch(std::to_address(keys[index].begin()));
     }
     std::fill_n(key_ids, entries.count, kNoMatch);
-    byte_keys_.LookUpKeys(keys, indexes.data(), key_ids);
+    byte_keys_->LookUpKeys(keys, indexes.data(), key_ids);
     for (const uint32_t index : std::span(indexes).first(keys.size())) {
         key_ids[index] = GetKeyId(key_ids[index]);
     }
 }
 
 uint64_t KeyIndex::GetMemoryBytes() const {
-    return (integer_keys_ ? integer_keys_->GetMemoryBytes() : byte_keys_.GetMemoryBytes()) +
+    return (integer_keys_ ? integer_keys_->GetMemoryBytes() : byte_keys_->GetMemoryBytes()) +
            std::span(unique_rows_).size_bytes();
 }
 

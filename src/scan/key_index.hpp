@@ -56,7 +56,7 @@ public:
 
 private:
     [[nodiscard]] uint32_t GetKeyCount() const {
-        return integer_keys_ ? integer_keys_->GetKeyCount() : byte_keys_.GetKeyCount();
+        return integer_keys_ ? integer_keys_->GetKeyCount() : byte_keys_->GetKeyCount();
     }
     /// Returns the bounds of the results of PackKeys, or nullopt if the keys do not fit in one integer.
     [[nodiscard]] std::optional<ValueRange> FindPackedBounds() const;
@@ -73,7 +73,7 @@ private:
     ColumnList columns_;
     uint32_t keyed_row_count_ = 0;
     std::unique_ptr<IntegerKeySet> integer_keys_;
-    ByteKeySet byte_keys_;
+    std::unique_ptr<ByteKeySet> byte_keys_;
     std::vector<uint32_t> unique_rows_;  ///< By key number plus 1, so that element 0 maps kNoMatch to itself.
 };
 

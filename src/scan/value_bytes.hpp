@@ -3,7 +3,7 @@
 
 #include <duckdb/common/types/vector.hpp>
 
-#include "base/digest.hpp"
+#include "scan/string_table.hpp"
 
 namespace splitplan {
 
@@ -32,6 +32,6 @@ private:
 inline constexpr uint32_t kMaxFingerprint = (1 << 24) - 1;
 
 /// Returns a hash that column images store for each dictionary entry.
-inline uint32_t ComputeFingerprint(std::string_view bytes) { return ComputeChecksum(bytes) & kMaxFingerprint; }
+inline uint32_t ComputeFingerprint(std::string_view bytes) { return StringTable::HashBytes(bytes) & kMaxFingerprint; }
 
 }  // namespace splitplan

@@ -90,6 +90,7 @@ std::optional<Operation> MatchComparison(const duckdb::BoundComparisonExpression
 
 }  // namespace
 
+// NOLINTBEGIN(bugprone-return-const-ref-from-parameter): the argument is a node of a plan.
 const duckdb::Expression& SkipWideningCasts(const duckdb::Expression& expression) {
     if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) {
         return expression;
@@ -103,6 +104,7 @@ const duckdb::Expression& SkipWideningCasts(const duckdb::Expression& expression
         (target.IsSigned() || source.IsUnsigned());
     return is_widening ? SkipWideningCasts(operand) : expression;
 }
+// NOLINTEND(bugprone-return-const-ref-from-parameter)
 
 std::optional<int64_t> MatchConstantWord(const duckdb::Expression& expression) {
     if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {

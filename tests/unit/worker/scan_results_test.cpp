@@ -125,8 +125,7 @@ TEST_P(ScanResultsTest, ReducesRowsBeforeAggregatesAndTopN) {
          {"SELECT count(*) FROM facts", "SELECT DISTINCT label, g FROM facts",
           "SELECT label, sum(amount), sum(ratio), min(day), max(v) FILTER (flag), count(nested) FROM facts GROUP BY 1",
           "SELECT date_trunc('month', moment), count(*) FROM facts GROUP BY 1",
-          "SELECT coalesce(b.label, '?'), f.g, count(*) FROM facts f LEFT JOIN uniques b USING (k) GROUP BY CUBE (1, "
-          "2)",
+          "SELECT ifnull(b.label, ''), f.g, count(*) FROM facts f LEFT JOIN uniques b USING (k) GROUP BY CUBE (1, 2)",
           "FROM facts ORDER BY amount DESC, id LIMIT 5 OFFSET 2", "FROM facts ORDER BY ratio, id LIMIT 5"}) {
         EXPECT_THAT(ExpectCorrectResult(sql).scan_output_row_count, testing::AllOf(testing::Gt(0), testing::Lt(600)))
             << sql;

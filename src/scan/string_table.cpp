@@ -1,0 +1,48 @@
+#include "scan/string_table.hpp"
+
+#include <utility>
+
+namespace splitplan {
+
+uint32_t StringTable::AppendEntry(std::string_view bytes) {
+    heap_.append(bytes);
+    offsets_.push_back(heap_.size());
+    return GetEntryCount() - 1;
+}
+
+uint32_t StringTable::InsertEntry(std::string_view bytes, uint32_t hash) {
+    if (GetEntryCount() >= slots_.size() / 8 * 5) {
+        GrowIndex();
+    }
+    Slot& slot = slots_[FindSlot(bytes, hash)];
+    if (slot.number == kNoMatch) {
+        slot = {.hash = hash, .number = AppendEntry(bytes)};
+    }
+    return slot.number;
+}
+
+size_t StringTable::FindSlot(std::string_view bytes, uint32_t hash) const {
+    const size_t mask = slots_.size() - 1;
+    size_t index = hash & mask;
+    while (slots_[index].number != kNoMatch &&
+           (slots_[index].hash != hash || GetEntry(slots_[index].number) != bytes)) {
+        index = (index + 1) & mask;
+    }
+    return index;
+}
+
+void StringTable::GrowIndex() {
+    const auto old_slots = std::exchange(slots_, std::vector<Slot>(slots_.size() * 2));
+    const size_t mask = slots_.size() - 1;
+    for (const Slot& slot : old_slots) {
+        if (slot.number != kNoMatch) {
+            size_t index = slot.hash & mask;
+            while (slots_[index].number != kNoMatch) {
+                index = (index + 1) & mask;
+            }
+            slots_[index] = slot;
+        }
+    }
+}
+
+}  // namespace splitplan
