@@ -1,5 +1,6 @@
 #include "worker/output_writer.hpp"
 
+#include "base/error.hpp"
 #include "bridge/unit_checksum.hpp"
 
 namespace splitplan {
@@ -104,6 +105,11 @@ void OutputWriter::FlushPartition(uint32_t partition_index) {
     unit.set_row_count(unit.row_count() + encoder.GetRowCount());
     std::string batch = encoder.FinishBatch();
     AddBatchToChecksum(unit, batch);
+    if (request_.is_client_output() && request_.has_max_download_bytes() &&
+        unit.byte_count() > request_.max_download_bytes()) {
+        throw Error(ErrorCode::kDownloadLimitExceeded, "the output of task_index={} exceeds max_download_bytes={}",
+                    unit.unit_id().task_index(), request_.max_download_bytes());
+    }
     output_->batch_indexes[partition_index].push_back(output_->batches.GetBatchCount());
     output_->batches.AppendBatch(std::move(batch));
 }

@@ -52,6 +52,8 @@ public:
         } catch (const Error& error) {
             if (error.GetCode() == ErrorCode::kObjectNotFound) {
                 scans.CheckSnapshotsRetained();
+            } else if (error.GetCode() == ErrorCode::kDownloadLimitExceeded) {
+                result_->ThrowDownloadLimitExceeded();  // A worker's message does not name the local consumer.
             }
             throw;
         }
@@ -107,12 +109,14 @@ private:
         }
     }
 
-    void OpenResult(const PlannedQuery& planned) {
+    [[nodiscard]] uint64_t GetMaxDownloadBytes() const {
         const uint64_t max_bytes = environment_.limits.max_download_bytes;
+        return start_.max_download_bytes() == 0 ? max_bytes : std::min(max_bytes, start_.max_download_bytes());
+    }
+
+    void OpenResult(const PlannedQuery& planned) {
         ResultStreamOptions options{.types = planned.result_types,
-                                    .max_download_bytes = start_.max_download_bytes() == 0
-                                                              ? max_bytes
-                                                              : std::min(max_bytes, start_.max_download_bytes()),
+                                    .max_download_bytes = GetMaxDownloadBytes(),
                                     .local_consumer = start_.local_consumer(),
                                     .resume_position = start_.resume_position(),
                                     .is_restartable = IsResultRestartable(planned.plan)};
@@ -130,6 +134,7 @@ private:
         // The suffix separates the units of this call from those of any other call with the same query_id.
         query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
         query.request_prototype.set_user(principal_.user);
+        query.request_prototype.set_max_download_bytes(GetMaxDownloadBytes());
         *query.request_prototype.mutable_snapshot() = pin.snapshot();
         *query.request_prototype.mutable_settings() = start_.settings();
         for (const proto::Upload& upload : start_.uploads()) {

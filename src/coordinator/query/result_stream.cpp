@@ -41,15 +41,18 @@ ResultStream::ResultStream(ResultStreamOptions options, BatchStorage& storage,
       withheld_batches_(std::make_unique<BatchBuffer>(storage)) {}
 
 void ResultStream::CheckResultSize(uint64_t byte_count) const {
-    if (appended_bytes_ + byte_count <= options_.max_download_bytes) {
-        return;
+    if (appended_bytes_ + byte_count > options_.max_download_bytes) {
+        ThrowDownloadLimitExceeded();
     }
+}
+
+void ResultStream::ThrowDownloadLimitExceeded() const {
     const std::string subject = options_.local_consumer.empty()
                                     ? "the result"
                                     : std::format("the input of {:.200}, which runs locally,", options_.local_consumer);
     throw Error(ErrorCode::kDownloadLimitExceeded,
-                "{} takes at least {} bytes, above max_download_bytes={}; filter or aggregate it, or raise the limit",
-                subject, appended_bytes_ + byte_count, options_.max_download_bytes);
+                "{} exceeds max_download_bytes={}; filter or aggregate it, or raise the limit", subject,
+                options_.max_download_bytes);
 }
 
 void ResultStream::AppendResult(const BatchBuffer& batches) {

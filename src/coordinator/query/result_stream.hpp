@@ -28,6 +28,7 @@ public:
 
     /// Throws DOWNLOAD_LIMIT_EXCEEDED if `byte_count` further bytes would exceed the limit.
     void CheckResultSize(uint64_t byte_count) const;
+    [[noreturn]] void ThrowDownloadLimitExceeded() const;
     /// Throws UNIT_LOST if the result does not begin with the chunks that the client holds.
     void AppendResult(const BatchBuffer& batches);
     void RestartResult();
