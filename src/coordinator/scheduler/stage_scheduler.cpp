@@ -17,6 +17,8 @@ namespace {
 constexpr std::chrono::milliseconds kCheckInterval{25};
 constexpr std::chrono::seconds kWorkerRegistrationTimeout{10};
 constexpr size_t kRunningTasksPerThread = 4;
+/// Each running stage occupies a gRPC thread on its workers, and a UNION ALL can have over 1,000 independent stages.
+constexpr size_t kMaxRunningStageCount = 32;
 constexpr size_t kRowLimitGrowthFactor = 3;
 
 void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum) {
@@ -95,8 +97,13 @@ QueryProgress StageScheduler::GetProgress() const {
 }
 
 void StageScheduler::StartRunnableTasks(bool should_hedge) {
+    const auto is_running = [](const StageState& stage) { return !stage.running_task_indexes.empty(); };
+    size_t running_stage_count = std::ranges::count_if(graph_.GetStages(), is_running);
     for (StageState* stage : graph_.FindRunnableStages()) {
         if (!should_hedge && !stage->tasks.empty() && stage->pending_task_indexes.empty()) {
+            continue;
+        }
+        if (!is_running(*stage) && ++running_stage_count > kMaxRunningStageCount) {
             continue;
         }
         const auto now = SchedulerClock::now();

@@ -253,14 +253,18 @@ proto::Stage& StageBuilder::CutBranch(const Fragment& fragment, Branch& branch, 
 }
 
 Fragment StageBuilder::MergeBranches(Fragment fragment) {
-    auto& merged = fragment.branches[0];
-    const auto column_count = merged.plan->GetColumnBindings().size();
-    for (size_t index = 1; index < fragment.branches.size(); ++index) {
-        const auto table_index = AllocateTableIndex();
-        merged.plan = duckdb::make_uniq<duckdb::LogicalSetOperation>(table_index, column_count, std::move(merged.plan),
-                                                                     std::move(fragment.branches[index].plan),
-                                                                     duckdb::LogicalOperatorType::LOGICAL_UNION, true);
-        merged.bindings = duckdb::LogicalOperator::GenerateColumnBindings(table_index, fragment.columns.size());
+    auto& branches = fragment.branches;
+    const auto column_count = branches[0].plan->GetColumnBindings().size();
+    // A balanced tree stays within DuckDB's limit on the depth of a plan.
+    for (size_t stride = 1; stride < branches.size(); stride *= 2) {
+        for (size_t index = 0; index + stride < branches.size(); index += 2 * stride) {
+            auto& merged = branches[index];
+            const auto table_index = AllocateTableIndex();
+            merged.plan = duckdb::make_uniq<duckdb::LogicalSetOperation>(
+                table_index, column_count, std::move(merged.plan), std::move(branches[index + stride].plan),
+                duckdb::LogicalOperatorType::LOGICAL_UNION, true);
+            merged.bindings = duckdb::LogicalOperator::GenerateColumnBindings(table_index, fragment.columns.size());
+        }
     }
     fragment.branches.resize(1);
     return fragment;
