@@ -87,10 +87,15 @@ def split_grpc_messages(connection_bytes: bytes) -> Iterator[bytes]:
         payload = frames.read(int.from_bytes(header[:3]))
         if header[3] == HTTP2_DATA_FRAME:
             payloads[header[5:]] += payload
-    for messages in map(ByteReader, payloads.values()):
-        while header := messages.read(5):
-            assert header[0] == 0, "the gRPC message is compressed"
-            yield messages.read(int.from_bytes(header[1:]))
+    for payload in payloads.values():
+        yield from split_call_payload(payload)
+
+
+def split_call_payload(payload: bytes) -> Iterator[bytes]:
+    messages = ByteReader(payload)
+    while header := messages.read(5):
+        assert header[0] == 0, "the gRPC message is compressed"
+        yield messages.read(int.from_bytes(header[1:]))
 
 
 def parse_fields(message: bytes) -> dict[int, list[bytes]]:

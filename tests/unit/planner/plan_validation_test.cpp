@@ -9,6 +9,7 @@
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/validation/allow_list.hpp"
+#include "unit/byte_mutation.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/planner/staging_fixture.hpp"
 
@@ -95,25 +96,6 @@ TEST_F(PlanValidationTest, AppliesOnlyResultAffectingSettings) {
     EXPECT_EQ(worker.Query("FROM read_text('missing.txt')")->GetErrorType(), duckdb::ExceptionType::PERMISSION);
     settings["home_directory"] = "elsewhere";
     EXPECT_THAT([&] { ApplyPlanSettings(*worker.context, settings); }, ThrowsErrorCode(ErrorCode::kInvalidPlan));
-}
-
-std::string MutateBytes(std::string bytes, std::mt19937& random) {
-    const size_t offset = random() % bytes.size();
-    switch (random() % 6) {
-        case 0:
-            return bytes.erase(offset, 1 + (random() % 16));
-        case 1:
-            return bytes.insert(offset, bytes.substr(random() % bytes.size(), 8));
-        case 2:
-            bytes[offset] = static_cast<char>(random());
-            return bytes;
-        case 3:
-            bytes[offset] = static_cast<char>(bytes[offset] ^ (1 << (random() % 3)));
-            return bytes;
-        default:
-            bytes[offset] = static_cast<char>(random() % 56);  // Most type and operator codes are in this range.
-            return bytes;
-    }
 }
 
 /// --gtest_random_seed selects other mutations.

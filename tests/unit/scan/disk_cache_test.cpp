@@ -1,0 +1,32 @@
+#include "scan/disk_cache.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/digest.hpp"
+#include "base/file.hpp"
+#include "unit/byte_mutation.hpp"
+
+namespace splitplan {
+namespace {
+
+TEST(DiskCacheTest, MutatedFileIsAMiss) {
+    const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
+    const std::string image = EncodeHex(ComputeDigest("image"));
+    DiskCache(directory, 1 << 20).WriteImage("key", image);
+    const std::filesystem::path path = *std::filesystem::directory_iterator(directory);
+    const std::string original = ReadFile(path);
+    std::mt19937 random(GTEST_FLAG_GET(random_seed));
+    for (int iteration = 0; iteration < 1000; ++iteration) {
+        std::string content = iteration == 0 ? original : MutateBytes(original, random);
+        content.resize(iteration % 10 == 1 ? random() % content.size() : content.size());
+        std::ofstream(path, std::ios::binary) << content;
+        EXPECT_EQ(DiskCache(directory, 1 << 20).ReadImage("key"),
+                  content == original ? std::optional(image) : std::nullopt);
+    }
+    std::filesystem::remove_all(directory);
+}
+
+}  // namespace
+}  // namespace splitplan
