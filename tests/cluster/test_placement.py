@@ -100,6 +100,13 @@ def test_private_values_do_not_affect_the_bytes_on_the_socket(cluster, plan_path
     assert count_uploaded_bytes("name || note") > note_entropy_bytes
 
 
+def test_cached_ids_are_not_compared_with_those_of_another_input(hybrid, reference, plan_path):
+    summary = f"SELECT label, count(*) FROM wh.events JOIN '{plan_path}' USING (site_id) GROUP BY 1"
+    joined = f"FROM ({summary}) LEFT JOIN (VALUES ('other', 1), ('secret-label-4', 2)) v(label, weight) USING (label)"
+    for sql in (summary, summary, joined):
+        assert_results_equal(fetch_result(hybrid, sql), fetch_result(reference, sql), is_ordered=False)
+
+
 def test_local_statistics_are_not_copied_into_the_remote_plan(hybrid):
     hybrid.execute("CREATE TABLE pay AS SELECT i::INTEGER AS site_id, 987650 + i % 5 AS salary FROM range(50) r(i)")
     sql = "SELECT salary, count(*) FROM wh.events JOIN pay USING (site_id) GROUP BY 1 ORDER BY 1"

@@ -30,8 +30,33 @@ SELECT coalesce(p.label, 'secret-label-3x') AS label, count(*) FROM wh.events LE
 GROUP BY ALL ORDER BY ALL;
 -- default_equal_to_a_label private
 SELECT coalesce(p.label, 'secret-label-3'), count(*) FROM wh.events FULL JOIN plan p USING (site_id) GROUP BY ALL;
--- two_defaults
+-- two_defaults private
 SELECT coalesce(p.label, 'a'), coalesce(p.label, 'b'), count(*) FROM wh.events LEFT JOIN plan p USING (site_id) GROUP BY ALL;
+-- case_with_ranked_constants ordered private
+SELECT CASE WHEN grouping(p.label) = 1 THEN 'all' WHEN count(*) % 2 = 0 THEN p.label WHEN count(*) % 3 = 0 THEN 'z' END, count(*)
+FROM wh.events JOIN plan p USING (site_id) GROUP BY CUBE (p.label) ORDER BY ALL;
+-- case_of_two_columns private
+SELECT CASE WHEN e.amount > 1 THEN p.label ELSE p.note END, count(*) FROM wh.events e JOIN plan p USING (site_id) GROUP BY 1;
+-- comparison_above_rollup private
+SELECT p.label, count(*) FROM wh.events JOIN plan p USING (site_id) GROUP BY ROLLUP (1)
+HAVING p.label IN ('secret-label-1', 'other') OR p.label > 'secret-label-4' OR count(*) > 20000;
+-- union_of_labels ordered private
+SELECT label, count(*) FROM wh.events JOIN plan USING (site_id) GROUP BY 1
+UNION ALL SELECT note, count(*) FROM wh.sites JOIN plan USING (site_id) GROUP BY 1
+UNION ALL SELECT 'total', count(*) FROM wh.sites ORDER BY ALL;
+-- summaries_joined_on_label private
+SELECT * FROM (SELECT label, count(*) AS a FROM wh.events JOIN plan USING (site_id) WHERE quota > 90 GROUP BY 1)
+FULL JOIN (SELECT label, count(*) AS b FROM wh.sites JOIN plan USING (site_id) WHERE quota = 3 GROUP BY 1) USING (label);
+-- subquery_correlated_on_label private
+WITH c AS MATERIALIZED (SELECT label, kind, count(*) AS n FROM wh.events JOIN plan USING (site_id) GROUP BY ALL)
+SELECT label, n, (SELECT max(n) FROM c b WHERE b.label < a.label), n % 7 IN (SELECT n % 5 FROM c b WHERE b.label = a.label) FROM c a;
+-- label_in_recursive_cte private
+WITH RECURSIVE up AS (
+    SELECT s.site_id, label FROM plan JOIN wh.sites s USING (site_id)
+    UNION SELECT s.parent_id, label FROM up JOIN wh.sites s USING (site_id))
+SELECT label, count(*) FROM up GROUP BY 1;
+-- pivot_with_many_columns private
+PIVOT (SELECT label, event_id % 30 AS bucket FROM wh.events JOIN plan USING (site_id)) ON bucket USING count(*);
 -- default_with_empty_input private
 SELECT coalesce(p.label, 'none'), count(*) FROM wh.events LEFT JOIN (FROM plan WHERE quota < 0) p USING (site_id) GROUP BY ALL;
 -- derived_group ordered private

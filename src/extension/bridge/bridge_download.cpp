@@ -90,10 +90,7 @@ private:
         if (shares_pin_) {
             RemoteTransaction::Get(context, fragment_->catalog_name).RetainPin(context);
         }
-        std::vector<SharedInput> inputs;
-        for (const PhysicalOperator& upload : children) {
-            inputs.push_back(upload.Cast<PhysicalBridgeUpload>().GetInput());
-        }
+        auto inputs = PhysicalBridgeUpload::CollectInputs(context, *this);
         return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs));
     }
 

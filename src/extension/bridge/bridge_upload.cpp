@@ -18,6 +18,7 @@ struct UploadState final : duckdb::GlobalSinkState {
     duckdb::BatchedDataCollection batches;
     std::atomic<uint64_t> next_thread_index = 0;
     SharedInput input;
+    SharedRows rows;  ///< Set instead of `input` if the rows must be encoded together with another input.
 };
 
 struct UploadThreadState final : duckdb::LocalSinkState {
@@ -50,8 +51,21 @@ void PhysicalBridgeUpload::BuildInputPipeline(duckdb::Pipeline& consumer, duckdb
     }
 }
 
-SharedInput PhysicalBridgeUpload::GetInput() const {
-    return cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
+std::vector<SharedInput> PhysicalBridgeUpload::CollectInputs(duckdb::ClientContext& context,
+                                                             const PhysicalOperator& download) {
+    std::vector<SharedInput> inputs;
+    std::vector<InputRows> pending_inputs;
+    for (const PhysicalOperator& child : download.children) {
+        const auto& upload = child.Cast<PhysicalBridgeUpload>();
+        inputs.push_back(upload.cached_input_ ? upload.cached_input_ : upload.sink_state->Cast<UploadState>().input);
+        if (!inputs.back()) {
+            pending_inputs.push_back({.rows = upload.sink_state->Cast<UploadState>().rows, .columns = upload.columns_});
+        }
+    }
+    for (auto& input : EncodeInputs(context, pending_inputs)) {
+        *std::ranges::find(inputs, nullptr) = std::move(input);
+    }
+    return inputs;
 }
 
 duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
@@ -94,8 +108,13 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
                                                         duckdb::ClientContext& context,
                                                         duckdb::OperatorSinkFinalizeInput& input) const {
     auto& state = input.global_state.Cast<UploadState>();
-    state.input =
-        std::make_shared<const EncodedInput>(EncodeInput(context, *state.batches.FetchCollection(), columns_));
+    SharedRows rows = state.batches.FetchCollection();
+    if (std::ranges::any_of(columns_,
+                            [](const auto& column) { return column.id_space && column.id_space->spans_inputs; })) {
+        state.rows = std::move(rows);
+        return duckdb::SinkFinalizeType::READY;
+    }
+    state.input = EncodeInputs(context, {{.rows = std::move(rows), .columns = columns_}})[0];
     if (cache_key_) {
         GetInputCache(context).InsertValue(*cache_key_, state.input);
     }

@@ -16,8 +16,8 @@ public:
 
     /// Makes `consumer` wait for the child, unless its encoded output is cached.
     void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
-    /// Can be called once `consumer` runs.
-    [[nodiscard]] SharedInput GetInput() const;
+    /// Returns the inputs of `download`, whose children are uploads, once its pipeline runs.
+    static std::vector<SharedInput> CollectInputs(duckdb::ClientContext& context, const PhysicalOperator& download);
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_UPLOAD"; }
     [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;

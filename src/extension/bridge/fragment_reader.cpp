@@ -3,6 +3,18 @@
 #include "extension/bridge/upload_reducer.hpp"
 
 namespace splitplan {
+namespace {
+
+void SetConstantIds(const EncodedInput& input, const std::vector<UploadColumn>& columns) {
+    for (const auto& [column_index, column_ids] : input.ids) {
+        const auto& constants = columns[column_index].id_space->constants;
+        for (size_t row = 0; row < constants.size(); ++row) {
+            *constants[row].id = duckdb::Value::INTEGER(column_ids.dictionary->GetId(row));
+        }
+    }
+}
+
+}  // namespace
 
 FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
                                std::vector<SharedInput> inputs)
@@ -10,6 +22,7 @@ FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragm
     std::vector<SharedUpload> uploads;
     uploads.reserve(inputs_.size());
     for (const auto& input : inputs_) {
+        SetConstantIds(*input, fragment.uploads[uploads.size()]);
         uploads.push_back(input->upload);
     }
     local_result_ = ReduceLargeUploads(context, fragment, runner_, uploads);
@@ -40,7 +53,7 @@ duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, con
     chunk.SetCardinality(*plan_chunk);
     for (size_t index = 0; index < chunk.ColumnCount(); ++index) {
         if (const auto& source = fragment_.downloads[index].opaque_source) {
-            const auto& dictionary = inputs_[source->input_id]->dictionaries.at(source->column_index);
+            const auto& dictionary = *inputs_[source->input_id]->ids.at(source->column_index).dictionary;
             dictionary.DecodeIds(plan_chunk->data[index], chunk.size(), chunk.data[index]);
         } else {
             chunk.data[index].Reference(plan_chunk->data[index]);

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "planner/placement/opaque_ids.hpp"
 
 namespace splitplan {
 namespace {
@@ -27,49 +28,63 @@ std::string_view GetValueBytes(duckdb::Vector& vector, uint64_t row) {
     return {duckdb::const_char_ptr_cast(vector.GetData()) + (row * width), width};
 }
 
+duckdb::Vector MakeSortKeys(duckdb::Vector& values, uint64_t value_count) {
+    duckdb::Vector sort_keys(duckdb::LogicalType::BLOB, value_count);
+    duckdb::CreateSortKeyHelpers::CreateSortKey(
+        values, value_count, {duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_FIRST}, sort_keys);
+    return sort_keys;
+}
+
 }  // namespace
 
-IdDictionary::IdDictionary(const duckdb::ColumnDataCollection& rows, size_t column_index, const UploadColumn& column)
-    : values_(duckdb::LogicalType::LIST(rows.Types()[column_index])) {
-    constexpr uint64_t kMaxRowCount = std::numeric_limits<int32_t>::max() - 1;
-    if (rows.Count() > kMaxRowCount) {
-        throw Error(ErrorCode::kLimitExceeded,
-                    "a local input has {} rows and the limit is {}; filter it, or load it as a table", rows.Count(),
-                    kMaxRowCount);
+IdDictionary::IdDictionary(const std::vector<ColumnRows>& columns, const UploadColumn& column)
+    : values_(duckdb::LogicalType::LIST(column.type)) {
+    ListVector::PushBack(values_, duckdb::Value(column.type));
+    IdsByValue ids_by_value;
+    for (const auto& constant : column.id_space->constants) {
+        duckdb::Vector value(constant.value);
+        AppendRows(value, 1, ids_by_value);
     }
-    ListVector::PushBack(values_, duckdb::Value(rows.Types()[column_index]));
-    IndexesByValue indexes_by_value;
-    row_indexes_.reserve(rows.Count() + 1);
-    for (auto& chunk : rows.Chunks({column_index})) {
-        AppendRows(chunk.data[0], chunk.size(), indexes_by_value);
+    uint64_t input_bytes = 0;
+    for (const auto& [rows, column_index] : columns) {
+        constexpr uint64_t kMaxRowCount = std::numeric_limits<int32_t>::max();
+        const uint64_t row_count = row_ids_.size() + rows->Count();
+        if (row_count > kMaxRowCount) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "a local input has {} rows and the limit is {}; filter it, or load it as a table", row_count,
+                        kMaxRowCount);
+        }
+        row_ids_.reserve(row_count);
+        input_bytes += rows->SizeInBytes();
+        for (auto& chunk : rows->Chunks({column_index})) {
+            AppendRows(chunk.data[0], chunk.size(), ids_by_value);
+        }
     }
-    duckdb::Vector default_value(column.default_value);
-    AppendRows(default_value, column.default_value.IsNull() ? 0 : 1, indexes_by_value);
     if (column.exposure == ColumnExposure::kRanked) {
         SortIds();
     }
-    value_bytes_ = rows.SizeInBytes() / std::max<uint64_t>(rows.Count(), 1) * GetIdCount();
-    lowest_id_ = column.default_value.IsNull() ? 0 : -row_indexes_.back();
+    value_bytes_ = input_bytes / std::max<uint64_t>(row_ids_.size(), 1) * GetIdCount();
 }
 
-void IdDictionary::AppendRows(duckdb::Vector& column, uint64_t row_count, IndexesByValue& indexes_by_value) {
-    const bool is_nested = column.GetType().IsNested();
+void IdDictionary::AppendRows(duckdb::Vector& column, uint64_t row_count, IdsByValue& ids_by_value) {
     column.Flatten(row_count);
+    const bool needs_sort_keys = row_count > 0 && column.GetType().IsNested() && HasBinaryEquality(column.GetType());
+    auto keys = needs_sort_keys ? MakeSortKeys(column, row_count) : duckdb::Vector(column);
+    const bool is_nested = keys.GetType().IsNested();
     const auto& validity = FlatVector::Validity(column);
     duckdb::SelectionVector new_rows(STANDARD_VECTOR_SIZE);
     uint64_t new_row_count = 0;
-    auto next_index = static_cast<int32_t>(GetIdCount());
+    auto next_id = static_cast<int32_t>(GetIdCount());
     for (uint64_t row = 0; row < row_count; ++row) {
-        int32_t index = kNullIndex;
+        int32_t index = kNullId;
         if (validity.RowIsValid(row)) {
-            index = is_nested ? next_index
-                              : indexes_by_value.try_emplace(GetValueBytes(column, row), next_index).first->second;
+            index = is_nested ? next_id : ids_by_value.try_emplace(GetValueBytes(keys, row), next_id).first->second;
         }
-        if (index == next_index) {
+        if (index == next_id) {
             new_rows.set_index(new_row_count++, row);
-            ++next_index;
+            ++next_id;
         }
-        row_indexes_.push_back(index);
+        row_ids_.push_back(index);
     }
     ListVector::Append(values_, column, new_rows, new_row_count);
 }
@@ -77,9 +92,7 @@ void IdDictionary::AppendRows(duckdb::Vector& column, uint64_t row_count, Indexe
 void IdDictionary::SortIds() {
     const uint64_t value_count = GetIdCount() + 1;
     auto& unsorted_values = ListVector::GetEntry(values_);
-    duckdb::Vector sort_keys(duckdb::LogicalType::BLOB, value_count);
-    duckdb::CreateSortKeyHelpers::CreateSortKey(
-        unsorted_values, value_count, {duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_FIRST}, sort_keys);
+    auto sort_keys = MakeSortKeys(unsorted_values, value_count);
     const auto* keys = FlatVector::GetData<duckdb::string_t>(sort_keys);
     std::vector<duckdb::sel_t> order(value_count);
     std::iota(order.begin(), order.end(), 0);
@@ -89,7 +102,7 @@ void IdDictionary::SortIds() {
     for (uint64_t index = 0; index < value_count; ++index) {
         ranks[order[index]] = static_cast<int32_t>(index) - 1;
     }
-    for (auto& index : row_indexes_) {
+    for (auto& index : row_ids_) {
         index = ranks[index + 1];
     }
     duckdb::Vector sorted_values(values_.GetType());
@@ -100,9 +113,8 @@ void IdDictionary::SortIds() {
 void IdDictionary::ReadIds(uint64_t first_row, uint64_t row_count, duckdb::Vector& ids) const {
     auto* data = FlatVector::GetData<int32_t>(ids);
     for (uint64_t row = 0; row < row_count; ++row) {
-        const int32_t index = row_indexes_[first_row + row];
-        data[row] = lowest_id_ + index;
-        if (index == kNullIndex) {
+        data[row] = row_ids_[first_row + row];
+        if (data[row] == kNullId) {
             FlatVector::SetNull(ids, row, true);
         }
     }
@@ -115,7 +127,7 @@ void IdDictionary::DecodeIds(duckdb::Vector& ids, uint64_t row_count, duckdb::Ve
     duckdb::SelectionVector selection(row_count);
     for (uint64_t row = 0; row < row_count; ++row) {
         const bool is_valid = validity.RowIsValid(row);
-        const auto index = static_cast<uint64_t>(int64_t{data[row]} - lowest_id_);
+        const auto index = static_cast<uint64_t>(data[row]);
         if (is_valid && index >= id_count) {
             throw Error(ErrorCode::kInvalidBatch, "the result has the opaque id {}, but id_count={}", data[row],
                         id_count);

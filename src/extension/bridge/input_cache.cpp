@@ -63,8 +63,18 @@ std::optional<std::string> ComputeInputKey(duckdb::ClientContext& context, duckd
     }
     write_field(*scan_identity);
     for (const auto& column : columns) {
+        if (column.id_space && column.id_space->spans_inputs) {
+            return std::nullopt;
+        }
+
         write_field(static_cast<uint8_t>(column.exposure));
-        write_field(column.default_value);
+        write_field(std::ranges::find(columns, column.id_space, &UploadColumn::id_space) - columns.begin());
+        duckdb::vector<duckdb::Value> constants;
+        if (column.id_space) {
+            std::ranges::transform(column.id_space->constants, std::back_inserter(constants),
+                                   &IdSpace::Constant::value);
+        }
+        write_field(constants);
     }
     const auto settings = CapturePlanSettings(context);
     write_field(std::map<std::string, std::string>(settings.begin(), settings.end()));

@@ -68,7 +68,7 @@ void SetDistinctCounts(std::vector<ChunkRange>& ranges, proto::Upload& descripti
 }
 
 void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<UploadColumn>& columns,
-                 const std::map<size_t, IdDictionary>& dictionaries, ChunkRange& range) {
+                 const std::map<size_t, ColumnIds>& ids, ChunkRange& range) {
     duckdb::vector<duckdb::LogicalType> remote_types;
     for (const auto& column : columns) {
         remote_types.push_back(column.GetRemoteType());
@@ -89,7 +89,9 @@ void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<Upl
             if (columns[index].exposure == ColumnExposure::kNone) {
                 remote_chunk.data[index].Reference(duckdb::Value(remote_types[index]));
             } else if (columns[index].IsOpaque()) {
-                dictionaries.at(index).ReadIds(first_row, local_chunk.size(), remote_chunk.data[index]);
+                const auto& column_ids = ids.at(index);
+                column_ids.dictionary->ReadIds(column_ids.first_row + first_row, local_chunk.size(),
+                                               remote_chunk.data[index]);
             } else {
                 remote_chunk.data[index].Reference(local_chunk.data[index]);
             }
@@ -104,15 +106,14 @@ void EncodeRange(const duckdb::ColumnDataCollection& rows, const std::vector<Upl
 }
 
 SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
-                          const std::vector<UploadColumn>& columns,
-                          const std::map<size_t, IdDictionary>& dictionaries) {
+                          const std::vector<UploadColumn>& columns, const std::map<size_t, ColumnIds>& ids) {
     auto ranges = DivideIntoRanges(rows);
     duckdb::TaskExecutor executor(context);
     for (auto& range : ranges) {
         range.distinct_values.resize(ranges.size() > 1 ? columns.size() : 0);
         executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
             CheckInterrupt(context.interrupted);
-            EncodeRange(rows, columns, dictionaries, range);
+            EncodeRange(rows, columns, ids, range);
         }));
     }
     executor.WorkOnTasks();
@@ -139,24 +140,42 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDa
 
 uint64_t EncodedInput::GetByteCount() const {
     uint64_t byte_count = upload->description.byte_count();
-    for (const auto& [column_index, dictionary] : dictionaries) {
-        byte_count += dictionary.GetByteCount();
+    for (const auto& [column_index, column_ids] : ids) {
+        byte_count += column_ids.dictionary->GetByteCount();
     }
     return byte_count;
 }
 
-EncodedInput EncodeInput(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
-                         const std::vector<UploadColumn>& columns) {
-    EncodedInput input;
-    for (size_t index = 0; index < columns.size(); ++index) {
-        if (columns[index].IsOpaque() && columns[index].exposure != ColumnExposure::kNone) {
-            CheckInterrupt(context.interrupted);
-            input.dictionaries.try_emplace(index, rows, index, columns[index]);
+std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, const std::vector<InputRows>& inputs) {
+    std::map<const IdSpace*, std::vector<ColumnRows>> columns_by_space;
+    for (const auto& [rows, columns] : inputs) {
+        for (size_t index = 0; index < columns.size(); ++index) {
+            columns_by_space[columns[index].id_space.get()].push_back({.rows = rows.get(), .column_index = index});
         }
     }
 
-    input.upload = EncodeUpload(context, rows, columns, input.dictionaries);
-    return input;
+    std::map<const IdSpace*, ColumnIds> next_ids_by_space;
+    std::vector<SharedInput> encoded_inputs;
+    for (const auto& [rows, columns] : inputs) {
+        EncodedInput input;
+        for (size_t index = 0; index < columns.size(); ++index) {
+            const IdSpace* space = columns[index].id_space.get();
+            if (space == nullptr) {
+                continue;
+            }
+            auto& next_ids = next_ids_by_space[space];
+            if (!next_ids.dictionary) {
+                CheckInterrupt(context.interrupted);
+                next_ids = {.dictionary = std::make_shared<IdDictionary>(columns_by_space[space], columns[index]),
+                            .first_row = space->constants.size()};
+            }
+            input.ids[index] = next_ids;
+            next_ids.first_row += rows->Count();
+        }
+        input.upload = EncodeUpload(context, *rows, columns, input.ids);
+        encoded_inputs.push_back(std::make_shared<EncodedInput>(std::move(input)));
+    }
+    return encoded_inputs;
 }
 
 SharedUpload EncodeRows(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows) {

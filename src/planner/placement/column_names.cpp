@@ -1,11 +1,14 @@
 #include "planner/placement/column_names.hpp"
 
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include <format>
+
+#include "planner/placement/column_references.hpp"
+#include "planner/validation/compression_functions.hpp"
 
 namespace splitplan {
 
@@ -21,6 +24,12 @@ void ColumnNames::AddOperator(duckdb::LogicalOperator& node) {
     for (auto& child : node.children) {
         AddOperator(*child);
     }
+    // Some leaves, such as VALUES, have names only in the references to them.
+    VisitExpressions(node, [&](duckdb::Expression& expression) {
+        if (const auto binding = GetReferencedBinding(expression); binding && expression.HasAlias()) {
+            names_.try_emplace(*binding, expression.alias);
+        }
+    });
     switch (node.type) {
         case LOGICAL_GET: {
             const auto& get = node.Cast<duckdb::LogicalGet>();
@@ -61,13 +70,25 @@ void ColumnNames::AddOperator(duckdb::LogicalOperator& node) {
     }
 }
 
+std::string ColumnNames::DescribeExpression(const duckdb::Expression& expression) const {
+    constexpr size_t kMaxInlinedNameBytes = 100;
+    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
+    if (call != nullptr && IsCompressionFunction(call->function.name)) {
+        return DescribeExpression(*call->children[0]);
+    }
+    const auto name_reference = [&](const duckdb::BoundColumnRefExpression& reference) {
+        auto named_reference = reference.Copy();
+        const auto name = GetName(reference.binding);
+        named_reference->alias = name.size() <= kMaxInlinedNameBytes || GetReferencedBinding(expression) ? name : "...";
+        return named_reference;
+    };
+    return ReplaceReferences(expression, name_reference)->ToString();
+}
+
 void ColumnNames::AddExpressions(duckdb::idx_t table_index,
                                  const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions) {
     for (size_t index = 0; index < expressions.size(); ++index) {
-        const auto& expression = *expressions[index];
-        names_[{table_index, index}] = expression.type == duckdb::ExpressionType::BOUND_COLUMN_REF
-                                           ? GetName(expression.Cast<duckdb::BoundColumnRefExpression>().binding)
-                                           : expression.ToString();
+        names_[{table_index, index}] = DescribeExpression(*expressions[index]);
     }
 }
 

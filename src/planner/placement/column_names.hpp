@@ -16,6 +16,7 @@ public:
     [[nodiscard]] std::string GetName(duckdb::ColumnBinding binding) const;
 
 private:
+    [[nodiscard]] std::string DescribeExpression(const duckdb::Expression& expression) const;
     void AddOperator(duckdb::LogicalOperator& node);
     void AddExpressions(duckdb::idx_t table_index,
                         const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions);

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 
+#include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/projection_map.hpp"
@@ -42,7 +43,8 @@ bool IsMovable(Expression& expression) {
     ForEachSubexpression(expression, [&](Expression& node) {
         if (node.type == ExpressionType::OPERATOR_CAST) {
             can_fail = can_fail || !IsInfallibleCast(node.Cast<duckdb::BoundCastExpression>());
-        } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) && !MatchColumnWithDefault(node)) {
+        } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) &&
+                   node.type != ExpressionType::BOUND_COLUMN_REF && node.type != ExpressionType::OPERATOR_COALESCE) {
             hides_operands = true;
             can_fail = can_fail || node.CanThrow();
             is_volatile = is_volatile || node.IsVolatile();
@@ -135,7 +137,8 @@ private:
                 const bool is_added = reference.binding.table_index == input.bindings.back().table_index;
                 return is_added ? local_input->expressions[reference.binding.column_index]->Copy() : reference.Copy();
             }));
-        fragment_.uploads[input.input_id].push_back({.name = expression.ToString(), .type = expression.return_type});
+        fragment_.uploads[input.input_id].push_back(
+            {.name = ColumnNames(*local_input).GetName(input.bindings.back()), .type = expression.return_type});
         return input.bindings.back();
     }
 

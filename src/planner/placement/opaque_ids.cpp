@@ -1,237 +1,67 @@
 #include "planner/placement/opaque_ids.hpp"
 
-#include <duckdb/planner/column_binding_map.hpp>
-#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
-#include <duckdb/planner/expression/bound_operator_expression.hpp>
-#include <duckdb/planner/expression/bound_window_expression.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
+#include <duckdb/planner/operator/logical_delim_get.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_pivot.hpp>
+#include <duckdb/planner/operator/logical_recursive_cte.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
-#include <algorithm>
 #include <map>
 
-#include "planner/plan_builder.hpp"
+#include "planner/placement/value_domains.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
 
-using duckdb::ColumnBinding;
 using duckdb::Expression;
 using duckdb::ExpressionType;
 using duckdb::LogicalOperator;
 using enum ColumnExposure;
+using enum duckdb::LogicalOperatorType;
 
-/// Returns what an aggregate must know about its argument. Below kComputed, its result is a count or an argument value.
-ColumnExposure GetArgumentExposure(const duckdb::BoundAggregateExpression& aggregate) {
-    static const std::map<std::string, ColumnExposure> kExposures = {
-        {"count", kCarried}, {"any_value", kCarried}, {"arbitrary", kCarried}, {"first", kCarried},
-        {"last", kCarried},  {"min", kRanked},        {"max", kRanked}};
-    const auto exposure = kExposures.find(aggregate.function.name);
-    if (exposure == kExposures.end() || aggregate.children.size() != 1) {
-        return kComputed;
-    }
-    return std::max(exposure->second, aggregate.IsDistinct() ? kGrouped : kNone);
-}
-
-/// Returns what `parent` must know about the value of its operand `child`.
-ColumnExposure GetOperandExposure(const Expression& parent, const Expression& child) {
-    if (IsNullTest(parent)) {
-        return kCarried;
-    }
-    if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
-        const auto& aggregate = parent.Cast<duckdb::BoundAggregateExpression>();
-        const bool is_argument = !aggregate.children.empty() && aggregate.children[0].get() == &child;
-        return is_argument ? GetArgumentExposure(aggregate) : kComputed;
-    }
-    if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW) {
-        const auto& window = parent.Cast<duckdb::BoundWindowExpression>();
-        if (std::ranges::any_of(window.partitions, [&](const auto& key) { return key.get() == &child; })) {
-            return kGrouped;
-        }
-        // The boundary expressions of a RANGE frame read the sort key themselves.
-        if (std::ranges::any_of(window.orders, [&](const auto& order) { return order.expression.get() == &child; })) {
-            return kRanked;
-        }
-    }
-    return kComputed;
-}
-
-/// Follows each uploaded column through the plan and raises its exposure at every use.
+/// Follows each uploaded column through a plan and raises its domain's exposure at every use.
 class ExposureAnalysis {
 public:
-    explicit ExposureAnalysis(RemoteFragment& fragment) : fragment_(fragment) {
-        VisitOperator(*fragment.plan);
-        for (const auto& binding : fragment.plan->GetColumnBindings()) {
-            ExposeColumn(binding, kCarried);
-        }
-    }
-
-    [[nodiscard]] std::optional<UploadColumnIndex> FindOpaqueSource(ColumnBinding binding) const {
-        const auto source = sources_.find(binding);
-        if (source == sources_.end() || !GetColumn(source->second).IsOpaque()) {
-            return std::nullopt;
-        }
-        return source->second;
-    }
-
-private:
-    [[nodiscard]] UploadColumn& GetColumn(UploadColumnIndex index) const {
-        return fragment_.uploads[index.input_id][index.column_index];
-    }
-
-    void ExposeColumn(ColumnBinding binding, ColumnExposure exposure) {
-        if (const auto source = sources_.find(binding); source != sources_.end()) {
-            auto& column = GetColumn(source->second);
-            const bool is_compared = exposure == kGrouped || exposure == kRanked;
-            column.exposure =
-                std::max(column.exposure, is_compared && !HasBinaryEquality(column.type) ? kComputed : exposure);
-        }
-    }
-
-    /// Returns the uploaded column whose values `expression` yields. A column can have only one default value.
-    std::optional<ColumnBinding> MatchColumn(const Expression& expression) {
-        const auto match = MatchColumnWithDefault(expression);
-        if (!match || !sources_.contains(match->binding)) {
-            return std::nullopt;
-        }
-        if (match->default_value.IsNull()) {
-            return match->binding;
-        }
-        auto& column = GetColumn(sources_[match->binding]);
-        if (!HasBinaryEquality(column.type) ||
-            (!column.default_value.IsNull() && column.default_value != match->default_value)) {
-            return std::nullopt;
-        }
-        column.default_value = match->default_value;
-        return match->binding;
-    }
-
-    /// `exposure` applies if `expression` yields the values of a column.
-    void ExposeExpression(const Expression& expression, ColumnExposure exposure) {
-        if (const auto binding = MatchColumn(expression)) {
-            ExposeColumn(*binding, exposure);
-            return;
-        }
-        duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
-            ExposeExpression(child, GetOperandExposure(expression, child));
-        });
-    }
-
-    void ExposeExpressions(LogicalOperator& node, ColumnExposure exposure) {
-        duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-            node, [&](duckdb::unique_ptr<Expression>* expression) { ExposeExpression(**expression, exposure); });
-    }
-
-    void ForwardColumn(ColumnBinding input, ColumnBinding output) {
-        if (const auto source = sources_.find(input); source != sources_.end()) {
-            sources_.emplace(output, source->second);
-        }
-    }
-
-    void ForwardExpression(const Expression& expression, ColumnBinding output) {
-        if (const auto binding = MatchColumn(expression)) {
-            ForwardColumn(*binding, output);
-        }
-    }
-
-    void ForwardExpressions(const duckdb::vector<duckdb::unique_ptr<Expression>>& expressions,
-                            duckdb::idx_t table_index) {
-        for (size_t index = 0; index < expressions.size(); ++index) {
-            ForwardExpression(*expressions[index], {table_index, index});
-        }
-    }
-
-    void VisitChildren(LogicalOperator& node) {
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_DELIM_JOIN) {
-            const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
-            VisitOperator(*node.children[join.delim_flipped ? 1 : 0]);
-            delim_joins_.push_back(&join);
-            VisitOperator(*node.children[join.delim_flipped ? 0 : 1]);
-            delim_joins_.pop_back();
-            return;
-        }
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) {
-            cte_bindings_[node.GetTableIndex()[0]] = node.children[0]->GetColumnBindings();
-        }
-        for (auto& child : node.children) {
-            VisitOperator(*child);
-        }
-    }
-
-    void VisitAggregate(duckdb::LogicalAggregate& node) {
-        ExposeExpressions(node, kGrouped);
-        ForwardExpressions(node.groups, node.group_index);
-        for (size_t index = 0; index < node.expressions.size(); ++index) {
-            const auto& aggregate = node.expressions[index]->Cast<duckdb::BoundAggregateExpression>();
-            if (GetArgumentExposure(aggregate) != kComputed && aggregate.function.name != "count") {
-                ForwardExpression(*aggregate.children[0], {node.aggregate_index, index});
-            }
-        }
-    }
-
-    void VisitJoin(const duckdb::LogicalComparisonJoin& join) {
-        for (const auto& condition : join.conditions) {
-            const bool is_equality = condition.comparison == ExpressionType::COMPARE_EQUAL ||
-                                     condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-            ExposeExpression(*condition.left, is_equality ? kJoinKey : kComputed);
-            ExposeExpression(*condition.right, is_equality ? kJoinKey : kComputed);
-        }
-        for (const auto& column : join.duplicate_eliminated_columns) {
-            ExposeExpression(*column, kJoinKey);
-        }
-        if (join.predicate) {
-            ExposeExpression(*join.predicate, kComputed);
-        }
-    }
-
-    /// Handles the leaves, and the operators that read their children's columns by position.
-    void VisitOtherOperator(LogicalOperator& node) {
-        if (const auto* input = dynamic_cast<const LogicalInput*>(&node)) {
-            for (size_t index = 0; index < input->bindings.size(); ++index) {
-                sources_[input->bindings[index]] = {.input_id = input->input_id, .column_index = index};
-            }
-        }
-        const bool is_join = node.type == duckdb::LogicalOperatorType::LOGICAL_EXCEPT ||
-                             node.type == duckdb::LogicalOperatorType::LOGICAL_INTERSECT;
-        for (auto& child : node.children) {
-            for (const auto& binding : child->GetColumnBindings()) {
-                ExposeColumn(binding, is_join ? kJoinKey : kComputed);
-            }
-        }
-    }
+    explicit ExposureAnalysis(ValueDomains& domains) : domains_(domains) {}
 
     void VisitOperator(LogicalOperator& node) {
-        using enum duckdb::LogicalOperatorType;
         VisitChildren(node);
         switch (node.type) {
             case LOGICAL_PROJECTION:
-                ExposeExpressions(node, kNone);
-                ForwardExpressions(node.expressions, node.GetTableIndex()[0]);
+                DefineColumns(node.GetTableIndex()[0], node.expressions, kNone);
                 break;
-            case LOGICAL_AGGREGATE_AND_GROUP_BY:
-                VisitAggregate(node.Cast<duckdb::LogicalAggregate>());
+            case LOGICAL_AGGREGATE_AND_GROUP_BY: {
+                auto& aggregate = node.Cast<duckdb::LogicalAggregate>();
+                DefineColumns(aggregate.group_index, aggregate.groups, kGrouped);
+                DefineColumns(aggregate.aggregate_index, aggregate.expressions, kNone);
                 break;
+            }
             case LOGICAL_COMPARISON_JOIN:
             case LOGICAL_DELIM_JOIN:
             case LOGICAL_ASOF_JOIN:
                 VisitJoin(node.Cast<duckdb::LogicalComparisonJoin>());
                 break;
             case LOGICAL_DELIM_GET:
-                ForwardExpressions(delim_joins_.back()->duplicate_eliminated_columns, node.GetTableIndex()[0]);
+                SetOutputDomains(node, delim_domains_.back());
                 break;
-            case LOGICAL_CTE_REF: {
-                const auto& bindings = cte_bindings_[node.Cast<duckdb::LogicalCTERef>().cte_index];
-                for (size_t index = 0; index < bindings.size(); ++index) {
-                    ForwardColumn(bindings[index], {node.GetTableIndex()[0], index});
-                }
+            case LOGICAL_CTE_REF:
+                SetOutputDomains(node, cte_domains_.at(node.Cast<duckdb::LogicalCTERef>().cte_index));
                 break;
-            }
+            case LOGICAL_UNION:
+            case LOGICAL_EXCEPT:
+            case LOGICAL_INTERSECT:
+                VisitSetOperation(node, node.Cast<duckdb::LogicalSetOperation>().setop_all);
+                break;
+            case LOGICAL_RECURSIVE_CTE:
+                VisitSetOperation(node, node.Cast<duckdb::LogicalRecursiveCTE>().union_all);
+                ExposeExpressions(node, kGrouped);
+                break;
             case LOGICAL_DISTINCT:
                 ExposeExpressions(node, node.Cast<duckdb::LogicalDistinct>().order_by ? kRanked : kGrouped);
                 break;
@@ -255,13 +85,150 @@ private:
         }
     }
 
-    RemoteFragment& fragment_;
-    /// The columns whose values are those of an uploaded column, or NULL.
-    duckdb::column_binding_map_t<UploadColumnIndex> sources_;
-    std::vector<const duckdb::LogicalComparisonJoin*> delim_joins_;
-    /// The columns of each materialized CTE's definition, by CTE index.
-    std::map<duckdb::idx_t, duckdb::vector<ColumnBinding>> cte_bindings_;
+private:
+    using DomainList = std::vector<ValueDomain*>;
+
+    DomainList GetOutputDomains(LogicalOperator& node) {
+        DomainList domains;
+        for (const auto& binding : node.GetColumnBindings()) {
+            domains.push_back(domains_.FindDomain(binding));
+        }
+        return domains;
+    }
+
+    /// `domains` are those of the first output columns of `node`.
+    void SetOutputDomains(LogicalOperator& node, const DomainList& domains) {
+        const auto bindings = node.GetColumnBindings();
+        for (size_t index = 0; index < domains.size(); ++index) {
+            domains_.SetDomain(bindings[index], domains[index]);
+        }
+    }
+
+    ValueDomain* ExposeExpression(Expression& expression, ColumnExposure exposure) {
+        auto* domain = domains_.VisitExpression(expression);
+        domains_.Expose(domain, exposure);
+        return domain;
+    }
+
+    void ExposeExpressions(LogicalOperator& node, ColumnExposure exposure) {
+        duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+            node, [&](ExpressionPointer* expression) { ExposeExpression(**expression, exposure); });
+    }
+
+    void DefineColumns(duckdb::idx_t table_index, const ExpressionList& expressions, ColumnExposure exposure) {
+        for (size_t index = 0; index < expressions.size(); ++index) {
+            domains_.SetDomain({table_index, index}, ExposeExpression(*expressions[index], exposure));
+        }
+    }
+
+    /// Visits the child that defines the rows of a delim join or a CTE before the child that reads them.
+    void VisitChildren(LogicalOperator& node) {
+        if (node.type == LOGICAL_DELIM_JOIN) {
+            const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
+            VisitOperator(*node.children[join.delim_flipped ? 1 : 0]);
+            delim_domains_.emplace_back();
+            for (const auto& column : join.duplicate_eliminated_columns) {
+                delim_domains_.back().push_back(
+                    ExposeExpression(*column, HasBinaryEquality(column->return_type) ? kGrouped : kJoinKey));
+            }
+            VisitOperator(*node.children[join.delim_flipped ? 0 : 1]);
+            delim_domains_.pop_back();
+            return;
+        }
+        for (auto& child : node.children) {
+            VisitOperator(*child);
+            if (const auto* cte = dynamic_cast<duckdb::LogicalCTE*>(&node)) {
+                cte_domains_.try_emplace(cte->table_index, GetOutputDomains(*child));
+            }
+        }
+    }
+
+    void VisitJoin(const duckdb::LogicalComparisonJoin& join) {
+        for (const auto& condition : join.conditions) {
+            const bool is_equality = condition.comparison == ExpressionType::COMPARE_EQUAL ||
+                                     condition.comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+            domains_.CompareOperands({{.domain = domains_.VisitExpression(*condition.left)},
+                                      {.domain = domains_.VisitExpression(*condition.right)}},
+                                     is_equality ? kGrouped : kRanked, is_equality ? kJoinKey : kComputed);
+        }
+        if (join.predicate) {
+            ExposeExpression(*join.predicate, kComputed);
+        }
+    }
+
+    void VisitSetOperation(LogicalOperator& node, bool keeps_duplicates) {
+        std::vector<std::vector<ValueDomains::Operand>> columns(node.GetColumnBindings().size());
+        for (auto& child : node.children) {
+            // The first child of a recursive CTE has further readers, which expect the values of its constants.
+            const bool can_replace_constants = child->type == LOGICAL_PROJECTION && node.type != LOGICAL_RECURSIVE_CTE;
+            const auto domains = GetOutputDomains(*child);
+            for (size_t index = 0; index < columns.size(); ++index) {
+                columns[index].push_back(
+                    {.domain = domains[index],
+                     .expression = can_replace_constants ? child->expressions[index].get() : nullptr});
+            }
+        }
+        const bool is_join = node.type == LOGICAL_EXCEPT || node.type == LOGICAL_INTERSECT;
+        DomainList domains;
+        for (const auto& operands : columns) {
+            domains.push_back(is_join ? domains_.CompareOperands(operands, kGrouped, kJoinKey)
+                                      : domains_.MixOperands(operands));
+            domains_.Expose(domains.back(), keeps_duplicates ? kNone : kGrouped);
+        }
+        SetOutputDomains(node, domains);
+    }
+
+    /// Handles the leaves, and the operators that read their children's columns by position.
+    void VisitOtherOperator(LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<const LogicalInput*>(&node)) {
+            for (size_t index = 0; index < input->bindings.size(); ++index) {
+                domains_.AddUploadedColumn(input->bindings[index], {.input_id = input->input_id, .column_index = index},
+                                           input->column_types[index]);
+            }
+        }
+        const size_t copied_column_count =
+            node.type == LOGICAL_PIVOT ? node.Cast<duckdb::LogicalPivot>().bound_pivot.group_count : 0;
+        for (auto& child : node.children) {
+            auto domains = GetOutputDomains(*child);
+            for (; domains.size() > copied_column_count; domains.pop_back()) {
+                domains_.Expose(domains.back(), kComputed);
+            }
+            SetOutputDomains(node, domains);
+        }
+    }
+
+    ValueDomains& domains_;
+    std::vector<DomainList> delim_domains_;            ///< Of the enclosing delim joins, innermost last.
+    std::map<duckdb::idx_t, DomainList> cte_domains_;  ///< By CTE index.
 };
+
+/// Describes `domain` in its uploaded columns and, if ids suffice, makes its expressions yield ids.
+void ApplyDomain(const ValueDomain& domain, RemoteFragment& fragment) {
+    // A column that is merely mixed with a join key is not one itself.
+    const auto exposure = domain.exposure == kJoinKey && domain.mixes_columns ? kComputed : domain.exposure;
+    const auto id_space = exposure < kJoinKey ? std::make_shared<IdSpace>() : nullptr;
+    for (const auto& index : domain.columns) {
+        auto& column = fragment.uploads[index.input_id][index.column_index];
+        column.exposure = exposure;
+        column.id_space = exposure == kNone ? nullptr : id_space;
+        if (id_space && index.input_id != domain.columns[0].input_id) {
+            id_space->spans_inputs = true;
+        }
+    }
+    if (!id_space) {
+        return;
+    }
+    for (auto* expression : domain.expressions) {
+        expression->return_type = kOpaqueIdType;
+        if (expression->type == ExpressionType::VALUE_CONSTANT) {
+            auto& value = expression->Cast<duckdb::BoundConstantExpression>().value;
+            if (!value.IsNull()) {
+                id_space->constants.push_back({.value = value, .id = &value});
+            }
+            value = duckdb::Value(expression->return_type);
+        }
+    }
+}
 
 /// Binds `aggregate` to the overload for its argument, which now is an opaque id.
 void RebindAggregate(duckdb::ClientContext& context, duckdb::BoundAggregateExpression& aggregate) {
@@ -272,67 +239,62 @@ void RebindAggregate(duckdb::ClientContext& context, duckdb::BoundAggregateExpre
     aggregate.return_type = rebound->return_type;
 }
 
-void RetypeOperator(duckdb::ClientContext& context, const ExposureAnalysis& analysis, LogicalOperator& node) {
-    const auto retype_reference = [&](Expression& expression) {
-        const auto match = MatchColumnWithDefault(expression);
-        if (!match || !analysis.FindOpaqueSource(match->binding)) {
-            return false;
-        }
-        expression.return_type = kOpaqueIdType;
-        if (!match->default_value.IsNull()) {
-            auto& operands = expression.Cast<duckdb::BoundOperatorExpression>().children;
-            operands[1] = MakeConstant(duckdb::Value::INTEGER(0));
-        }
-        return true;
-    };
-    VisitExpressions(node, [&](Expression& expression) {
-        retype_reference(expression);
-        if (expression.type == ExpressionType::BOUND_AGGREGATE) {
-            auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
-            if (!aggregate.children.empty() && retype_reference(*aggregate.children[0])) {
-                RebindAggregate(context, aggregate);
-            }
-        }
-    });
-
-    const auto retype_leaf = [&](duckdb::vector<duckdb::LogicalType>& types) {
+/// Updates the types that `node` stores outside its expressions' return types.
+void RetypeOperator(ValueDomains& domains, LogicalOperator& node) {
+    const auto retype_outputs = [&](duckdb::vector<duckdb::LogicalType>& types) {
         const auto bindings = node.GetColumnBindings();
         for (size_t index = 0; index < types.size(); ++index) {
-            types[index] = analysis.FindOpaqueSource(bindings[index]) ? kOpaqueIdType : types[index];
+            const auto* domain = domains.FindDomain(bindings[index]);
+            types[index] = domain != nullptr && domain->exposure < kJoinKey ? kOpaqueIdType : types[index];
         }
     };
     if (auto* input = dynamic_cast<LogicalInput*>(&node)) {
-        retype_leaf(input->column_types);
-    } else if (node.type == duckdb::LogicalOperatorType::LOGICAL_CTE_REF) {
-        retype_leaf(node.Cast<duckdb::LogicalCTERef>().chunk_types);
+        retype_outputs(input->column_types);
+    } else if (node.type == LOGICAL_CTE_REF) {
+        retype_outputs(node.Cast<duckdb::LogicalCTERef>().chunk_types);
+    } else if (node.type == LOGICAL_DELIM_GET) {
+        retype_outputs(node.Cast<duckdb::LogicalDelimGet>().chunk_types);
+    } else if (node.type == LOGICAL_PIVOT) {
+        retype_outputs(node.Cast<duckdb::LogicalPivot>().bound_pivot.types);
+    } else if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+        for (size_t index = 0; index < std::min(join->mark_types.size(), join->conditions.size()); ++index) {
+            join->mark_types[index] = join->conditions[index].left->return_type;
+        }
     }
 }
 
 }  // namespace
 
 void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
-    const ExposureAnalysis analysis(fragment);
-    VisitOperators(*fragment.plan, [&](LogicalOperator& node) { RetypeOperator(context, analysis, node); });
-    fragment.plan->ResolveOperatorTypes();
+    ValueDomains domains;
+    ExposureAnalysis(domains).VisitOperator(*fragment.plan);
     const auto bindings = fragment.plan->GetColumnBindings();
     for (size_t index = 0; index < bindings.size(); ++index) {
-        fragment.downloads[index].opaque_source = analysis.FindOpaqueSource(bindings[index]);
-    }
-}
-
-std::optional<ColumnWithDefault> MatchColumnWithDefault(const Expression& expression) {
-    const Expression* column = &expression;
-    duckdb::Value default_value;
-    if (expression.type == ExpressionType::OPERATOR_COALESCE) {
-        const auto& operands = expression.Cast<duckdb::BoundOperatorExpression>().children;
-        if (operands.size() == 2 && operands[1]->type == ExpressionType::VALUE_CONSTANT) {
-            default_value = operands[1]->Cast<duckdb::BoundConstantExpression>().value;
-            column = default_value.IsNull() ? column : operands[0].get();
+        auto* domain = domains.FindDomain(bindings[index]);
+        if (domain != nullptr && domain->exposure < kJoinKey) {
+            domains.Expose(domain, kCarried);
+            fragment.downloads[index].opaque_source = domain->columns[0];
         }
     }
-    const auto binding = GetReferencedBinding(*column);
-    return binding ? std::optional<ColumnWithDefault>({.binding = *binding, .default_value = default_value})
-                   : std::nullopt;
+
+    std::set<const Expression*> id_expressions;
+    for (const auto& domain : domains.GetDomains()) {
+        ApplyDomain(domain, fragment);
+        if (domain.exposure < kJoinKey) {
+            id_expressions.insert(domain.expressions.begin(), domain.expressions.end());
+        }
+    }
+    VisitOperators(*fragment.plan, [&](LogicalOperator& node) {
+        RetypeOperator(domains, node);
+        for (auto& expression : node.expressions) {
+            auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(expression.get());
+            if (aggregate != nullptr && !aggregate->children.empty() &&
+                id_expressions.contains(aggregate->children[0].get())) {
+                RebindAggregate(context, *aggregate);
+            }
+        }
+    });
+    fragment.plan->ResolveOperatorTypes();
 }
 
 bool IsNullTest(const Expression& expression) {
@@ -342,10 +304,13 @@ bool IsNullTest(const Expression& expression) {
 
 bool HasBinaryEquality(const duckdb::LogicalType& type) {
     // DuckDB applies collations through explicit function calls, so a bare string column compares by its bytes.
-    const auto physical_type = type.InternalType();
-    return type.id() != duckdb::LogicalTypeId::TIME_TZ &&
-           (duckdb::TypeIsIntegral(physical_type) || physical_type == duckdb::PhysicalType::BOOL ||
-            physical_type == duckdb::PhysicalType::VARCHAR);
+    return !duckdb::TypeVisitor::Contains(type, [](const duckdb::LogicalType& part) {
+        const auto physical_type = part.InternalType();
+        const bool is_binary = part.IsNested() || duckdb::TypeIsIntegral(physical_type) ||
+                               physical_type == duckdb::PhysicalType::BOOL ||
+                               physical_type == duckdb::PhysicalType::VARCHAR;
+        return !is_binary || part.id() == duckdb::LogicalTypeId::TIME_TZ || part.id() == duckdb::LogicalTypeId::VARIANT;
+    });
 }
 
 }  // namespace splitplan

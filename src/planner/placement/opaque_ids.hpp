@@ -9,14 +9,6 @@ namespace splitplan {
 /// `fragment.plan` to read ids instead of the opaque columns.
 void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment);
 
-struct ColumnWithDefault {
-    duckdb::ColumnBinding binding;
-    duckdb::Value default_value;  ///< NULL if there is none.
-};
-
-/// Matches `column` and `COALESCE(column, constant)`, both of which can yield ids.
-std::optional<ColumnWithDefault> MatchColumnWithDefault(const duckdb::Expression& expression);
-
 /// Returns true for IS NULL and IS NOT NULL, which can read ids.
 bool IsNullTest(const duckdb::Expression& expression);
 

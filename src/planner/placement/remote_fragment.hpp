@@ -22,12 +22,22 @@ enum class ColumnExposure : uint8_t {
 /// The type of opaque ids and ranks, which are consecutive. The id of NULL is NULL.
 inline constexpr duckdb::LogicalTypeId kOpaqueIdType = duckdb::LogicalTypeId::INTEGER;
 
+/// Shared by the uploaded columns in which equal values must have equal ids.
+struct IdSpace {
+    struct Constant {
+        duckdb::Value value;
+        duckdb::Value* id;  ///< The constant in the remote plan that each execution must set to the id of `value`.
+    };
+
+    std::vector<Constant> constants;
+    bool spans_inputs = false;
+};
+
 struct UploadColumn {
     std::string name;
     duckdb::LogicalType type;  ///< On the client.
     ColumnExposure exposure = ColumnExposure::kNone;
-    /// If not NULL, the plan applies COALESCE to the column with this constant, whose id must be 0.
-    duckdb::Value default_value = duckdb::Value();
+    std::shared_ptr<const IdSpace> id_space;  ///< Set if ids or ranks are sent.
 
     [[nodiscard]] bool IsOpaque() const { return exposure < ColumnExposure::kJoinKey; }
     [[nodiscard]] duckdb::LogicalType GetRemoteType() const { return IsOpaque() ? kOpaqueIdType : type; }

@@ -1,0 +1,196 @@
+#include "planner/placement/value_domains.hpp"
+
+#include <duckdb/planner/expression/bound_case_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "planner/placement/opaque_ids.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionType;
+using enum ColumnExposure;
+
+/// Returns what an aggregate must know about its argument. Below kComputed, its result is a count or an argument value.
+ColumnExposure GetArgumentExposure(const duckdb::BoundAggregateExpression& aggregate) {
+    static const std::map<std::string, ColumnExposure> kExposures = {
+        {"count", kCarried}, {"any_value", kCarried}, {"arbitrary", kCarried}, {"first", kCarried},
+        {"last", kCarried},  {"min", kRanked},        {"max", kRanked}};
+    const auto exposure = kExposures.find(aggregate.function.name);
+    if (exposure == kExposures.end() || aggregate.children.size() != 1) {
+        return kComputed;
+    }
+    return std::max(exposure->second, aggregate.IsDistinct() ? kGrouped : kNone);
+}
+
+/// Returns what `parent` must know about the value of its operand `child`.
+ColumnExposure GetOperandExposure(const Expression& parent, const Expression& child) {
+    if (IsNullTest(parent)) {
+        return kCarried;
+    }
+    if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
+        const auto& aggregate = parent.Cast<duckdb::BoundAggregateExpression>();
+        const bool is_argument = !aggregate.children.empty() && aggregate.children[0].get() == &child;
+        return is_argument ? GetArgumentExposure(aggregate) : kComputed;
+    }
+    if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW) {
+        const auto& window = parent.Cast<duckdb::BoundWindowExpression>();
+        if (std::ranges::any_of(window.partitions, [&](const auto& key) { return key.get() == &child; })) {
+            return kGrouped;
+        }
+        // The boundary expressions of a RANGE frame read the sort key themselves.
+        if (std::ranges::any_of(window.orders, [&](const auto& order) { return order.expression.get() == &child; })) {
+            return kRanked;
+        }
+    }
+    return kComputed;
+}
+
+}  // namespace
+
+void ValueDomains::AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumnIndex index,
+                                     const duckdb::LogicalType& type) {
+    domains_.push_back(
+        {.columns = {index}, .has_binary_equality = HasBinaryEquality(type), .is_nested = type.IsNested()});
+    SetDomain(binding, &domains_.back());
+}
+
+ValueDomain* ValueDomains::VisitExpression(Expression& expression) {
+    auto* domain = FindRoot(DeriveDomain(expression));
+    if (domain != nullptr) {
+        domain->expressions.push_back(&expression);
+    }
+    return domain;
+}
+
+void ValueDomains::Expose(ValueDomain* domain, ColumnExposure exposure) {
+    if (auto* root = FindRoot(domain)) {
+        const bool is_compared = exposure == kGrouped || exposure == kRanked;
+        root->exposure = std::max(root->exposure, is_compared && !root->has_binary_equality ? kComputed : exposure);
+    }
+}
+
+ValueDomain* ValueDomains::MixOperands(const std::vector<Operand>& operands) {
+    std::set<ValueDomain*> roots = {nullptr};
+    for (const auto& operand : operands) {
+        roots.insert(FindRoot(operand.domain));
+    }
+    auto* domain = CompareOperands(operands, kCarried, kComputed);
+    if (domain != nullptr && roots.size() > 2) {
+        domain->mixes_columns = true;
+    }
+    return domain;
+}
+
+ValueDomain* ValueDomains::CompareOperands(const std::vector<Operand>& operands, ColumnExposure id_exposure,
+                                           ColumnExposure value_exposure) {
+    const bool can_use_ids = std::ranges::all_of(operands, [&](const Operand& operand) {
+        if (operand.domain == nullptr) {
+            return operand.expression != nullptr && operand.expression->type == ExpressionType::VALUE_CONSTANT;
+        }
+        // A comparison of nested values can depend on the NULLs inside them.
+        return id_exposure == kCarried || (operand.domain->has_binary_equality && !operand.domain->is_nested);
+    });
+    ValueDomain* domain = nullptr;
+    for (const auto& operand : operands) {
+        Expose(operand.domain, can_use_ids ? id_exposure : value_exposure);
+        domain = can_use_ids ? MergeDomains(domain, FindRoot(operand.domain)) : nullptr;
+    }
+    for (const auto& operand : operands) {
+        if (domain != nullptr && operand.domain == nullptr) {
+            domain->expressions.push_back(operand.expression);
+        }
+    }
+    return domain;
+}
+
+ValueDomain* ValueDomains::FindRoot(ValueDomain* domain) const {
+    while (merge_targets_.contains(domain)) {
+        domain = merge_targets_.at(domain);
+    }
+    return domain;
+}
+
+ValueDomain* ValueDomains::MergeDomains(ValueDomain* left, ValueDomain* right) {
+    if (left == nullptr || right == nullptr || left == right) {
+        return left != nullptr ? left : right;
+    }
+    std::ranges::copy(std::exchange(right->columns, {}), std::back_inserter(left->columns));
+    std::ranges::copy(std::exchange(right->expressions, {}), std::back_inserter(left->expressions));
+    left->exposure = std::max(left->exposure, right->exposure);
+    left->mixes_columns = left->mixes_columns || right->mixes_columns;
+    merge_targets_[right] = left;
+    return left;
+}
+
+std::vector<ValueDomains::Operand> ValueDomains::VisitOperands(Expression& expression) {
+    std::vector<Operand> operands;
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& child) {
+        operands.push_back({.domain = VisitExpression(child), .expression = &child});
+    });
+    return operands;
+}
+
+ValueDomain* ValueDomains::VisitCase(Expression& expression) {
+    const auto& checks = expression.Cast<duckdb::BoundCaseExpression>().case_checks;
+    std::vector<Operand> results;
+    for (const auto& operand : VisitOperands(expression)) {
+        if (std::ranges::any_of(checks,
+                                [&](const auto& check) { return check.when_expr.get() == operand.expression; })) {
+            Expose(operand.domain, kComputed);
+        } else {
+            results.push_back(operand);
+        }
+    }
+    return MixOperands(results);
+}
+
+ValueDomain* ValueDomains::VisitCall(Expression& expression) {
+    const bool can_yield_argument = expression.type == ExpressionType::BOUND_AGGREGATE &&
+                                    expression.Cast<duckdb::BoundAggregateExpression>().function.name != "count";
+    ValueDomain* domain = nullptr;
+    for (const auto& operand : VisitOperands(expression)) {
+        const auto exposure = GetOperandExposure(expression, *operand.expression);
+        Expose(operand.domain, exposure);
+        domain = can_yield_argument && exposure != kComputed ? operand.domain : domain;
+    }
+    return domain;
+}
+
+ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
+    using enum ExpressionType;
+    switch (expression.type) {
+        case BOUND_COLUMN_REF:
+            return FindDomain(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
+        case OPERATOR_COALESCE:
+            return MixOperands(VisitOperands(expression));
+        case CASE_EXPR:
+            return VisitCase(expression);
+        case COMPARE_EQUAL:
+        case COMPARE_NOTEQUAL:
+        case COMPARE_DISTINCT_FROM:
+        case COMPARE_NOT_DISTINCT_FROM:
+        case COMPARE_IN:
+        case COMPARE_NOT_IN:
+            CompareOperands(VisitOperands(expression), kGrouped, kComputed);
+            return nullptr;
+        case COMPARE_LESSTHAN:
+        case COMPARE_LESSTHANOREQUALTO:
+        case COMPARE_GREATERTHAN:
+        case COMPARE_GREATERTHANOREQUALTO:
+        case COMPARE_BETWEEN:
+            CompareOperands(VisitOperands(expression), kRanked, kComputed);
+            return nullptr;
+        default:
+            return VisitCall(expression);
+    }
+}
+
+}  // namespace splitplan

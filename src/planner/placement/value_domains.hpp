@@ -1,0 +1,61 @@
+// Tracks which expressions of a remote plan yield the values of uploaded columns, and what they need to know about
+// them.
+#pragma once
+
+#include <duckdb/planner/column_binding_map.hpp>
+
+#include <deque>
+
+#include "planner/placement/remote_fragment.hpp"
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+/// Uploaded columns and constants whose values meet in one column or comparison, and that therefore share their ids.
+struct ValueDomain {
+    std::vector<UploadColumnIndex> columns;
+    std::vector<duckdb::Expression*> expressions;  ///< Those that yield its values, including the constants.
+    ColumnExposure exposure = ColumnExposure::kNone;
+    bool has_binary_equality = true;
+    bool is_nested = false;
+    bool mixes_columns = false;  ///< Some expression yields the values of several of its columns.
+};
+
+/// A null domain stands for values that the cluster has or computes. Pointers to domains stay valid across merges.
+class ValueDomains {
+public:
+    /// A column or an expression that has been visited.
+    struct Operand {
+        ValueDomain* domain = nullptr;
+        duckdb::Expression* expression = nullptr;  ///< If set to a constant, an id can replace it.
+    };
+
+    void AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumnIndex index, const duckdb::LogicalType& type);
+    void SetDomain(duckdb::ColumnBinding binding, ValueDomain* domain) { domains_by_binding_[binding] = domain; }
+    ValueDomain* FindDomain(duckdb::ColumnBinding binding) { return FindRoot(domains_by_binding_[binding]); }
+    /// Those that were merged into another have no columns.
+    [[nodiscard]] const std::deque<ValueDomain>& GetDomains() const { return domains_; }
+
+    /// Records what the subexpressions of `expression` need, and returns its domain. Call it once per expression.
+    ValueDomain* VisitExpression(duckdb::Expression& expression);
+    void Expose(ValueDomain* domain, ColumnExposure exposure);
+    /// Returns the domain of a column that takes each value from one of `operands`.
+    ValueDomain* MixOperands(const std::vector<Operand>& operands);
+    /// Records a comparison, which needs `id_exposure` if every operand is local or constant, else `value_exposure`.
+    ValueDomain* CompareOperands(const std::vector<Operand>& operands, ColumnExposure id_exposure,
+                                 ColumnExposure value_exposure);
+
+private:
+    [[nodiscard]] ValueDomain* FindRoot(ValueDomain* domain) const;
+    ValueDomain* MergeDomains(ValueDomain* left, ValueDomain* right);
+    std::vector<Operand> VisitOperands(duckdb::Expression& expression);
+    ValueDomain* VisitCase(duckdb::Expression& expression);
+    ValueDomain* VisitCall(duckdb::Expression& expression);
+    ValueDomain* DeriveDomain(duckdb::Expression& expression);
+
+    std::deque<ValueDomain> domains_;
+    std::unordered_map<ValueDomain*, ValueDomain*> merge_targets_;
+    duckdb::column_binding_map_t<ValueDomain*> domains_by_binding_;
+};
+
+}  // namespace splitplan
