@@ -1,0 +1,48 @@
+# A large local input: upload the relation, or avoid it
+
+## Problem
+
+The 2 GB daily plan has 27 million rows. Even as keys and opaque ids it compresses to 39 to 62 MB, which takes 16 to 25 s
+on a 20 Mbit/s uplink.
+
+## Measurements
+
+`PYTHONPATH=tests python -m bench.large_input`: 8 million shipments, 2 workers, a client with 4 threads, a new session
+for each run, three alternating runs. Bytes are counted on the socket. The machine was overloaded (load 30 to 100 on 32
+cores), so times include waiting for a core; the first relation run also parsed the file.
+
+| Query | Strategy | Seconds | Bytes up | Bytes down | Worker CPU ms |
+|---|---|---|---|---|---|
+| Totals by vehicle, one quarter | relation | 34.4 to 47.8 | 61,344,564 | 894 | 859 to 2,128 |
+| | eager aggregation | 12.7 to 17.1 | 66,083 | 66,012 | 29 to 38 |
+| The same for one week | relation | 30.2 to 36.8 | 61,344,564 | 898 | 926 to 1,219 |
+| | local join | 5.0 to 9.3 | 3,222 | 239,102 | 6 to 9 |
+| Membership | relation | 17.2 to 20.3 | 38,798,172 | 635 | 1,896 to 2,154 |
+| | distinct keys | 0.7 to 2.2 | 1,955 | 273 | 46 to 48 |
+| Small remote side | relation | 18.7 to 19.9 | 41,583,460 | 1,523 | 1,593 to 1,813 |
+| | local join | 1.2 to 3.2 | 3,160 | 51,550 | 21 to 27 |
+| Unique keys | relation | 33.5 to 36.2 | 61,947,243 | 876 | 3,517 to 3,936 |
+| | every rewrite measured and rejected | 36.6 to 41.8 | 62,544,700 | 2,986 | 4,264 to 4,559 |
+
+Eager aggregation moves 460 times fewer bytes but is only 2 to 3 times faster, because the client then builds a
+90,000-value dictionary on one thread and joins 27 million rows itself (16 s of CPU, 1.7 GB). When nothing applies, trying
+costs 5 to 19%.
+
+## Decision
+
+Keep both and choose per execution from measured sizes. q08 needs no choice: its filter leaves 4.6 million rows, which
+compress to 7.5 MB, under the 16 MiB threshold. Its `s.weight_kg > p.planned_kg` also reads both sides, so eager
+aggregation would be invalid.
+
+- Remote sizes come from a `count` call before the download, never from an estimate. For reverse reduction we count rows
+  under a `LIMIT`, not distinct keys: a distinct count over a fact table would cost more than the query.
+- The design's reverse reduction downloads keys. Downloading the whole small side and running the plan locally turned out
+  simpler and works for every join type, so it is tried first.
+- The rewrites run on the id-encoded plan and rows, so the same decoding serves every strategy.
+
+Small test data never reaches these paths. We fuzzed a build with the thresholds removed: it found reverse reduction
+shipping a subplan that read a delim join outside itself. After the fix, 4,200 queries took these paths 1,882 times (32 of
+them eager aggregation), and the only differing results were in queries with ASOF joins, which differ without the rewrites
+too.
+
+Not built: eager aggregation of `sum(p.x)` or `sum(s.y * p.x)`, which needs multiplication with DuckDB's overflow rules.
