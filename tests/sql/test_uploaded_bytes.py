@@ -18,19 +18,6 @@ REMOTELY_COMPUTED_TEXT = {"suppliers_per_brand_by_string_agg": {"private-supplie
 KEYS_ONLY = "SET splitplan_upload_policy = 'keys_only'"
 ACCOUNT_ORDERS = "wh.orders JOIN 'accounts.csv' USING (customer_id)"
 OPAQUE_ID_WIDTH = 4
-# These queries upload the values of a label although ids would suffice.
-KNOWN_LABEL_UPLOADS = {
-    "bundle_sales_by_unnest",
-    "conversion_by_joining_two_summaries",
-    "dense_calendar_by_cross_join",
-    "funnel_by_shared_local_cte",
-    "labelled_totals_by_cube",
-    "month_over_month_by_shared_cte",
-    "pivot_with_many_columns",
-    "ranked_list_label",
-    "referral_depth_by_recursive_cte_from_a_file",
-    "upsert_into_local_table",
-}
 
 
 @pytest.fixture
@@ -55,8 +42,7 @@ def explain_upload(client, sql):
 
 
 @pytest.mark.parametrize("query", read_queries(), ids=lambda query: query.name)
-def test_analyst_query_sends_no_private_text(client, proxy, query, request):
-    request.applymarker(pytest.mark.xfail(query.name in KNOWN_LABEL_UPLOADS, reason="uploads a label", strict=True))
+def test_analyst_query_sends_no_private_text(client, proxy, query):
     if query.is_keys_only:
         client.execute(KEYS_ONLY)
     client.execute(query.sql).fetchall()
