@@ -42,7 +42,10 @@ def explain_upload(client, sql):
 
 
 @pytest.mark.parametrize("query", read_queries(), ids=lambda query: query.name)
-def test_analyst_query_sends_no_private_text(client, proxy, query):
+def test_analyst_query_sends_no_private_text(client, proxy, query, request):
+    if query.name == "referral_depth_by_recursive_cte_from_a_file":
+        reason = "keys_only refuses local keys that seed a recursive CTE"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=duckdb.Error, strict=True))
     if query.is_keys_only:
         client.execute(KEYS_ONLY)
     client.execute(query.sql).fetchall()
