@@ -1,0 +1,37 @@
+# Garage replicas with an old or empty disk
+
+## Problem
+
+Garage writes to two of three replicas and reads from the first two that answer. The quorums intersect only if no
+replica forgets a write, and a restarted node answers before it has caught up.
+
+Random schedules did not expose this in 12 old or empty Garage disks, probably because the workload replaces its
+segments within seconds and workers cache them. A directed sequence did:
+
+1. Copy the disk of host A. Stop host C.
+2. Commit five batches, which A and B store.
+3. Put A's old disk back. Start A and C.
+
+For the 25 s that we watched, one endpoint listed 1 of the 5 commit records, and from 18 s on a second one did too. With
+the catalog also lost, `catalog restore` saw no record and refused to run. Had it seen a prefix of the records, it would
+have restored that prefix without an error and lost acknowledged commits (P1). The same quorum can answer a read with
+`OBJECT_NOT_FOUND`, which is not retryable (P5); our two attempts to provoke that read correctly.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Keep the node silent until it has caught up | Garage synchronizes over the port on which it answers, and we know of no learner state. |
+| Tell operators to replace one disk at a time | The sequence needs only one replaced disk. |
+| Confirm absence at every endpoint | Chosen. Objects are immutable, so only absence can be stale, and B's endpoint reads B's replica. |
+
+A `NoSuchKey` is now repeated at every endpoint. A restore, and a commit that does not find its segments, use the union
+of all endpoints' listings. An unreachable endpoint makes the error `UNAVAILABLE`. Successful requests cost nothing more.
+`tests/fault/test_stale_replicas.py` failed before the change and passes after it.
+
+## Remaining risk
+
+- B's own replica is almost always among the first two to answer B, but Garage does not promise it.
+- The periodic comparison of the catalog with the commit records uses one endpoint. A stale catalog together with two
+  stale replicas could go unnoticed until Garage has synchronized.
+- A host with an empty disk took from 8 to over 30 s to become ready.
