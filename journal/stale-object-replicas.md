@@ -29,9 +29,15 @@ A `NoSuchKey` is now repeated at every endpoint. A restore, and a commit that do
 of all endpoints' listings. An unreachable endpoint makes the error `UNAVAILABLE`. Successful requests cost nothing more.
 `tests/fault/test_stale_replicas.py` failed before the change and passes after it.
 
+## One-way reconnection
+
+That test later failed with `UNAVAILABLE`: 15 s after A and C had restarted and reported ready, B still had no connection
+to them. `deploy up` now asks each live peer to connect to the restarted host. In four trials each, B answered after 0.6,
+0.6, 19.6 and over 20 s without the change, and at once with it. A first attempt to reproduce it, with one outage of 4 s,
+showed no difference.
+
 ## Remaining risk
 
 - B's own replica is almost always among the first two to answer B, but Garage does not promise it.
 - The periodic comparison of the catalog with the commit records uses one endpoint. A stale catalog together with two
   stale replicas could go unnoticed until Garage has synchronized.
-- A host with an empty disk took from 8 to over 30 s to become ready.

@@ -74,6 +74,7 @@ void GarageNode::InitializeServer() const {
         // Garage itself retries a peer that was not yet listening only after 30 s or more.
         CallAdminApi(node_, "ConnectClusterNodes", ListOtherPeers());
     }
+    ReconnectPeers();
     if (node_.name() == stores_.front().name()) {
         UpdateLayout();
         if (!HasAnyNodeBucket()) {
@@ -82,6 +83,20 @@ void GarageNode::InitializeServer() const {
     }
     // Garage does not sync its layout. The file exists once the node has received one.
     File(directory_ / "metadata" / "cluster_layout", O_RDONLY).Sync();
+}
+
+/// Connections are one-way, and a peer that failed to reach this node while it was down waits 30 s or more to retry.
+void GarageNode::ReconnectPeers() const {
+    if (stores_.size() == 1) {
+        return;
+    }
+    json live_nodes = CallAdminApi(node_, "GetClusterStatus", nullptr).at("nodes");
+    std::erase_if(live_nodes.get_ref<json::array_t&>(), [](const json& node) { return !node.at("isUp").get<bool>(); });
+    for (const auto& store : stores_) {
+        if (store.name() != node_.name() && ContainsId(live_nodes, GetNodeId(store))) {
+            CallAdminApi(store, "ConnectClusterNodes", json::array({GetPeerAddress(node_)}));
+        }
+    }
 }
 
 /// Returns the Ed25519 seed followed by the public key.

@@ -33,6 +33,7 @@ private:
     [[nodiscard]] Command CreateCommand(const std::vector<std::string>& arguments) const;
     nlohmann::json CallAdminApi(const proto::Node& node, const std::string& method,
                                 const nlohmann::json& request) const;
+    void ReconnectPeers() const;
     void UpdateLayout() const;
     [[nodiscard]] bool HasAnyNodeBucket() const;
     void CreateKeyAndBucket() const;
