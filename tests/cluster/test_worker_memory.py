@@ -21,6 +21,7 @@ QUERIES = {
         SELECT count(*), sum(xor(child.amount, parent.amount))
         FROM wh.events child JOIN wh.events parent ON child.parent_id = parent.id""",
     "median": "SELECT median(amount // 200) FROM wh.events",
+    "median_of_distinct_values": "SELECT median(amount) FROM wh.events",
     "grouped_quantile": "SELECT id % 200, quantile_disc(amount, 0.9) FROM wh.events GROUP BY 1 ORDER BY 1",
 }
 

@@ -148,14 +148,6 @@ Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragm
     return ApplyOperator(builder.GetContext(), std::move(aggregate), std::move(input), columns);
 }
 
-Fragment ApplyWindow(StageBuilder& builder, duckdb::unique_ptr<duckdb::LogicalWindow> window, Fragment input) {
-    auto columns = input.columns;
-    for (size_t index = 0; index < window->expressions.size(); ++index) {
-        columns.emplace_back(window->window_index, index);
-    }
-    return ApplyOperator(builder.GetContext(), std::move(window), std::move(input), columns);
-}
-
 Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count) {
     const bool groups_by_arguments = steps.partial->groups.size() > steps.merge->groups.size();
     const bool has_same_groups = steps.partial->groups.size() == steps.merge->groups.size();
@@ -178,7 +170,7 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
     } else {
         rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge));
         if (!steps.window->expressions.empty()) {
-            rows = ApplyWindow(builder, std::move(steps.window), std::move(rows));
+            rows = ApplyRunningTotals(builder, std::move(steps.window), std::move(rows));
         }
         rows = ApplyAggregate(builder, std::move(steps.merge), std::move(rows));
     }

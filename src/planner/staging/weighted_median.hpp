@@ -4,6 +4,7 @@
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include "planner/plan_builder.hpp"
+#include "planner/staging/stage_builder.hpp"
 
 namespace splitplan::staging {
 
@@ -14,5 +15,8 @@ bool IsMedian(const duckdb::BoundAggregateExpression& aggregate);
 ExpressionPointer MakeMiddleRowPredicate(duckdb::ClientContext& context, duckdb::LogicalWindow& window,
                                          const ExpressionList& groups, const duckdb::Expression& value,
                                          const duckdb::Expression& count);
+
+/// Appends the columns of a `window` that MakeMiddleRowPredicate filled. Each group of `rows` must be in one task.
+Fragment ApplyRunningTotals(StageBuilder& builder, duckdb::unique_ptr<duckdb::LogicalWindow> window, Fragment rows);
 
 }  // namespace splitplan::staging
