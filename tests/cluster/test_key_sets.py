@@ -41,7 +41,6 @@ def test_join_equals_plain_duckdb(cluster, reference, key_kind, key_count):
 
 
 @pytest.mark.parametrize("key_kind", JOIN_CONDITIONS)
-@pytest.mark.xfail(reason="the scan of details gets no key set", strict=True)
 def test_key_set_prunes_a_further_remote_table(client, reference, key_kind):
     sql = f"""SELECT count(*), sum(detail_id)
               FROM wh.events e JOIN ({make_keys_sql(1, DOMAIN_SIZE)}) k ON {JOIN_CONDITIONS[key_kind]}

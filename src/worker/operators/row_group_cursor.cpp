@@ -46,7 +46,6 @@ std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
     }
     row_groups_.pop_front();
     RequestColumns(std::exchange(has_read_unfiltered_column_, false));
-    task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + row_groups_.front().row_count);
     return row_groups_.front().row_count;
 }
 

@@ -112,6 +112,7 @@ bool RowSelector::ReadBatch() {
         task_.yield_cpu();
         const size_t candidate_count = ExpandRuns(remaining_runs_, kVectorSize - row_count, rows + row_count,
                                                   batch_.GetRows(kKeyIdSource) + row_count);
+        task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + candidate_count);
         row_count += FilterCandidates(row_count, candidate_count);
     }
     batch_.SetRowCount(row_count, IsContiguous(rows, row_count));
