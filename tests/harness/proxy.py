@@ -17,6 +17,7 @@ class CountingProxy:
         self._upload_bits_per_second = upload_bits_per_second
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets: list[socket.socket] = []
+        self._is_stopped = False
         self._lock = threading.Lock()
         self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.bytes_uploaded = 0
@@ -28,6 +29,7 @@ class CountingProxy:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self._is_stopped = True
         self._sockets.append(self._listener)
         self.drop_connections()
 
@@ -36,14 +38,14 @@ class CountingProxy:
             self.bytes_uploaded = self.bytes_downloaded = 0
 
     def drop_connections(self) -> None:
+        """A socket closes when its last thread ends; closing it here would let that thread read a reused descriptor."""
         connections, self._sockets = self._sockets, []
         for connection in connections:
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
-            connection.close()
 
     def _accept_connections(self) -> None:
-        while self._listener.fileno() >= 0:
+        while not self._is_stopped:
             with suppress(OSError):
                 self._connect_client(self._listener.accept()[0])
 
