@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,7 @@ from harness.cluster import BUILD_DIRECTORY, quote_literal
 
 class PeerConnection:
     def __init__(self, port: int) -> None:
+        self._port = port
         with socket.create_connection(("127.0.0.1", port)) as connection:
             self._stream = connection.makefile("rw")
 
@@ -28,8 +30,12 @@ class PeerConnection:
         return int(response["row_count"])
 
     def load_plans(self, paths: Iterable[Path]) -> None:
-        for path in paths:
-            self.run_sql(f"CREATE TABLE IF NOT EXISTS {path.stem} AS FROM {quote_literal(path)}")
+        def load_plan(path: Path) -> None:
+            with closing(PeerConnection(self._port)) as connection:
+                connection.run_sql(f"CREATE TABLE IF NOT EXISTS {path.stem} AS FROM {quote_literal(path)}")
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(load_plan, paths))
         self.run_sql("CHECKPOINT")
 
     def close(self) -> None:
