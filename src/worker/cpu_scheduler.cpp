@@ -50,7 +50,8 @@ CpuScheduler::~CpuScheduler() {
 }
 
 void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group_id,
-                               std::vector<TaskFunction> functions, const std::stop_token& stop_token) {
+                               std::vector<TaskFunction> functions, const std::stop_token& stop_token,
+                               std::chrono::milliseconds query_age) {
     const std::scoped_lock lock(mutex_);
     if (tasks_.size() >= options_.max_queued_task_count) {
         throw Error(ErrorCode::kOverloaded,
@@ -63,7 +64,7 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
         task.function_ = std::move(function);
         task.stop_token_ = stop_token;
         task.position_ = std::prev(tasks_.end());
-        task.group_ = &run_queue_.AddTask(user, group_id, task);
+        task.group_ = &run_queue_.AddTask(user, group_id, task, query_age);
     }
     DispatchTasks();
 }

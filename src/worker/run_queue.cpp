@@ -5,31 +5,29 @@
 namespace splitplan {
 namespace {
 
-constexpr std::chrono::seconds kIdleGroupTtl{2};
-/// Groups below this level can use every started-task slot; the others can use half of them.
-constexpr uint32_t kFirstLongRunningLevel = 2;
-
-auto GetOrderWithinLevel(const RunQueue::Group& group) { return std::pair(group.started_tasks.empty(), group.round); }
+constexpr std::chrono::seconds kIdleGroupTtl{10};
+/// Groups with less attained service can use every started-task slot; the others can use half of them.
+constexpr std::chrono::milliseconds kShortGroupService{64};
 
 bool IsIdle(const RunQueue::Group* group) { return group->unfinished_task_count == 0; }
 
 }  // namespace
 
-RunQueue::RunQueue(const SchedulerOptions& options) : options_(options) {
-    auto service_limit = options.first_level_service * options.slot_count;
-    for (Level& level : levels_) {
-        level.service_limit = service_limit;
-        service_limit = std::min<std::chrono::nanoseconds>(service_limit, std::chrono::years(1)) * options.level_ratio;
-    }
-    levels_.back().service_limit = std::chrono::nanoseconds::max();
-}
+RunQueue::RunQueue(const SchedulerOptions& options) : options_(options) {}
 
-RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task) {
+RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
+                                   std::chrono::milliseconds query_age) {
     RemoveIdleGroups();
-    Group& group = groups_[{user, group_id}];
-    if (IsIdle(&group)) {
+    const auto [position, is_new] = groups_.try_emplace({user, group_id});
+    Group& group = position->second;
+    if (is_new) {
         group.user = user;
-        AssignRound(group);
+        // An older query may have had a group here, whose attained service is no longer known.
+        const auto credited_age = query_age < kIdleGroupTtl ? query_age : std::chrono::milliseconds(0);
+        group.deadline = std::chrono::steady_clock::now() - credited_age +
+                         (std::ranges::count(active_groups_, user, &Group::user) * options_.user_group_delay);
+    }
+    if (IsIdle(&group)) {
         active_groups_.push_back(&group);
     }
     ++group.unfinished_task_count;
@@ -42,9 +40,7 @@ ScheduledTask* RunQueue::PopTask(uint32_t started_task_count) {
     if (group == nullptr) {
         return nullptr;
     }
-    Level& level = levels_.at(group->level);
-    level.last_slice_index = ++slice_count_;
-    level.current_round = group->round;
+    ++slice_count_;
     auto& tasks = group->started_tasks.empty() ? group->unstarted_tasks : group->started_tasks;
     ScheduledTask* task = tasks.front();
     tasks.pop_front();
@@ -58,12 +54,9 @@ void RunQueue::RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicat
     }
 }
 
-void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
-    group.attained_service += service;
-    while (group.attained_service >= levels_.at(group.level).service_limit) {
-        ++group.level;
-        AssignRound(group);
-    }
+void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) const {
+    group.attained_service += service / options_.slot_count;
+    group.deadline += service * options_.service_weight / options_.slot_count;
 }
 
 void RunQueue::FinishTask(Group& group) {
@@ -72,34 +65,23 @@ void RunQueue::FinishTask(Group& group) {
 }
 
 RunQueue::Group* RunQueue::SelectGroup(uint32_t started_task_count) {
-    std::array<Group*, kLevelCount> candidates{};
+    const bool is_aging_slice = (slice_count_ + 1) % options_.aging_interval == 0;
+    const auto get_order = [&](const Group& group) {
+        const bool is_background = group.attained_service >= options_.background_service;
+        return std::pair(is_background != is_aging_slice, group.deadline);
+    };
+    Group* selected_group = nullptr;
     for (Group* group : active_groups_) {
-        const uint32_t start_limit = options_.max_started_task_count / (group->level < kFirstLongRunningLevel ? 1 : 2);
+        const uint32_t start_limit =
+            options_.max_started_task_count / (group->attained_service < kShortGroupService ? 1 : 2);
         if (group->started_tasks.empty() && (group->unstarted_tasks.empty() || started_task_count >= start_limit)) {
             continue;
         }
-        Group*& candidate = candidates.at(group->level);
-        if (candidate == nullptr || GetOrderWithinLevel(*group) < GetOrderWithinLevel(*candidate)) {
-            candidate = group;
+        if (selected_group == nullptr || get_order(*group) < get_order(*selected_group)) {
+            selected_group = group;
         }
     }
-    const bool is_aging_slice = (slice_count_ + 1) % options_.aging_interval == 0;
-    return std::ranges::min(candidates, {}, [&](const Group* group) -> uint64_t {
-        if (group == nullptr) {
-            return UINT64_MAX;
-        }
-        return is_aging_slice ? levels_.at(group->level).last_slice_index : group->level;
-    });
-}
-
-void RunQueue::AssignRound(Group& group) {
-    uint64_t previous_round = levels_.at(group.level).current_round;
-    for (const Group* other : active_groups_) {
-        if (other != &group && other->level == group.level && other->user == group.user) {
-            previous_round = std::max(previous_round, other->round);
-        }
-    }
-    group.round = previous_round + 1;
+    return selected_group;
 }
 
 void RunQueue::RemoveIdleGroups() {

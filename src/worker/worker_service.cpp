@@ -57,9 +57,8 @@ private:
                 QueueResult(task, RunTask(stage_, task, scheduled_task));
             });
         }
-        stage_.worker.scheduler.SubmitTasks(request.user(),
-                                            std::format("{}/{}", request.query_id(), request.stage().stage_id()),
-                                            std::move(functions), stage_.stop_token);
+        stage_.worker.scheduler.SubmitTasks(request.user(), request.query_id(), std::move(functions), stage_.stop_token,
+                                            std::chrono::milliseconds(request.query_age_milliseconds()));
     }
 
     void QueueResult(const proto::Task& task, proto::TaskResult result) {

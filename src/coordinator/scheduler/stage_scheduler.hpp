@@ -59,6 +59,7 @@ private:
     QueryListener& listener_;
     QueryProgress progress_;
     proto::QuerySummary summary_;
+    SchedulerClock::time_point start_time_ = SchedulerClock::now();
     uint32_t next_attempt_id_ = 0;
     /// Result tasks are delivered in index order, so that a repeated query can reproduce an interrupted result.
     size_t delivered_task_count_ = 0;

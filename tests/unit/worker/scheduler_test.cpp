@@ -31,8 +31,32 @@ TEST(RunQueueTest, PrefersShortQueriesWithoutStarvingLongOnes) {
     EXPECT_EQ(long_slice_count, 10);
 }
 
-TEST(RunQueueTest, AlternatesBetweenUsers) {
+TEST(RunQueueTest, OvertakesOlderQueryOnlyUntilItsDeadline) {
+    RunQueue queue({.service_weight = 1000});
+    ScheduledTask old_task;
+    ScheduledTask new_task;
+    auto& old_group = queue.AddTask("alice", "old", old_task);
+    queue.ChargeService(old_group, 100ms);
+    queue.AddTask("bob", "before", new_task);
+    EXPECT_EQ(queue.PopTask(0), &new_task);
+    old_group.deadline -= 100s;
+    queue.AddTask("carol", "after", new_task);
+    EXPECT_EQ(queue.PopTask(0), &old_task);
+}
+
+TEST(RunQueueTest, CreditsAgeOfRecentQueriesOnly) {
     RunQueue queue({});
+    std::array<ScheduledTask, 3> tasks;
+    queue.AddTask("alice", "new", tasks[0]);
+    queue.AddTask("bob", "recent", tasks[1], 9s);
+    queue.AddTask("carol", "old", tasks[2], 1min);
+    for (const size_t index : {1, 0, 2}) {
+        EXPECT_EQ(queue.PopTask(0), &tasks[index]);
+    }
+}
+
+TEST(RunQueueTest, AlternatesBetweenUsers) {
+    RunQueue queue({.user_group_delay = 1h});
     std::array<ScheduledTask, 5> tasks;
     for (size_t index = 0; index < tasks.size(); ++index) {
         queue.AddTask(index < 3 ? "alice" : "bob", std::to_string(index), tasks[index]);
@@ -67,7 +91,7 @@ TEST(CpuSchedulerTest, RunsEveryTaskWithinSlotCount) {
         }
     };
     {
-        CpuScheduler scheduler({.slot_count = 3, .time_slice = 0ms, .first_level_service = 1us});
+        CpuScheduler scheduler({.slot_count = 3, .time_slice = 0ms, .background_service = 1us});
         for (int index = 0; index < 20; ++index) {
             scheduler.SubmitTasks(std::to_string(index % 3), std::to_string(index), TaskFunctions(5, run_steps), {});
         }
