@@ -9,6 +9,7 @@
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
+#include "planner/expression_workarounds.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -54,6 +55,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (ContainsRemoteTable(*plan)) {
         HideLocalStatistics(*plan);
         RewriteStructUpdates(input.context, *plan);
+        VisitOperators(*plan, std::bind_front(PreserveUtcCasts, std::ref(input.context)));
         BlockClientFilterPushdown(input.context, *plan);
         if (BindsEveryColumn(*plan)) {
             RequireCurrentSchemas(input.context);
@@ -71,6 +73,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
         return;
     }
     RejectAmbiguousDates(input.context, *plan);
+    VisitOperators(*plan, SplitNestedBetweens);
     EnableFileCacheRecording(*plan);
     PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));

@@ -255,3 +255,10 @@ def test_large_input_strategy(hybrid, reference, strategy, sql):
     assert statistics["upload_strategy"] == strategy
     assert statistics["bytes_downloaded"] < 65536
     assert strategy == "relation" or statistics["bytes_uploaded"] < 20000
+
+
+def test_between_on_a_local_struct(hybrid):
+    """Plain DuckDB fails whenever it evaluates this filter, which it skips if the other side of the join is empty."""
+    sql = """SELECT site_id FROM wh.sites JOIN tags USING (site_id)
+             WHERE point BETWEEN {x: 1, y: 'y'} AND {x: 1, y: 'y'}"""
+    assert hybrid.execute(sql).fetchall() == [(3,)]

@@ -70,6 +70,16 @@ class FuzzDatabase:
                 connection.execute(f"CREATE VIEW {table.name}_file AS FROM {source}")
                 connection.execute(f"SET TimeZone = '{self.time_zone}'")
 
+    def is_reference_unstable(self, sql, expected, is_ordered):
+        self.reference.execute("SET threads = 2; SET nested_loop_join_threshold = 1000000")
+        try:
+            assert_results_equal(fetch_with_timeout(self.reference, sql, CLUSTER_TIMEOUT_SECONDS), expected, is_ordered)
+        except AssertionError:
+            return True
+        finally:
+            self.open_connections()
+        return False
+
     def check_query(self, sql, is_ordered):
         """Returns the outcome's name. Raises AssertionError or duckdb.Error if split execution is at fault."""
         try:
@@ -88,6 +98,8 @@ class FuzzDatabase:
         try:
             assert_results_equal(actual, expected, is_ordered)
         except AssertionError:
+            if self.is_reference_unstable(sql, expected, is_ordered):
+                return "skipped: plain DuckDB's result depends on its threads or join operator"
             # Where DuckDB's optimizer changes a result, the unoptimized result is the correct one.
             self.reference.execute("PRAGMA disable_optimizer")
             try:

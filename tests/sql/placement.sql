@@ -206,3 +206,5 @@ SELECT count(*) FROM wh.events e JOIN c USING (site_id) WHERE e.amount < (SELECT
 WITH RECURSIVE up(site_id, h) AS (
     SELECT 700::BIGINT, 0::BIGINT UNION ALL SELECT s.parent_id, client_hash(s.site_id) FROM up JOIN wh.sites s USING (site_id) WHERE s.site_id > 0)
 FROM up;
+-- timestamptz_in_timestamp_subquery
+SELECT event_id FROM wh.events WHERE occurred_at IN (SELECT day + INTERVAL 66 DAY FROM plan);

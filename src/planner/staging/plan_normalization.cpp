@@ -1,7 +1,5 @@
 #include "planner/staging/plan_normalization.hpp"
 
-#include <duckdb/planner/expression/bound_between_expression.hpp>
-#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cross_product.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
@@ -9,6 +7,7 @@
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 
 #include "planner/determinism.hpp"
+#include "planner/expression_workarounds.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
 #include "planner/staging/distinct_key_join.hpp"
 #include "planner/staging/join_properties.hpp"
@@ -65,21 +64,6 @@ bool IsCheapToRecompute(LogicalOperator& definition) {
                expression_count > kMaxExpressionCount;
     });
     return !is_expensive && IsDeterministic(definition);
-}
-
-/// DuckDB's optimizer merges two comparisons into a BETWEEN, which its executor cannot select with on a nested type.
-void SplitNestedBetweens(LogicalOperator& node) {
-    for (auto& expression : node.expressions) {
-        auto* between = dynamic_cast<duckdb::BoundBetweenExpression*>(expression.get());
-        if (between != nullptr && between->input->return_type.IsNested()) {
-            auto lower =
-                MakeComparison(between->LowerComparisonType(), between->input->Copy(), std::move(between->lower));
-            auto upper =
-                MakeComparison(between->UpperComparisonType(), between->input->Copy(), std::move(between->upper));
-            expression = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(duckdb::ExpressionType::CONJUNCTION_AND,
-                                                                               std::move(lower), std::move(upper));
-        }
-    }
 }
 
 /// `rewrite` must preserve the order of an operator's output columns, but can change their bindings.

@@ -1,0 +1,67 @@
+#include "planner/expression_workarounds.hpp"
+
+#include <duckdb/planner/expression/bound_between_expression.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/expression_filter.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <algorithm>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+namespace {
+
+void SplitNestedBetween(ExpressionPointer& expression) {
+    duckdb::ExpressionIterator::EnumerateChildren(*expression,
+                                                  [](ExpressionPointer& child) { SplitNestedBetween(child); });
+    auto* between = dynamic_cast<duckdb::BoundBetweenExpression*>(expression.get());
+    if (between != nullptr && between->input->return_type.IsNested()) {
+        auto lower = MakeComparison(between->LowerComparisonType(), between->input->Copy(), std::move(between->lower));
+        auto upper = MakeComparison(between->UpperComparisonType(), between->input->Copy(), std::move(between->upper));
+        expression = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(duckdb::ExpressionType::CONJUNCTION_AND,
+                                                                           std::move(lower), std::move(upper));
+    }
+}
+
+void SplitBetweensInFilter(duckdb::TableFilter& filter) {
+    if (filter.filter_type == duckdb::TableFilterType::EXPRESSION_FILTER) {
+        SplitNestedBetween(filter.Cast<duckdb::ExpressionFilter>().expr);
+    } else if (filter.filter_type == duckdb::TableFilterType::CONJUNCTION_AND) {
+        for (auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters) {
+            SplitBetweensInFilter(*child);
+        }
+    }
+}
+
+}  // namespace
+
+void SplitNestedBetweens(duckdb::LogicalOperator& node) {
+    std::ranges::for_each(node.expressions, SplitNestedBetween);
+    if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET) {
+        for (auto& [column_index, filter] : node.Cast<duckdb::LogicalGet>().table_filters.filters) {
+            SplitBetweensInFilter(*filter);
+        }
+    }
+}
+
+void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
+    using enum duckdb::LogicalTypeId;
+    VisitExpressions(node, [&](duckdb::Expression& expression) {
+        auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
+        // A cast in the session's time zone holds its calendar in cast_data.
+        if (cast == nullptr || cast->return_type.id() != TIMESTAMP_TZ || cast->bound_cast.cast_data ||
+            cast->child->return_type.id() == TIMESTAMP_TZ || !cast->child->return_type.IsTemporal()) {
+            return;
+        }
+        auto timestamp = duckdb::BoundCastExpression::AddCastToType(context, std::move(cast->child), TIMESTAMP);
+        cast->child =
+            BindScalarCall(context, "timezone", MakeExpressionList(MakeConstant("UTC"), std::move(timestamp)));
+        cast->bound_cast = duckdb::DefaultCasts::NopCast;
+    });
+}
+
+}  // namespace splitplan

@@ -1,0 +1,15 @@
+// Rewrites of expressions that DuckDB 1.4.3 would evaluate differently once a plan is split.
+#pragma once
+
+#include <duckdb/planner/logical_operator.hpp>
+
+namespace splitplan {
+
+/// DuckDB's optimizer merges two comparisons into a BETWEEN, which its executor cannot select with on a nested type.
+void SplitNestedBetweens(duckdb::LogicalOperator& node);
+
+/// DuckDB casts the column of an IN, ANY or ALL subquery to TIMESTAMPTZ in UTC, but a deserialized cast uses the
+/// session's time zone. This makes the conversion in UTC explicit. Requires an active transaction.
+void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node);
+
+}  // namespace splitplan
