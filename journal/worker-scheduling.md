@@ -16,6 +16,8 @@ version lost a wake-up when it reclaimed a slot before the thread had woken; the
 
 ## Policy
 
+Real traffic contradicted this simulation, and [deadlines replaced the levels](traffic-scheduling.md).
+
 We drove `RunQueue` in virtual time for 300 s: 8 slots, 400 users, the freight mix with *assumed* costs of 20, 70, 12,
 20, 10, 60, 200, 300, 200 and 2,500 ms (each ±30%), 8 tasks per short query and 60 per long one. Closed loop has 150
 queries in flight; open loop is Poisson at 70% load. These are simulated p99 latencies in ms, from one seed.
