@@ -32,4 +32,4 @@ the tests pass without it on a newer DuckDB.
 - A lateral `generate_series` over timestamp columns with NULLs returned the rows of only the first input row. The
   rewrite to `UNNEST` returns all of them.
 - `timestamptz_column > ANY (SELECT timestamp_column ...)` lost 11 of 691 rows in plain DuckDB under the time zone
-  +05:30. The cluster agrees with the equivalent `> (SELECT min(...))`.
+  +05:30. The cluster agreed with the equivalent `> (SELECT min(...))`; it now follows DuckDB (`differential-fuzzing.md`).

@@ -34,3 +34,11 @@ def client(cluster):
 def plain_duckdb():
     with connect_plain_duckdb(threads=4) as connection:
         yield connection
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keeps each file's tests in one process, unless they share no fixture and are long."""
+    for item in items:
+        if item.path.name not in ("test_cpp_modules.py", "test_fuzzer.py", "test_schedules.py"):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
