@@ -59,8 +59,9 @@ def make_operators(operator_count):
     return make_union("SELECT n + 1 AS n FROM wh.numbers WHERE n = {}", operator_count // 4)
 
 
-def make_joins(join_count):
-    return make_union("SELECT n FROM wh.numbers JOIN range({}, 999) keys(n) USING (n)", join_count)
+def make_nested_joins(join_count):
+    joins = (f"LEFT JOIN range({index}, 999) k{index} ON n = k{index}.range" for index in range(join_count))
+    return f"SELECT count(*) FROM wh.numbers {' '.join(joins)}"
 
 
 def make_columns(column_count):
@@ -77,7 +78,7 @@ def make_wide_rows(row_bytes):
         (make_long_literal, 15 << 20, 17 << 20),
         (make_nested_expression, 900, 1010),
         (make_operators, 4900, 7000),
-        (make_joins, 250, 251),
+        (make_nested_joins, 128, 129),
         (make_columns, 10_000, 10_001),
         (make_wide_rows, 120_000, 140_000),
     ],
