@@ -217,6 +217,7 @@ TEST_F(WorkerServiceTest, StreamsWindowAggregates) {
 
 TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
     auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
+    endless_request.set_query_id("endless");
     endless_request.add_tasks()->set_task_index(1);
     grpc::ClientContext context;
     const auto reader = producer_.CreateStub()->RunTasks(&context, endless_request);
