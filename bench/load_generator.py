@@ -2,7 +2,7 @@
 
 import multiprocessing
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from multiprocessing.queues import Queue
@@ -82,14 +82,15 @@ class LoadGenerator:
     def list_pids(self) -> list[int]:
         return [process.pid for process in self._processes if process.pid]
 
-    def run_closed_loop(self, arrivals: Sequence[Arrival], concurrency: int) -> list[Response]:
+    def run_closed_loop(self, arrivals: Iterable[Arrival], concurrency: int) -> list[Response]:
         """Keeps `concurrency` requests in flight. Returns the responses in completion order."""
         responses = []
-        for index, arrival in enumerate(arrivals):
-            if index >= concurrency:
+        request_count = 0
+        for request_count, arrival in enumerate(arrivals, 1):
+            if request_count > concurrency:
                 responses += self._receive_responses(1)
             self._send_request(arrival, time.monotonic())
-        return responses + self._receive_responses(len(arrivals) - len(responses))
+        return responses + self._receive_responses(request_count - len(responses))
 
     def run_open_loop(self, arrivals: Sequence[Arrival], gaps_seconds: Sequence[float]) -> list[Response]:
         """Sends each request after its gap, whether or not earlier ones have completed."""

@@ -8,22 +8,32 @@ from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.load_generator import Arrival
 
 NEW_PLAN_SHARE = 0.2
+MAX_STREAM_PLAN_COUNT = 100_000
+
+
+def list_session_weights(session_indexes: range) -> list[float]:
+    return [1 / (index + 1) for index in session_indexes]
 
 
 class TrafficMix:
-    """Session i is chosen in proportion to 1 / (i + 1). It uses route plan i, or a plan that no request has used."""
+    """Session i is chosen in proportion to 1 / (i + 1). It uses route plan i, or a plan that no request has used.
 
-    def __init__(self, dataset: FreightDataset, session_count: int) -> None:
+    Mixes with different values of `stream_index` draw different requests and new plans.
+    """
+
+    def __init__(
+        self, dataset: FreightDataset, session_count: int, session_subset: range | None = None, stream_index: int = 0
+    ) -> None:
         self._dataset = dataset
-        self._sessions = range(session_count)
-        self._random = random.Random(dataset.seed)
-        self._new_analysts = itertools.count(session_count)
+        self._sessions = session_subset or range(session_count)
+        self._random = random.Random(dataset.seed + stream_index * MAX_STREAM_PLAN_COUNT)
+        self._new_analysts = itertools.count(session_count + stream_index * MAX_STREAM_PLAN_COUNT)
 
     def draw_arrivals(self, request_count: int, checked_share: float = 0) -> list[Arrival]:
         """Each query has exactly its share of the requests. Generates the plan files that they read."""
         queries = [query for query in list_queries() for _ in range(query.weight * request_count // 100)]
         self._random.shuffle(queries)
-        weights = [1 / (index + 1) for index in self._sessions]
+        weights = list_session_weights(self._sessions)
         session_indexes = self._random.choices(self._sessions, weights, k=len(queries))
         analysts = [
             next(self._new_analysts) if self._random.random() < NEW_PLAN_SHARE else index for index in session_indexes

@@ -19,6 +19,7 @@ class FreightDataset:
         self.directory = parent_directory.resolve() / f"freight-{row_count}-{seed}"
         self.directory.mkdir(parents=True, exist_ok=True)
         self.row_count = row_count
+        self.claim_count = row_count // 50
         self.batch_row_count = batch_row_count
         self.seed = seed
         self._connection = connect_plain_duckdb()
@@ -26,15 +27,24 @@ class FreightDataset:
 
     def generate_tables(self) -> dict[str, list[Path]]:
         """Returns the Parquet files of each remote table."""
-        begin_rows = range(0, self.row_count, SHIPMENT_FILE_ROWS)
-        with ThreadPoolExecutor() as executor:
-            shipment_paths = list(executor.map(self._generate_shipments, begin_rows, [*begin_rows[1:], self.row_count]))
-        claims = f"generate_claims(0, {self.row_count // 50}, {self.row_count}, {self.seed})"
         return {
-            "shipments": shipment_paths,
-            "claims": [self._generate_file("claims.parquet", claims)],
-            "customers": [self._generate_file("customers.parquet", f"generate_customers({self.seed})")],
+            "shipments": self.generate_shipment_files(0, self.row_count),
+            "claims": [self.generate_claims(0, self.claim_count)],
+            "customers": [self.generate_customers()],
         }
+
+    def generate_shipment_files(self, begin_row: int, end_row: int) -> list[Path]:
+        begin_rows = range(begin_row, end_row, SHIPMENT_FILE_ROWS)
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(self._generate_shipments, begin_rows, [*begin_rows[1:], end_row]))
+
+    def generate_claims(self, begin_row: int, end_row: int) -> Path:
+        suffix = "" if (begin_row, end_row) == (0, self.claim_count) else f"_{begin_row}_{end_row}"
+        source = f"generate_claims({begin_row}, {end_row}, {self.row_count}, {self.seed})"
+        return self._generate_file(f"claims{suffix}.parquet", source)
+
+    def generate_customers(self) -> Path:
+        return self._generate_file("customers.parquet", f"generate_customers({self.seed})")
 
     def get_row_count(self, batch_count: int) -> int:
         """Returns the number of shipments after `batch_count` appends. Their ids are consecutive from 0."""
