@@ -15,15 +15,30 @@ install -D -t "$output_directory/libexec" build/libexec/*
 install -D -t "$output_directory/lib" "build/$extension"
 
 # The environment's programs and libraries already locate each other through $ORIGIN. glibc comes from the system.
-ldd build/bin/splitplan "build/$extension" "$environment"/bin/{duckdb,garage} |
-    sed -n 's/.* => \(.*\) (0x.*/\1/p' | sort -u |
-    while read -r library; do
-        if [[ $(realpath "$library") == "$environment"/* ]]; then
-            install --compare -t "$output_directory/lib" "$library"
-        fi
-    done
+# Each library gets a private soname, because the process that loads the extension may have loaded an older version.
+# libduckdb.so keeps its soname: DuckDB loads the extension only into the same version.
+libraries=()
+renames=()
+for source in $(ldd build/bin/splitplan "build/$extension" "$environment"/bin/{duckdb,garage} |
+    sed -n 's/.* => \(.*\) (0x.*/\1/p' | xargs realpath --no-symlinks | sort -u); do
+    [[ $(realpath "$source") == "$environment"/* ]] || continue
+    soname=$(basename "$source")
+    if [[ $soname != libduckdb.so ]]; then
+        renames+=(--replace-needed "$soname" "${soname/.so/-splitplan.so}")
+        soname=${renames[-1]}
+    fi
+    install "$source" "$output_directory/lib/$soname"
+    libraries+=("$output_directory/lib/$soname")
+done
 
-x86_64-conda-linux-gnu-strip --strip-debug "$output_directory"/{bin/splitplan,"$extension"}
+x86_64-conda-linux-gnu-strip --strip-debug "$output_directory"/{bin/splitplan,"$extension",lib/libstdc++-splitplan.so.6}
+for library in "${libraries[@]}"; do
+    patchelf --set-soname "${library##*/}" "$library"
+done
+patchelf "${renames[@]}" "${libraries[@]}" "$output_directory"/{bin/splitplan,"$extension",libexec/{duckdb,garage}}
+# The host's C++ runtime comes first, and the bundled one supplies only the symbols that it lacks. If two runtimes threw
+# and caught one exception, std::uncaught_exceptions() would stay nonzero, and DuckDB would skip its final checkpoint.
+patchelf --add-needed libstdc++.so.6 --add-needed libgcc_s.so.1 "$output_directory/$extension"
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$output_directory/bin/splitplan"
 # The second entry applies when DuckDB loads the extension through the symbolic link that `make install` creates.
 patchelf --force-rpath --set-rpath '$ORIGIN:$ORIGIN/splitplan/lib' "$output_directory/$extension"

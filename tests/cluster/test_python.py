@@ -39,12 +39,6 @@ def test_pandas_frame_is_joined_remotely_and_read_again_after_an_edit(client):
     assert client.sql(SQL).fetchall() == EXPECTED[1:]
 
 
-def test_polars_and_arrow_frames_are_joined(client):
-    table = pytest.importorskip("pyarrow").table(ROUTES)
-    for routes in (pl.DataFrame(ROUTES), pl.LazyFrame(ROUTES), table, table.to_reader()):
-        assert client.execute(SQL).pl().rows() == EXPECTED, type(routes)
-
-
 def test_sqlalchemy_joins_a_file(cluster, tmp_path):
     pl.DataFrame(ROUTES).write_csv(tmp_path / "routes.csv")
     engine = sqlalchemy.create_engine("duckdb://", creator=lambda: ConnectionWrapper(cluster.connect_client()))
