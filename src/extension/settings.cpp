@@ -10,6 +10,7 @@ namespace {
 constexpr const char* kUploadPolicyName = "splitplan_upload_policy";
 constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
 constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
+constexpr const char* kResultCacheName = "splitplan_result_cache";
 
 UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
     const std::string text = duckdb::StringUtil::Lower(value.ToString());
@@ -20,9 +21,9 @@ UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
     return text == "keys_only" ? UploadPolicy::kKeysOnly : UploadPolicy::kAsNeeded;
 }
 
-void CheckByteCount(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
+void RejectNullValue(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
     if (value.IsNull()) {
-        throw Error(ErrorCode::kInvalidArgument, "NULL is not a byte count; use RESET to restore the default");
+        throw Error(ErrorCode::kInvalidArgument, "this setting cannot be NULL; use RESET to restore the default");
     }
 }
 
@@ -41,10 +42,12 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
         duckdb::LogicalType::VARCHAR, duckdb::Value("as_needed"),
         [](duckdb::ClientContext&, duckdb::SetScope, duckdb::Value& value) { ParseUploadPolicy(value); });
     config.AddExtensionOption(kMaxDownloadBytesName, "The most bytes that a query can download; 0: the cluster's limit",
-                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(0), CheckByteCount);
+                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(0), RejectNullValue);
     config.AddExtensionOption(kLargeUploadBytesName,
                               "The upload size above which a query tries to download intermediate results instead",
-                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(16 << 20), CheckByteCount);
+                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(16 << 20), RejectNullValue);
+    config.AddExtensionOption(kResultCacheName, "Whether a query reuses and stores partial results in the cluster",
+                              duckdb::LogicalType::BOOLEAN, duckdb::Value::BOOLEAN(true), RejectNullValue);
 }
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
@@ -53,6 +56,10 @@ UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
 
 uint64_t GetLargeUploadBytes(duckdb::ClientContext& context) {
     return GetSetting(context, kLargeUploadBytesName).GetValue<uint64_t>();
+}
+
+bool IsResultCacheEnabled(duckdb::ClientContext& context) {
+    return GetSetting(context, kResultCacheName).GetValue<bool>();
 }
 
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context) {

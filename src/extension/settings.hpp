@@ -14,6 +14,8 @@ void RegisterSettings(duckdb::DatabaseInstance& database);
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context);
 
+bool IsResultCacheEnabled(duckdb::ClientContext& context);
+
 /// Returns 0 if only the coordinator's limit applies.
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context);
 

@@ -15,6 +15,7 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.upload_memory_bytes, config.upload_memory_bytes());
     override_limit(limits.upload_disk_bytes, config.upload_disk_bytes());
     override_limit(limits.upload_ttl, std::chrono::seconds(config.upload_ttl_seconds()));
+    override_limit(limits.result_cache_bytes, config.result_cache_bytes());
     override_limit(limits.max_running_queries, config.max_running_queries());
     override_limit(limits.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
     override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));

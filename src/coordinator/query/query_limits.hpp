@@ -16,6 +16,7 @@ struct QueryLimits {
     uint64_t upload_memory_bytes = 1ULL << 30U;
     uint64_t upload_disk_bytes = 32ULL << 30U;
     std::chrono::seconds upload_ttl = kDefaultUploadTtl;
+    uint64_t result_cache_bytes = 256ULL << 20U;
     uint32_t max_running_queries = 512;
     std::chrono::milliseconds queue_timeout = std::chrono::seconds(30);
     uint32_t row_cost_factor = 1;

@@ -24,6 +24,7 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     start.set_plan(SerializeAnonymousPlan(plan));
     *start.mutable_settings() = CapturePlanSettings(context);
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
+    start.set_uses_result_cache(IsResultCacheEnabled(context));
     start.set_local_consumer(fragment.local_reason);
     return {catalog.GetSession(), std::move(start), std::move(used_uploads), context.interrupted};
 }
