@@ -16,6 +16,10 @@ class CountingProxy:
         self._record_uploads = record_uploads
         self._upload_bits_per_second = upload_bits_per_second
         self._listener = socket.create_server(("127.0.0.1", 0))
+        if upload_bits_per_second:
+            # Loopback's default buffers would queue seconds of data, which a real uplink does not.
+            self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 15)
+            self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
         self._sockets: list[socket.socket] = []
         self._is_stopped = False
         self._lock = threading.Lock()
@@ -59,6 +63,7 @@ class CountingProxy:
 
     def _forward_bytes(self, source: socket.socket, destination: socket.socket, is_upload: bool) -> None:
         stream = bytearray()
+        send_time = 0.0
         if is_upload:
             self.uploaded_streams.append(stream)
         with suppress(OSError):
@@ -71,7 +76,9 @@ class CountingProxy:
                 if is_upload and self._record_uploads:
                     stream += data
                 if is_upload and self._upload_bits_per_second:
-                    time.sleep(8 * len(data) / self._upload_bits_per_second)
+                    # A late wakeup shortens the next sleep, so that it does not lower the rate.
+                    send_time = max(send_time, time.monotonic() - 0.002) + 8 * len(data) / self._upload_bits_per_second
+                    time.sleep(max(0, send_time - time.monotonic()))
                 destination.sendall(data)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

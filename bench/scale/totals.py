@@ -1,0 +1,140 @@
+"""Computes the expected totals of any freight query from the generator, without a join and without the product."""
+
+import functools
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from bench.freight.workload import Request
+from bench.scale.dataset import ScaleDataset
+
+ROUTE_ID_LIMIT = 1_000_001
+CHUNK_ROW_COUNT = 4_000_000
+SLA_HOURS = (24, 48, 72, 96, 120)
+FIRST_DATE = date(2025, 1, 1)
+END_DATE = date(2027, 1, 1)
+DAY_EXPRESSION = f"(shipped_at::DATE - DATE '{FIRST_DATE}')::INTEGER"
+
+Columns = dict[str, NDArray[Any]]
+
+
+class RouteTotals:
+    """For each route and each date in [first_date, last_date], reduces the values of all rows from that date on."""
+
+    def __init__(self, first_date: date, last_date: date, reduction: np.ufunc = np.add) -> None:
+        self._first_day = (first_date - FIRST_DATE).days
+        self._reduction = reduction
+        self._totals = np.zeros(((last_date - first_date).days + 1, ROUTE_ID_LIMIT), np.int32)
+        self._is_accumulated = False
+        self._lock = threading.Lock()
+
+    def add_rows(self, rows: Columns, values: NDArray[Any]) -> None:
+        mask = (rows["day"] >= self._first_day) & (values != 0)
+        days = np.minimum(rows["day"][mask] - self._first_day, len(self._totals) - 1)
+        route_ids, values = rows["route_id"][mask], values[mask].astype(np.int32)
+        with self._lock:
+            if not self._is_accumulated:
+                self._reduction.at(self._totals.reshape(-1), days.astype(np.int64) * ROUTE_ID_LIMIT + route_ids, values)
+                return
+            for day, totals in enumerate(self._totals):
+                self._reduction.at(totals, route_ids[days >= day], values[days >= day])
+
+    def get_totals(self, from_date: date, route_ids: NDArray[Any]) -> NDArray[Any]:
+        if not self._is_accumulated:
+            for day in reversed(range(len(self._totals) - 1)):
+                self._reduction(self._totals[day], self._totals[day + 1], out=self._totals[day])
+            self._is_accumulated = True
+        return np.take(self._totals[(from_date - FIRST_DATE).days - self._first_day], route_ids)
+
+
+class ExpectedTotals:
+    """Starts at the loaded tables, and moves forward through the appended batches."""
+
+    def __init__(self, dataset: ScaleDataset) -> None:
+        self._dataset = dataset
+        self._row_count = dataset.row_count
+        self._shipments = RouteTotals(date(2026, 9, 1), END_DATE)
+        self._lost_shipments = RouteTotals(date(2026, 9, 1), date(2026, 10, 1))
+        self._late_shipments = {hours: RouteTotals(date(2026, 6, 1), date(2026, 7, 1)) for hours in SLA_HOURS}
+        self._max_charges = RouteTotals(date(2026, 11, 1), date(2026, 12, 1), np.maximum)
+        self._claims = RouteTotals(date(2025, 12, 2), date(2026, 1, 1))
+        self._get_plan = functools.lru_cache(1000)(self._generate_plan)
+        # No row is shipped after its arrival, so earlier rows count toward none of the shipment totals.
+        first_row = dataset.row_count * (date(2026, 5, 31) - FIRST_DATE).days // (END_DATE - FIRST_DATE).days
+        with ThreadPoolExecutor() as executor:
+            for add_rows, begin_row, end_row in (
+                (self._add_shipments, first_row, dataset.row_count),
+                (self._add_claims, 0, dataset.claim_count),
+            ):
+                begin_rows = range(begin_row, end_row, CHUNK_ROW_COUNT)
+                list(executor.map(add_rows, begin_rows, [*begin_rows[1:], end_row]))
+
+    def extend_shipments(self, row_count: int) -> None:
+        if row_count > self._row_count:
+            self._add_shipments(self._row_count, row_count)
+            self._row_count = row_count
+
+    def compute_totals(self, request: Request, analyst: int) -> dict[int, int]:
+        """Returns the nonzero values that TOTAL_EXPRESSIONS must give on the result of `request`."""
+        if request.query.name == "q10":
+            return {0: self._row_count}
+        dates = [date.fromisoformat(text) for text in re.findall(r"DATE '([\d-]+)'", request.render_sql())]
+        plan = self._get_plan(0 if request.query.name == "q08" else analyst)
+        if request.query.name == "q03":
+            return {0: int(self._max_charges.get_totals(dates[0], plan["route_id"]).max())}
+        totals = np.bincount(plan["region_index"], self._compute_route_values(request.query.name, dates, plan))
+        return {index: int(total) for index, total in enumerate(totals) if total}
+
+    def _compute_route_values(self, query_name: str, dates: list[date], plan: Columns) -> Any:
+        route_ids = plan["route_id"]
+        count_shipments = functools.partial(self._shipments.get_totals, route_ids=route_ids)
+        match query_name:
+            case "q01" | "q08":
+                return count_shipments(dates[0]) - count_shipments([*dates, END_DATE][1])
+            case "q02":
+                return sum(
+                    totals.get_totals(dates[0], route_ids) * (plan["sla_hours"] == hours)
+                    for hours, totals in self._late_shipments.items()
+                )
+            case "q04":
+                return self._lost_shipments.get_totals(dates[0], route_ids)
+            case "q05":
+                return count_shipments(dates[0]) == 0
+            case "q07":
+                return count_shipments(date(2026, 9, 1))
+            case "q09":
+                return self._claims.get_totals(dates[0], route_ids)
+        raise ValueError(f"query_name={query_name} has no totals")
+
+    def _fetch_columns(self, sql: str) -> Columns:
+        with self._dataset.create_cursor() as cursor:
+            return {name: np.asarray(values) for name, values in cursor.execute(sql).fetchnumpy().items()}
+
+    def _generate_plan(self, analyst: int) -> Columns:
+        return self._fetch_columns(f"""
+            SELECT route_id, region[8:]::INTEGER AS region_index, sla_hours
+            FROM generate_route_plan({analyst}::BIGINT, {self._dataset.seed}) ORDER BY route_id""")
+
+    def _add_shipments(self, begin_row: int, end_row: int) -> None:
+        rows = self._fetch_columns(f"""
+            SELECT route_id, {DAY_EXPRESSION} AS day, status = 'lost' AS is_lost,
+                   if(status = 'delivered', transit_hours, 0) AS delivery_hours, (100 * charge_usd)::INTEGER AS cents
+            FROM generate_shipments({begin_row}, {end_row}, {self._dataset.row_count}, {self._dataset.seed})""")
+        self._shipments.add_rows(rows, np.ones_like(rows["day"]))
+        self._lost_shipments.add_rows(rows, rows["is_lost"])
+        self._max_charges.add_rows(rows, rows["cents"])
+        for hours, totals in self._late_shipments.items():
+            totals.add_rows(rows, rows["delivery_hours"] > hours)
+
+    def _add_claims(self, begin_row: int, end_row: int) -> None:
+        row_count, seed = self._dataset.row_count, self._dataset.seed
+        rows = self._fetch_columns(f"""
+            SELECT draw_route_id(shipment_id, {seed}) AS route_id,
+                   draw_shipped_at(shipment_id, {row_count}, {seed}) AS shipped_at, {DAY_EXPRESSION} AS day
+            FROM generate_claims({begin_row}, {end_row}, {row_count}, {seed})""")
+        self._claims.add_rows(rows, np.ones_like(rows["day"]))

@@ -1,0 +1,40 @@
+"""Appends a batch of shipments every 10 s until SIGTERM. Run it on one host."""
+
+import signal
+import threading
+import time
+from pathlib import Path
+
+from bench.freight.writer import BatchWriter
+from bench.scale.commands import run_splitplan
+from bench.scale.dataset import ScaleDataset, create_argument_parser
+from bench.scale.records import append_record, read_records
+
+COMMITS_FILE_NAME = "commits.jsonl"
+
+
+def main() -> None:
+    parser = create_argument_parser(__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--interval", type=float, default=10, help="seconds between commits")
+    options = parser.parse_args()
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+
+    def commit_batch(path: Path) -> int:
+        start_time = time.time()
+        commit = run_splitplan("load", "shipments", path, "--batch-id", f"{path.parent.name}-{path.stem}")
+        times = {"start_time": start_time, "end_time": time.time()}
+        append_record(options.output_directory / COMMITS_FILE_NAME, commit | times)
+        return int(commit["snapshot_id"])
+
+    writer = BatchWriter(ScaleDataset(options), commit_batch, options.interval)
+    writer.snapshot_ids += [
+        commit["snapshot_id"] for commit in read_records(options.output_directory, COMMITS_FILE_NAME)
+    ]
+    with writer:
+        stop_event.wait()
+
+
+if __name__ == "__main__":
+    main()
