@@ -17,6 +17,7 @@ from harness.cluster import LocalCluster, get_last_query, run_cluster
 
 EXECUTION_COUNT = 20
 WRITER_COUNT = 8
+COMMITS_PER_REPORT = 480
 
 
 def measure_queries(cluster: LocalCluster, client: duckdb.DuckDBPyConnection, queries: dict[str, str]) -> Measurements:
@@ -64,6 +65,9 @@ def main() -> None:
             def commit_batch(batch_index: int) -> Path:
                 path = dataset.generate_batch(batch_index)
                 cluster.load_files("shipments", path)
+                if (batch_index + 1) % COMMITS_PER_REPORT == 0:
+                    segment_count = len(cluster.run_command("files", "shipments").stdout.split())
+                    print(f"commit_count={batch_index + 1} segment_count={segment_count}", flush=True)
                 return path
 
             dataset.load_tables(cluster)

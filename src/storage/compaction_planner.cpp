@@ -10,13 +10,18 @@ namespace {
 
 /// A tiered merge's output has at least this multiple of the rows of its largest input.
 constexpr uint64_t kMinGrowthFactor = 3;
+/// A partition is idle once the table has received this many later segments for each partition that could be merged.
+/// The product keeps a writer that appends to thousands of partitions in turn from making all of them idle.
+constexpr uint64_t kIdleSegmentCountPerPartition = 32;
+
+using Partitions = std::map<std::string, std::vector<proto::Segment>>;
 
 bool IsFinalSize(uint64_t row_count, uint64_t byte_count, const CompactionPolicy& policy) {
     return row_count > policy.max_row_count / 2 || byte_count > policy.max_byte_count / 2;
 }
 
 /// Returns the length of the longest prefix of `segments` that is worth merging, or 0.
-size_t FindMergeLength(std::span<const proto::Segment> segments, const CompactionPolicy& policy) {
+size_t FindMergeLength(std::span<const proto::Segment> segments, const CompactionPolicy& policy, bool is_idle) {
     size_t merge_length = 0;
     uint64_t row_count = 0;
     uint64_t byte_count = 0;
@@ -30,30 +35,55 @@ size_t FindMergeLength(std::span<const proto::Segment> segments, const Compactio
             break;
         }
         const bool is_tier = length >= policy.tier_segment_count && row_count >= kMinGrowthFactor * max_row_count;
-        if (length >= 2 && (policy.is_full || is_tier || IsFinalSize(row_count, byte_count, policy))) {
+        const bool is_idle_merge = is_idle && row_count <= (length - 1) * policy.idle_row_count_per_segment;
+        if (length >= 2 && (policy.is_full || is_tier || is_idle_merge || IsFinalSize(row_count, byte_count, policy))) {
             merge_length = length;
         }
     }
     return merge_length;
 }
 
-/// Merges only neighbors in commit order, which keeps the ranges of time-correlated columns narrow.
-void PlanPartition(std::span<const proto::Segment> segments, const CompactionPolicy& policy,
-                   std::vector<SegmentGroup>& groups) {
+/// Merges neighbors in commit order, which keeps the ranges of time-correlated columns narrow.
+/// Returns the segments that are in no group.
+SegmentGroup GroupNeighbors(std::span<proto::Segment> segments, const CompactionPolicy& policy, bool is_idle,
+                            std::vector<SegmentGroup>& groups) {
+    SegmentGroup remaining_segments;
     while (!segments.empty()) {
-        const auto inputs = segments.first(FindMergeLength(segments, policy));
-        if (!inputs.empty()) {
-            groups.emplace_back(inputs.begin(), inputs.end());
-        }
-        segments = segments.subspan(std::max<size_t>(inputs.size(), 1));
+        const size_t merge_length = FindMergeLength(segments, policy, is_idle);
+        const auto prefix = segments.first(std::max<size_t>(merge_length, 1));
+        std::ranges::move(prefix, std::back_inserter(merge_length > 0 ? groups.emplace_back() : remaining_segments));
+        segments = segments.subspan(prefix.size());
     }
+    return remaining_segments;
+}
+
+/// A merge's output is committed after the segments that arrived during the merge, and separates them from their
+/// successors. Segments are therefore also neighbors if only larger ones lie between them.
+void PlanPartition(SegmentGroup segments, const CompactionPolicy& policy, bool is_idle,
+                   std::vector<SegmentGroup>& groups) {
+    segments = GroupNeighbors(segments, policy, is_idle, groups);
+    while (segments.size() > policy.tier_segment_count) {
+        segments.erase(std::ranges::max_element(segments, {}, &proto::Segment::row_count));
+        segments = GroupNeighbors(segments, policy, is_idle, groups);
+    }
+}
+
+/// Returns the segment_id below which the last segment of an idle partition lies.
+uint64_t FindIdleThreshold(const Partitions& partitions) {
+    uint64_t last_segment_id = 0;
+    uint64_t idle_segment_count = 0;
+    for (const auto& [partition_value, segments] : partitions) {
+        last_segment_id = std::max(last_segment_id, segments.back().segment_id());
+        idle_segment_count += segments.size() > 1 ? kIdleSegmentCountPerPartition : 0;
+    }
+    return last_segment_id - std::min(last_segment_id, idle_segment_count);
 }
 
 }  // namespace
 
 std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
                                          const CompactionPolicy& policy) {
-    std::map<std::string, std::vector<proto::Segment>> partitions;
+    Partitions partitions;
     const auto enter_node = [&](const proto::NodeReference& node) {
         return !IsFinalSize(node.min_segment_row_count(), node.min_segment_byte_count(), policy);
     };
@@ -64,8 +94,10 @@ std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::
     };
     VisitTree(manifests, root, {.enter_node = enter_node, .visit_segment = visit_segment});
     std::vector<SegmentGroup> groups;
+    const uint64_t idle_threshold = FindIdleThreshold(partitions);
     for (auto& [partition_value, segments] : partitions) {
-        PlanPartition(segments, policy, groups);
+        const bool is_idle = segments.back().segment_id() < idle_threshold;
+        PlanPartition(std::move(segments), policy, is_idle, groups);
     }
     return groups;
 }

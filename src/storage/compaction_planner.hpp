@@ -14,6 +14,9 @@ struct CompactionPolicy {
     size_t max_input_count = 256;
     /// A tiered merge needs this many segments of similar size, so each row is rewritten O(log(max_row_count)) times.
     size_t tier_segment_count = 8;
+    /// A partition that no longer receives rows would keep its incomplete tiers. They are merged if that rewrites at
+    /// most this many rows for each segment that it eliminates.
+    uint64_t idle_row_count_per_segment = uint64_t{256} << 10;
     /// Merges all of a partition's small segments regardless of their relative sizes.
     bool is_full = false;
 };

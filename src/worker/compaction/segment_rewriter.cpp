@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/digest.hpp"
+#include "base/parallel_loop.hpp"
 #include "ingest/row_expression.hpp"
 #include "ingest/segment_writer.hpp"
 #include "ingest/table_definition.hpp"
@@ -13,7 +14,8 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kDownloadRangeBytes = 16 * kChecksumBlockBytes;
+constexpr uint64_t kDownloadRangeBytes = 4 * kChecksumBlockBytes;
+constexpr size_t kMaxConcurrentDownloads = 8;
 
 /// Consecutive input files that have the same columns.
 struct SegmentFiles {
@@ -36,6 +38,20 @@ void DownloadSegment(ObjectStore& object_store, const proto::Segment& segment, c
         throw Error(ErrorCode::kCorruptObject, "object_key={} does not match its checksums; restore it from a backup",
                     segment.object_key());
     }
+}
+
+/// Returns the path of each segment of `request`.
+std::vector<std::string> DownloadSegments(ObjectStore& object_store, const proto::RewriteSegmentsRequest& request,
+                                          const std::filesystem::path& directory, const std::stop_token& stop_token) {
+    std::vector<std::string> paths(request.segments_size());
+    RunParallelLoop(paths.size(), kMaxConcurrentDownloads, [&](size_t index) {
+        if (stop_token.stop_requested()) {
+            throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
+        }
+        paths[index] = directory / GenerateRandomId();
+        DownloadSegment(object_store, request.segments(static_cast<int>(index)), paths[index]);
+    });
+    return paths;
 }
 
 std::string BuildSegmentQuery(IngestSession& session, const proto::TableSchema& table, const SegmentFiles& files) {
@@ -106,12 +122,9 @@ proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const 
     proto::RewriteSegmentsResponse response;
     std::map<std::string, std::vector<SegmentFiles>> partitions;
     uint64_t expected_row_count = 0;
-    for (const auto& segment : request.segments()) {
-        if (stop_token.stop_requested()) {
-            throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
-        }
-        const std::string path = resources.directory / GenerateRandomId();
-        DownloadSegment(object_store, segment, path);
+    const std::vector<std::string> paths = DownloadSegments(object_store, request, resources.directory, stop_token);
+    for (size_t index = 0; const auto& segment : request.segments()) {
+        const std::string& path = paths[index++];
         const uint64_t deleted_row_count =
             is_deletion ? CountMatchingRows(
                               session, BuildSegmentQuery(session, table, {.first_segment = &segment, .paths = {path}}),

@@ -50,6 +50,12 @@ struct SegmentTreeTest : testing::Test {
         manifests.WriteManifest(builder.GetKey(), builder.FinishManifest({}));
     }
 
+    void AddBatches(int batch_count) {
+        SegmentGroup segments(batch_count);
+        std::ranges::generate(segments, [&] { return MakeSegment(0, 500); });
+        ApplyEdits(segments);
+    }
+
     void AddPartitions(uint64_t partition_count) {
         SegmentGroup segments;
         for (uint64_t partition = 0; partition < partition_count; ++partition) {
@@ -58,10 +64,12 @@ struct SegmentTreeTest : testing::Test {
         ApplyEdits(segments);
     }
 
-    /// Returns the number of rewritten rows.
-    uint64_t CompactSegments(const CompactionPolicy& policy) {
+    /// Returns the number of rewritten rows. `concurrent_commit_count` segments are added while the merges run.
+    uint64_t CompactSegments(const CompactionPolicy& policy, int concurrent_commit_count = 0) {
         uint64_t row_count = 0;
-        for (const auto& group : PlanCompaction(manifests, root, policy)) {
+        const auto groups = PlanCompaction(manifests, root, policy);
+        AddBatches(concurrent_commit_count);
+        for (const auto& group : groups) {
             EXPECT_EQ(group.front().partition_value(), group.back().partition_value());
             EXPECT_LE(SumRowCounts(group), policy.max_row_count);
             ApplyEdits({MakeSegment(std::stoull(group.front().partition_value()), SumRowCounts(group))}, group);
@@ -154,8 +162,44 @@ TEST_F(SegmentTreeTest, TieredCompactionBoundsSegmentCountAndRewrites) {
     }
     RecordProperty("max_segment_count", max_segment_count);
     RecordProperty("rewrites_per_row", static_cast<double>(rewritten_row_count) / root.row_count());
-    EXPECT_LE(max_segment_count, 40);
+    EXPECT_LE(max_segment_count, 25);
     EXPECT_LE(rewritten_row_count, 6 * root.row_count());
+}
+
+TEST_F(SegmentTreeTest, CommitsDuringMergesAreCompacted) {
+    uint64_t rewritten_row_count = 0;
+    uint64_t max_segment_count = 0;
+    for (int round = 0; round < 576; ++round) {
+        AddBatches(10);
+        rewritten_row_count += CompactSegments({}, 5);
+        max_segment_count = std::max(max_segment_count, root.segment_count());
+    }
+    EXPECT_LE(max_segment_count, 25);
+    EXPECT_LE(rewritten_row_count, 6 * root.row_count());
+}
+
+TEST_F(SegmentTreeTest, IdlePartitionsLoseTheirIncompleteTiers) {
+    constexpr uint64_t kPartitionCount = 20;
+    uint64_t rewritten_row_count = 0;
+    for (uint64_t commit = 0; commit < 100 * kPartitionCount; ++commit) {
+        ApplyEdits({MakeSegment(commit / 100, 500)});
+        rewritten_row_count += CompactSegments({});
+    }
+    EXPECT_EQ(SearchTree(manifests, root, {{MakeRange(0, 10 * (kPartitionCount - 2))}}).size(), kPartitionCount - 1);
+    EXPECT_LE(rewritten_row_count, 4 * root.row_count());
+}
+
+TEST_F(SegmentTreeTest, LateRowDoesNotRewriteLargeIdlePartition) {
+    ApplyEdits({MakeSegment(1000, 3'000'000), MakeSegment(1000, 1)});
+    AddPartitions(100);
+    EXPECT_EQ(CompactSegments({}), 0);
+}
+
+TEST_F(SegmentTreeTest, PartitionsThatEveryCommitAppendsToAreNotIdle) {
+    for (int commit = 0; commit < 7; ++commit) {
+        AddPartitions(500);
+        EXPECT_EQ(CompactSegments({}), 0);
+    }
 }
 
 TEST_F(SegmentTreeTest, FullCompactionLeavesFinalSegmentsAndMergesTheRest) {
