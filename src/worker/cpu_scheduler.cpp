@@ -51,7 +51,7 @@ CpuScheduler::~CpuScheduler() {
 
 void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group_id,
                                std::vector<TaskFunction> functions, const std::stop_token& stop_token,
-                               std::chrono::milliseconds query_age) {
+                               const QueryProfile& profile) {
     const std::scoped_lock lock(mutex_);
     if (tasks_.size() >= options_.max_queued_task_count) {
         throw Error(ErrorCode::kOverloaded,
@@ -64,7 +64,7 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
         task.function_ = std::move(function);
         task.stop_token_ = stop_token;
         task.position_ = std::prev(tasks_.end());
-        task.group_ = &run_queue_.AddTask(user, group_id, task, query_age);
+        task.group_ = &run_queue_.AddTask(user, group_id, task, profile, steady_clock::now());
     }
     DispatchTasks();
 }
@@ -108,7 +108,7 @@ void CpuScheduler::RunThread(Thread& thread) {
         std::exchange(task.function_, nullptr)(task);
         lock.lock();
         ReleaseSlot(task);
-        RunQueue::FinishTask(*task.group_);
+        run_queue_.FinishTask(*task.group_, steady_clock::now());
         tasks_.erase(task.position_);
         --started_task_count_;
         idle_threads_.push_back(&thread);  // Last in, first out: this thread runs the next task without a switch.
@@ -121,7 +121,7 @@ void CpuScheduler::DispatchTasks() {
     while (free_slot_count_ > 0) {
         ScheduledTask* task = nullptr;
         if (cancelled_tasks_.empty()) {
-            task = run_queue_.PopTask(started_task_count_);
+            task = run_queue_.PopTask(started_task_count_, steady_clock::now());
         } else {
             task = cancelled_tasks_.front();
             cancelled_tasks_.pop_front();

@@ -54,7 +54,7 @@ public:
 
     /// Queues tasks whose service is charged to `group_id`. Throws OVERLOADED if the queue is full.
     void SubmitTasks(const std::string& user, const std::string& group_id, std::vector<TaskFunction> functions,
-                     const std::stop_token& stop_token, std::chrono::milliseconds query_age = {});
+                     const std::stop_token& stop_token, const QueryProfile& profile = {});
     /// Gives the highest priority to the waiting tasks whose stop token is set, so that they can exit.
     void PromoteCancelledTasks();
     /// Takes the slot of each task that has not yielded for `stall_timeout`, such as one that sorts a large run. The

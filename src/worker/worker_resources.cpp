@@ -28,6 +28,7 @@ proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
     worker.set_memory_limit_bytes(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 4 * 3);
     worker.set_disk_cache_bytes(kDefaultDiskCacheBytes);
     worker.set_upload_ttl_seconds(std::chrono::seconds(kDefaultUploadTtl).count());
+    worker.set_large_query_delay_factor(SchedulerOptions().large_query_delay_factor);
     worker.MergeFrom(config.worker());
     if (worker.memory_cache_bytes() == 0) {
         worker.set_memory_cache_bytes(worker.memory_limit_bytes() / 5 * 2);
@@ -74,6 +75,7 @@ WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectSto
       executors(operator_memory.GetTaskLimitBytes(), ResetSpillDirectory(config, "operators"),
                 config.worker().thread_count()),
       scheduler({.slot_count = config.worker().thread_count(),
-                 .max_started_task_count = ChooseMaxStartedTaskCount(config.worker())}) {}
+                 .max_started_task_count = ChooseMaxStartedTaskCount(config.worker()),
+                 .large_query_delay_factor = config.worker().large_query_delay_factor()}) {}
 
 }  // namespace splitplan

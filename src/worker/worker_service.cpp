@@ -57,8 +57,11 @@ private:
                 QueueResult(task, RunTask(stage_, task, scheduled_task));
             });
         }
-        stage_.worker.scheduler.SubmitTasks(request.user(), request.query_id(), std::move(functions), stage_.stop_token,
-                                            std::chrono::milliseconds(request.query_age_milliseconds()));
+        stage_.worker.scheduler.SubmitTasks(
+            request.user(), request.query_id(), std::move(functions), stage_.stop_token,
+            {.age = std::chrono::milliseconds(request.query_age_milliseconds()),
+             .attained_service = std::chrono::microseconds(request.query_service_microseconds()),
+             .estimated_cost = request.query_cost()});
     }
 
     void QueueResult(const proto::Task& task, proto::TaskResult result) {

@@ -7,6 +7,7 @@
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
 #include "coordinator/scheduler/stage_scheduler.hpp"
+#include "coordinator/scheduler/task_sizing.hpp"
 
 namespace splitplan {
 namespace {
@@ -149,6 +150,8 @@ private:
                 pruned_segment_count_ += scan.pruned_segment_count;
             }
         }
+        query.request_prototype.set_query_cost(
+            EstimateQueryCost(query, environment_.worker_pool.ListRegisteredWorkers()->size()));
         return query;
     }
 

@@ -172,6 +172,7 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
     request.set_query_age_milliseconds((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1));
+    request.set_query_service_microseconds(statistics.cpu_microseconds() / CountThreads(workers));
     WorkerList called_workers;
     for (auto& [worker, messages] : messages_by_worker) {
         *request.mutable_tasks() = std::move(messages);

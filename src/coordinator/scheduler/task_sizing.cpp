@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kKeyFilteredRowsPerMillisecond = 2'000'000;
 constexpr uint64_t kUnfilteredRowsPerMillisecond = 200'000;
 constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
+constexpr uint64_t kUploadRowsPerMillisecond = 100'000;
 constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
 constexpr uint64_t kMaxTaskMilliseconds = 25;
@@ -23,14 +24,23 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
     return (dividend / divisor) + (dividend % divisor == 0 ? 0 : 1);
 }
 
+uint64_t GetRowsPerMillisecond(const proto::StageScan& scan) {
+    return scan.key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond;
+}
+
+uint64_t CountScannedRows(const ExecutableQuery& query, const proto::Stage& stage) {
+    uint64_t row_count = 0;
+    for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
+        row_count += segment.row_count();
+    }
+    return row_count;
+}
+
 /// Returns, for each stage, the row count of the largest scan or upload in its lineage.
 std::vector<uint64_t> CountSourceRows(const ExecutableQuery& query) {
     std::vector<uint64_t> source_row_counts;
     for (const proto::Stage& stage : query.plan.stages()) {
-        uint64_t row_count = 0;
-        for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
-            row_count += segment.row_count();
-        }
+        uint64_t row_count = CountScannedRows(query, stage);
         for (const proto::StageInput& input : stage.inputs()) {
             row_count = std::max(row_count, input.has_upload_digest()
                                                 ? query.uploads_by_digest.at(input.upload_digest()).row_count()
@@ -60,11 +70,23 @@ bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>
 
 }  // namespace
 
+uint64_t EstimateQueryCost(const ExecutableQuery& query, uint64_t worker_count) {
+    uint64_t cost = 0;
+    for (const proto::Stage& stage : query.plan.stages()) {
+        if (!stage.has_row_limit()) {
+            cost +=
+                CountScannedRows(query, stage) * (kKeyFilteredRowsPerMillisecond / GetRowsPerMillisecond(stage.scan()));
+        }
+    }
+    for (const auto& [digest, upload] : query.uploads_by_digest) {
+        cost += upload.row_count() * worker_count * (kKeyFilteredRowsPerMillisecond / kUploadRowsPerMillisecond);
+    }
+    return cost;
+}
+
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count) {
-    const uint64_t rows_per_millisecond = DivideRoundingUp(
-        stage.scan().key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond,
-        query.row_cost_factor);
+    const uint64_t rows_per_millisecond = DivideRoundingUp(GetRowsPerMillisecond(stage.scan()), query.row_cost_factor);
     const uint64_t min_milliseconds =
         kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond));
     const uint64_t max_milliseconds = std::max(2 * min_milliseconds, kMaxTaskMilliseconds);

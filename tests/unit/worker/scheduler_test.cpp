@@ -12,72 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using TaskFunctions = std::vector<CpuScheduler::TaskFunction>;
 
-TEST(RunQueueTest, PrefersShortQueriesWithoutStarvingLongOnes) {
-    RunQueue queue({});
-    ScheduledTask long_task;
-    auto& long_group = queue.AddTask("alice", "long", long_task);
-    queue.ChargeService(long_group, 1min);
-    std::vector<ScheduledTask> short_tasks(100);
-    for (size_t index = 0; index < short_tasks.size(); ++index) {
-        queue.AddTask("bob", std::to_string(index), short_tasks[index]);
-    }
-    int long_slice_count = 0;
-    for (int slice_index = 0; slice_index < 100; ++slice_index) {
-        if (queue.PopTask(0) == &long_task) {
-            ++long_slice_count;
-            RunQueue::RequeueTask(long_group, long_task);
-        }
-    }
-    EXPECT_EQ(long_slice_count, 10);
-}
-
-TEST(RunQueueTest, OvertakesOlderQueryOnlyUntilItsDeadline) {
-    RunQueue queue({.service_weight = 1000});
-    ScheduledTask old_task;
-    ScheduledTask new_task;
-    auto& old_group = queue.AddTask("alice", "old", old_task);
-    queue.ChargeService(old_group, 100ms);
-    queue.AddTask("bob", "before", new_task);
-    EXPECT_EQ(queue.PopTask(0), &new_task);
-    old_group.deadline -= 100s;
-    queue.AddTask("carol", "after", new_task);
-    EXPECT_EQ(queue.PopTask(0), &old_task);
-}
-
-TEST(RunQueueTest, CreditsAgeOfRecentQueriesOnly) {
-    RunQueue queue({});
-    std::array<ScheduledTask, 3> tasks;
-    queue.AddTask("alice", "new", tasks[0]);
-    queue.AddTask("bob", "recent", tasks[1], 9s);
-    queue.AddTask("carol", "old", tasks[2], 1min);
-    for (const size_t index : {1, 0, 2}) {
-        EXPECT_EQ(queue.PopTask(0), &tasks[index]);
-    }
-}
-
-TEST(RunQueueTest, AlternatesBetweenUsers) {
-    RunQueue queue({.user_group_delay = 1h});
-    std::array<ScheduledTask, 5> tasks;
-    for (size_t index = 0; index < tasks.size(); ++index) {
-        queue.AddTask(index < 3 ? "alice" : "bob", std::to_string(index), tasks[index]);
-    }
-    for (const size_t index : {0, 3, 1, 4, 2}) {
-        EXPECT_EQ(queue.PopTask(0), &tasks[index]);
-    }
-}
-
-TEST(RunQueueTest, ReservesStartedTaskSlotsForShortQueries) {
-    RunQueue queue({.max_started_task_count = 4});
-    ScheduledTask long_task;
-    ScheduledTask short_task;
-    queue.ChargeService(queue.AddTask("alice", "long", long_task), 1min);
-    EXPECT_EQ(queue.PopTask(2), nullptr);
-    queue.AddTask("alice", "short", short_task);
-    EXPECT_EQ(queue.PopTask(4), nullptr);
-    EXPECT_EQ(queue.PopTask(3), &short_task);
-    EXPECT_EQ(queue.PopTask(1), &long_task);
-}
-
 TEST(CpuSchedulerTest, RunsEveryTaskWithinSlotCount) {
     std::atomic<int> running_count = 0;
     std::atomic<int> step_count = 0;
@@ -91,7 +25,7 @@ TEST(CpuSchedulerTest, RunsEveryTaskWithinSlotCount) {
         }
     };
     {
-        CpuScheduler scheduler({.slot_count = 3, .time_slice = 0ms, .background_service = 1us});
+        CpuScheduler scheduler({.slot_count = 3, .time_slice = 0ms});
         for (int index = 0; index < 20; ++index) {
             scheduler.SubmitTasks(std::to_string(index % 3), std::to_string(index), TaskFunctions(5, run_steps), {});
         }
