@@ -9,7 +9,7 @@ namespace splitplan {
 namespace {
 
 /// gRPC's synchronous API does not notify a handler of cancellation.
-constexpr std::chrono::milliseconds kCancellationPollInterval{50};
+constexpr std::chrono::milliseconds kCancellationPollInterval{250};
 /// Results that finish within this time share one socket write. The last result of a call is never delayed.
 constexpr std::chrono::milliseconds kResultBatchingDelay{3};
 

@@ -15,6 +15,10 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval{25};
+/// The interval grows with a query's age: on a saturated cluster, waking queued queries otherwise takes much of the
+/// CPU.
+constexpr std::chrono::milliseconds kMaxCheckInterval{250};
+constexpr int kAgePerCheckInterval = 4;
 constexpr std::chrono::seconds kWorkerRegistrationTimeout{10};
 constexpr size_t kRunningTasksPerThread = 4;
 /// Each running stage occupies a gRPC thread on its workers, and a UNION ALL can have over 1,000 independent stages.
@@ -54,7 +58,8 @@ proto::QuerySummary StageScheduler::RunQuery() {
         const auto now = SchedulerClock::now();
         const bool is_check_due = now >= next_check_time;
         if (is_check_due) {
-            next_check_time = now + kCheckInterval;
+            next_check_time = now + std::clamp<SchedulerClock::duration>((now - start_time_) / kAgePerCheckInterval,
+                                                                         kCheckInterval, kMaxCheckInterval);
             progress_ = GetProgress();
             listener_.ReportProgress(progress_);
             graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
@@ -62,7 +67,8 @@ proto::QuerySummary StageScheduler::RunQuery() {
             });
         }
         StartRunnableTasks(is_check_due);
-        for (TaskOutcome& outcome : calls_.WaitForOutcomes(kCheckInterval)) {
+        for (TaskOutcome& outcome :
+             calls_.WaitForOutcomes(std::chrono::ceil<std::chrono::milliseconds>(next_check_time - now))) {
             HandleOutcome(outcome);
         }
         DeliverResults();

@@ -18,7 +18,7 @@ class QueryListener {
 public:
     virtual ~QueryListener() = default;
 
-    /// Called at least every few tens of milliseconds, except during AppendResult.
+    /// Called at least every 250 ms, except during AppendResult.
     virtual void ReportProgress(const QueryProgress& progress) = 0;
     /// Announces the size of the next AppendResult, before the batches are fetched.
     virtual void CheckResultSize(uint64_t byte_count) = 0;
