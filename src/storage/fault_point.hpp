@@ -1,4 +1,4 @@
-// Named points in the commit, compaction, garbage collection and restore protocols at which tests inject faults.
+// Named points in the storage protocols and in task execution at which tests inject faults.
 #pragma once
 
 #include <functional>
@@ -8,7 +8,8 @@ namespace splitplan {
 
 using FaultHandler = std::function<void(std::string_view name)>;
 
-/// Invokes the calling thread's handler. Kills the process with SIGKILL if SPLITPLAN_CRASH_AT equals `name`.
+/// Invokes the calling thread's handler. Kills the process with SIGKILL if SPLITPLAN_CRASH_AT equals `name`, and
+/// stops it once with SIGSTOP if SPLITPLAN_PAUSE_AT does.
 void ReachFaultPoint(std::string_view name);
 
 /// Sets or clears the calling thread's handler.

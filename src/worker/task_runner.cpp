@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "storage/fault_point.hpp"
 #include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
@@ -24,6 +27,13 @@ void RecordFailure(const StageContext& stage, const std::exception& exception, p
         spdlog::warn("task failed query_id={} stage_id={} code={}", stage.request.query_id(),
                      stage.request.stage().stage_id(), error.GetCodeName());
     }
+}
+
+bool ReadsLocalPartition(const StageContext& stage, const proto::Task& task) {
+    const std::string& address = stage.worker.config.internal_address();
+    return std::ranges::any_of(task.partitioned_inputs(), [&](const proto::TaskInput& input) {
+        return std::ranges::count(input.units(), address, &proto::Unit::worker_address) > 0;
+    });
 }
 
 class TaskExecution {
@@ -172,6 +182,9 @@ proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, Sc
     proto::TaskResult result;
     try {
         TaskExecution(stage, task, scheduled_task, result).ExecuteTask();
+        if (ReadsLocalPartition(stage, task)) {
+            ReachFaultPoint("shuffle.before_result");
+        }
     } catch (const std::exception& exception) {
         RecordFailure(stage, exception, result);
     }

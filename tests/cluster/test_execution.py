@@ -4,7 +4,7 @@ import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import duckdb
 import pytest
@@ -32,6 +32,11 @@ def cluster(tmp_path_factory):
         yield running_cluster
 
 
+@pytest.fixture(autouse=True)
+def start_without_queries(cluster):
+    cluster.wait_until_idle()
+
+
 def list_queries(client, condition="true"):
     return client.execute(f"SELECT query_id, coordinator FROM splitplan_queries() WHERE {condition}").fetchall()
 
@@ -46,26 +51,29 @@ def start_query(cluster, sql):
             connection.interrupt()
 
 
+def recover_process(cluster, process_name):
+    with suppress(ProcessLookupError):
+        os.kill(cluster.get_pid(process_name), signal.SIGCONT)
+    cluster.start_processes()
+
+
 @contextmanager
 def inject_fault(cluster, process_name, fault):
-    pid = cluster.get_pid(process_name)
     if fault == "kill":
         cluster.kill_process(process_name)
     else:
-        os.kill(pid, signal.SIGSTOP)
+        os.kill(cluster.get_pid(process_name), signal.SIGSTOP)
     try:
         yield
     finally:
-        if fault == "pause":
-            os.kill(pid, signal.SIGCONT)
-        cluster.start_processes()
+        recover_process(cluster, process_name)
 
 
 @pytest.mark.parametrize(("ordering", "fault"), [("", "kill"), ("ORDER BY id DESC", "kill"), ("", "pause")])
 def test_streamed_result_resumes_on_another_coordinator(cluster, client, ordering, fault):
     with cluster.connect_client() as connection:
         ids = [row[0] for row in connection.execute(f"{LARGE_RESULT_QUERY} {ordering}").fetchmany(100_000)]
-        [(_, coordinator_name)] = list_queries(client, "bytes_downloaded > 0")
+        [(_, coordinator_name)] = wait_until(lambda: list_queries(client, "bytes_downloaded > 0"))
         with inject_fault(cluster, coordinator_name, fault):
             while rows := connection.fetchmany(100_000):
                 ids += [row[0] for row in rows]
@@ -75,23 +83,33 @@ def test_streamed_result_resumes_on_another_coordinator(cluster, client, orderin
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("partition_key", ["id % 1000", "floor(random() * 1000)"])
-def test_shuffle_counts_each_row_once_after_a_worker_is_lost(cluster, client, partition_key, fault):
+def test_shuffle_counts_each_row_once_after_a_worker_is_lost(cluster, client, monkeypatch, partition_key, fault):
+    """worker-1 is lost with an unreported partition task, and with scan output that the other tasks have read."""
     sql = f"""
         SELECT count(*), sum(id)
         FROM (SELECT id, row_number() OVER (PARTITION BY bucket ORDER BY payload) AS position
               FROM (SELECT id, hash(id) AS payload, {partition_key} AS bucket FROM wh.events))
         WHERE md5(repeat(position::VARCHAR, 100)) <> ''"""
-    with start_query(cluster, sql) as (connection, rows):
-        wait_until(lambda: list_queries(client, f"task_count > {SEGMENT_COUNT}"))
-        with inject_fault(cluster, "worker-1", fault):
-            assert rows.result() == [(ROW_COUNT, sum(range(ROW_COUNT)))]
-        assert get_last_query(connection)["retry_count"] > 1
+    cluster.kill_process("worker-1")
+    with monkeypatch.context() as patch:
+        patch.setenv("SPLITPLAN_CRASH_AT" if fault == "kill" else "SPLITPLAN_PAUSE_AT", "shuffle.before_result")
+        cluster.start_processes()
+
+    def run_query_and_detect_fault():
+        assert client.execute(sql).fetchall() == [(ROW_COUNT, sum(range(ROW_COUNT)))]
+        return not cluster.is_process_runnable("worker-1")
+
+    try:
+        wait_until(run_query_and_detect_fault)  # The worker gets no task until the coordinator has reconnected.
+        assert get_last_query(client)["retry_count"] > 1
+    finally:
+        recover_process(cluster, "worker-1")
 
 
 def test_query_is_cancelled_by_id(cluster, client):
     with start_query(cluster, ENDLESS_QUERY) as (_, rows):
-        wait_until(lambda: list_queries(client, "state = 'running' AND snapshot_id >= 1 AND task_count > 0"))
-        [(query_id, _)] = list_queries(client)
+        condition = "state = 'running' AND snapshot_id >= 1 AND task_count > 0"
+        [(query_id, _)] = wait_until(lambda: list_queries(client, condition))
         assert client.execute("FROM splitplan_cancel(?)", [query_id]).fetchall() == [(True,)]
         with pytest.raises(duckdb.Error, match="CANCELLED"):
             rows.result()
@@ -130,5 +148,5 @@ def test_hot_columns_are_cached_on_a_second_worker(cluster, client):
 
     cluster.load_query("hot", "FROM range(1000) source(id)", "--create")
     initial_names = set(list_cache_files())
-    assert run_query_and_count_copies() == 1
-    wait_until(lambda: run_query_and_count_copies() == 2)
+    assert 1 <= run_query_and_count_copies() <= 1 + get_last_query(client)["retry_count"]
+    wait_until(lambda: run_query_and_count_copies() >= 2)

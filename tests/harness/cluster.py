@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import duckdb
 import psutil
@@ -21,12 +21,17 @@ BINARY_PATH = BUILD_DIRECTORY / "bin" / "splitplan"
 EXTENSION_PATH = BUILD_DIRECTORY / "lib" / "splitplan.duckdb_extension"
 
 
-def wait_until(predicate: Callable[[], object], timeout_seconds: float = 60) -> None:
+Value = TypeVar("Value")
+
+
+def wait_until(predicate: Callable[[], Value], timeout_seconds: float = 60) -> Value:
+    """Returns the first truthy result of `predicate`."""
     deadline = time.monotonic() + timeout_seconds
-    while not predicate():
+    while not (value := predicate()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"predicate is still false after timeout_seconds={timeout_seconds}")
         time.sleep(0.05)
+    return value
 
 
 def connect_plain_duckdb(database: str | Path = ":memory:", **config: Any) -> duckdb.DuckDBPyConnection:
@@ -85,6 +90,19 @@ class LocalCluster:
         process.kill()
         with suppress(psutil.NoSuchProcess):
             wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1)
+
+    def is_process_runnable(self, name: str) -> bool:
+        """Returns False if the process is stopped or has exited."""
+        try:
+            return psutil.Process(self.get_pid(name)).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+        except psutil.NoSuchProcess:
+            return False
+
+    def wait_until_idle(self) -> None:
+        """A query stays listed for a moment after its client has closed it."""
+        for endpoint in self.endpoint.split(","):
+            with connect_warehouse(endpoint, self.token, threads=1) as client:
+                wait_until(lambda: not client.execute("FROM splitplan_queries()").fetchall())
 
     def get_environment(self) -> dict[str, str]:
         return {**os.environ, "SPLITPLAN_ENDPOINT": self.endpoint, "SPLITPLAN_TOKEN": self.token}
