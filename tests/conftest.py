@@ -1,4 +1,5 @@
 import os
+import shutil
 
 import pytest
 
@@ -7,8 +8,19 @@ from harness.cluster import connect_plain_duckdb, run_cluster
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
-@pytest.fixture(scope="session", autouse=True)
-def isolate_user_environment(tmp_path_factory):
+@pytest.fixture(scope="module", autouse=True)
+def delete_data_of_passed_module(request, tmp_path_factory):
+    """pytest would keep the directories of module fixtures, several gigabytes, until the session ends."""
+    base_directory = tmp_path_factory.getbasetemp()
+    earlier_paths, earlier_failure_count = set(base_directory.iterdir()), request.session.testsfailed
+    yield
+    if request.session.testsfailed == earlier_failure_count:
+        for path in set(base_directory.iterdir()) - earlier_paths:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def isolate_user_environment(tmp_path_factory, delete_data_of_passed_module):
     os.environ["XDG_CACHE_HOME"] = str(tmp_path_factory.mktemp("cache"))
     os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("config"))
     for name in ("ENDPOINT", "TOKEN", "CA_FILE", "PROFILE"):

@@ -34,10 +34,6 @@ def counted_client(cluster, proxy):
         yield connection.create_function("get_length", lambda text: len(text), ["VARCHAR"], "BIGINT")
 
 
-def wait_for_idle_cluster(client):
-    wait_until(lambda: not client.execute("FROM splitplan_queries()").fetchall())
-
-
 @pytest.mark.parametrize("limit_bytes", [10_000, 3_000_000])
 @pytest.mark.parametrize(
     "sql",
@@ -47,11 +43,11 @@ def wait_for_idle_cluster(client):
         "SELECT sum(get_length(digest)) FROM wh.documents",
     ],
 )
-def test_guard_stops_the_download_at_its_limit(counted_client, proxy, client, sql, limit_bytes):
+def test_guard_stops_the_download_at_its_limit(cluster, counted_client, proxy, sql, limit_bytes):
     counted_client.execute(f"SET splitplan_max_download_bytes = {limit_bytes}")
     with pytest.raises(duckdb.Error, match="DOWNLOAD_LIMIT_EXCEEDED"):
         counted_client.execute(sql).fetchall()
-    wait_for_idle_cluster(client)
+    cluster.wait_until_idle()
     assert proxy.bytes_downloaded <= limit_bytes + DOWNLOAD_ALLOWANCE_BYTES
     assert counted_client.execute("SHOW TABLES").fetchall() == [("labels",)]
     assert counted_client.execute("SELECT count(*) FROM wh.documents").fetchall() == [(ROW_COUNT,)]
@@ -71,10 +67,10 @@ def test_download_pauses_with_the_reader_and_then_delivers_each_row_once(counted
     assert sorted(ids) == list(range(ROW_COUNT))
 
 
-def test_abandoned_result_ends_the_remote_query(counted_client, proxy, client):
+def test_abandoned_result_ends_the_remote_query(cluster, counted_client, proxy):
     assert counted_client.execute("FROM wh.documents").fetchone()
     counted_client.execute("SELECT 1").fetchall()
-    wait_for_idle_cluster(client)
+    cluster.wait_until_idle()
     assert proxy.bytes_downloaded < INCOMPRESSIBLE_BYTES / 3
 
 

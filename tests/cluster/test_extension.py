@@ -201,16 +201,14 @@ def test_result_streams_with_backpressure(large_table, client):
 @pytest.mark.parametrize("thread_count", [1, 4])
 @pytest.mark.parametrize("uses_signal", [False, True])
 def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_count, uses_signal):
-    def list_running_queries():
-        return client.execute("FROM splitplan_queries()").fetchall()
-
     def interrupt_running_query():
-        wait_until(list_running_queries)
+        wait_until(lambda: client.execute("FROM splitplan_queries()").fetchall())
         if uses_signal:
             signal.raise_signal(signal.SIGINT)
         else:
             connection.interrupt()
 
+    cluster.wait_until_idle()
     signal.signal(signal.SIGINT, signal.default_int_handler)
     with cluster.connect_client(threads=thread_count) as connection:
         thread = threading.Thread(target=interrupt_running_query)
@@ -219,19 +217,13 @@ def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_
             connection.execute(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)")
         thread.join()
         assert count_rows(connection, large_table) == 3000000
-        wait_until(lambda: not list_running_queries())
+        cluster.wait_until_idle()
 
 
 def test_query_restarts_after_its_connection_fails(cluster, large_table):
     keys = "SELECT (hash(range) >> 1)::BIGINT * (range > 0)::INTEGER AS id FROM range(1500000)"
     with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
-
-        def drop_during_upload():
-            while proxy.bytes_uploaded < 100000:
-                pass
-            proxy.drop_connections()
-
-        threading.Thread(target=drop_during_upload, daemon=True).start()
+        proxy.call_after_upload(100000, proxy.drop_connections)
         assert connection.execute(f"SELECT id FROM wh.{large_table} JOIN ({keys}) USING (id)").fetchall() == [(0,)]
         assert get_last_query(connection)["retry_count"] >= 1
 

@@ -114,6 +114,7 @@ def test_concurrent_clients_survive_worker_kills(warehouse):
             expected_count = len(executions) + CLIENT_COUNT
             wait_until(lambda count=expected_count: len(executions) >= count, 300)
             warehouse.cluster.kill_process(worker_name)
+            wait_until(lambda: any(statistics["retry_count"] for _, _, statistics in executions), 300)
             warehouse.cluster.start_processes()
 
     statistics = warehouse.check_concurrent_sessions(kill_workers)

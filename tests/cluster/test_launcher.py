@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import duckdb
 import psutil
@@ -78,12 +79,12 @@ def test_worker_count_changes(cluster):
 def test_restart_keeps_data_and_avoids_occupied_ports(cluster):
     previous_token = cluster.token
     cluster.stop_processes()
-    assert get_status(cluster) == (75, set(get_pids(cluster)))
-    ports = [int(process["address"].split(":")[1]) for process in cluster.processes]
-    listeners = [socket.create_server(("127.0.0.1", port)) for port in ports]
-    cluster.start_processes()
-    for listener in listeners:
-        listener.close()
+    with ExitStack() as listeners:
+        for process in cluster.processes:
+            with suppress(OSError):  # The cluster of another test can occupy the port first.
+                listeners.enter_context(socket.create_server(("127.0.0.1", int(process["address"].split(":")[1]))))
+        assert get_status(cluster) == (75, set(get_pids(cluster)))
+        cluster.start_processes()
     assert cluster.token == previous_token
     assert_data_is_readable(cluster)
 
@@ -119,12 +120,14 @@ def test_down_ignores_a_reused_pid(tmp_path):
 
 
 def test_port_option(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-        with pytest.raises(RuntimeError, match="status 1: INVALID_ARGUMENT"):
+    with socket.socket() as reservation:  # The kernel gives a bound port only to a process that names it.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        with socket.create_server(("127.0.0.1", port)), pytest.raises(RuntimeError, match="status 1: INVALID_ARGUMENT"):
             LocalCluster(tmp_path, "--port", port).start_processes()
-    with run_cluster(tmp_path, "--port", port, "--workers", 1) as running_cluster:
-        assert running_cluster.endpoint == f"127.0.0.1:{port}"
+        with run_cluster(tmp_path, "--port", port, "--workers", 1) as running_cluster:
+            assert running_cluster.endpoint == f"127.0.0.1:{port}"
 
 
 @pytest.mark.parametrize("arguments", [("status",), ("down",), ("up", "--workers", 0), ("up", "--worker-memory", "x")])

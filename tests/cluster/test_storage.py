@@ -182,6 +182,7 @@ def test_restore_rebuilds_lost_catalog(tmp_path):
             wait_until(lambda: "catalog restore" in (tmp_path / "logs" / "coordinator-0.log").read_text())
             assert restore_catalog(cluster)["catalog_epoch"] == 2
         assert launcher.returncode == 0
+        cluster.start_processes()  # Reads the endpoint, which moves if another cluster took its port.
         assert cluster.load_files("numbers", tmp_path / "batch.csv", "--batch-id", "second") == result
         cluster.run_command("gc", "--retention", 0)
         assert read_numbers(cluster) == list(range(11))

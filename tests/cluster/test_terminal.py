@@ -33,7 +33,7 @@ def test_shell_lists_describes_and_completes_remote_tables(cluster, tmp_path):
             read_until(terminal, expected)
 
 
-def test_progress_bar_advances_and_interrupt_releases_query_and_pin(cluster, client, tmp_path):
+def test_progress_bar_advances_and_interrupt_releases_query_and_pin(cluster, tmp_path):
     # Only the last rows are expensive, so some tasks finish and the query does not.
     sql = "SELECT max(sha256(repeat(shipment_id::VARCHAR, if(shipment_id < 19500000, 0, 5000)))) FROM wh.shipments"
     with run_in_terminal(cluster, tmp_path, "sql") as (process, terminal):
@@ -43,7 +43,7 @@ def test_progress_bar_advances_and_interrupt_releases_query_and_pin(cluster, cli
         assert json.loads(cluster.run_command("pins").stdout)
         process.send_signal(signal.SIGINT)
         read_until(terminal, "D ")
-        wait_until(lambda: not client.execute("FROM splitplan_queries()").fetchall())
+        cluster.wait_until_idle()
         snapshot_id = cluster.load_query("shipments", "SELECT 0 AS shipment_id")["snapshot_id"]
         wait_until(
             lambda: all(pin["snapshot_id"] >= snapshot_id for pin in json.loads(cluster.run_command("pins").stdout))

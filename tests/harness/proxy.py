@@ -3,6 +3,7 @@
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Self
 
@@ -21,6 +22,7 @@ class CountingProxy:
             self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 15)
             self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
         self._sockets: list[socket.socket] = []
+        self._upload_callback: tuple[int, Callable[[], object]] | None = None
         self._is_stopped = False
         self._lock = threading.Lock()
         self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -40,6 +42,10 @@ class CountingProxy:
     def reset_counters(self) -> None:
         with self._lock:
             self.bytes_uploaded = self.bytes_downloaded = 0
+
+    def call_after_upload(self, byte_count: int, callback: Callable[[], object]) -> None:
+        """Calls `callback` once, before forwarding the bytes that raise bytes_uploaded to `byte_count`."""
+        self._upload_callback = (byte_count, callback)
 
     def drop_connections(self) -> None:
         """A socket closes when its last thread ends; closing it here would let that thread read a reused descriptor."""
@@ -61,6 +67,12 @@ class CountingProxy:
             arguments = (source, destination, source is client)
             threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
 
+    def _count_upload(self, byte_count: int) -> None:
+        self.bytes_uploaded += byte_count
+        if self._upload_callback and self.bytes_uploaded >= self._upload_callback[0]:
+            self._upload_callback[1]()
+            self._upload_callback = None
+
     def _forward_bytes(self, source: socket.socket, destination: socket.socket, is_upload: bool) -> None:
         stream = bytearray()
         send_time = 0.0
@@ -70,7 +82,7 @@ class CountingProxy:
             while data := source.recv(1 << 20):
                 with self._lock:
                     if is_upload:
-                        self.bytes_uploaded += len(data)
+                        self._count_upload(len(data))
                     else:
                         self.bytes_downloaded += len(data)
                 if is_upload and self._record_uploads:

@@ -31,7 +31,7 @@ def test_module(sanitizer, module_name, shard_index, tmp_path):
         "GTEST_FILTER": f"-{SINGLE_THREADED_TESTS}" if sanitizer == "thread" else "*",
         "GTEST_SHARD_INDEX": str(shard_index),
         "GTEST_TOTAL_SHARDS": str(SHARD_COUNTS.get(module_name, 1)),
-        "TEST_TMPDIR": str(tmp_path),
+        "TMPDIR": str(tmp_path),
     }
     executable = BUILD_DIRECTORY / sanitizer / "tests" / f"{module_name}_test"
     assert subprocess.run([executable], env=environment, timeout=1800).returncode == 0

@@ -11,6 +11,7 @@
 #include "rpc/server.hpp"
 #include "rpc/status.hpp"
 #include "unit/object_store/memory_object_store.hpp"
+#include "unit/reserved_port.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,20 +21,10 @@ using Results = std::vector<proto::TaskResult>;
 
 const duckdb::vector<duckdb::LogicalType> kTypes = {duckdb::LogicalType::UBIGINT};
 
-std::string FindFreeAddress() {
-    proto::ExchangeService::Service service;
-    int port = 0;
-    grpc::ServerBuilder()
-        .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
-        .RegisterService(&service)
-        .BuildAndStart();
-    return std::format("127.0.0.1:{}", port);
-}
-
-proto::NodeConfig MakeConfig() {
+proto::NodeConfig MakeConfig(const std::string& address) {
     proto::NodeConfig config;
     config.set_data_directory((std::filesystem::temp_directory_path() / GenerateRandomId()).string());
-    config.set_internal_address(FindFreeAddress());
+    config.set_internal_address(address);
     config.mutable_security()->set_cluster_secret("secret");
     config.mutable_worker()->set_thread_count(1);
     config.mutable_worker()->set_memory_limit_bytes(512 << 20);
@@ -62,7 +53,8 @@ struct TestWorker {
     }
 
     MemoryObjectStore object_store;
-    WorkerResources resources{MakeConfig(), object_store};
+    ReservedPort port;
+    WorkerResources resources{MakeConfig(port.GetAddress()), object_store};
     WorkerService worker_service{resources};
     WorkerExchangeService exchange_service{resources};
     std::unique_ptr<grpc::Server> server = StartInternalServer(
