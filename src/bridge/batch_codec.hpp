@@ -41,7 +41,8 @@ public:
     BatchDecoder(BatchDecoder&&) noexcept;
     ~BatchDecoder();
 
-    /// Resets the initialized `chunk` and fills it with flat vectors that own their data. Returns false at the end.
+    /// Resets the initialized `chunk` and fills it with flat vectors that can outlive the decoder. Returns false at the
+    /// end.
     bool ReadChunk(duckdb::DataChunk& chunk);
 
 private:

@@ -17,22 +17,38 @@ using duckdb::FlatVector;
 using duckdb::LogicalTypeId;
 using duckdb::PhysicalType;
 
+/// The characters of a column, which the vectors that point to them share.
+struct StringBuffer final : duckdb::VectorBuffer {
+    explicit StringBuffer(std::string bytes)
+        : VectorBuffer(duckdb::VectorBufferType::OPAQUE_BUFFER), bytes(std::move(bytes)) {}
+
+    std::string bytes;
+};
+
+bool IsAscii(std::string_view text) {
+    uint8_t bits = 0;
+    for (const char character : text) {
+        bits |= static_cast<uint8_t>(character);
+    }
+    return bits <= INT8_MAX;
+}
+
 /// Holds the decoded streams of one column and copies them, in order, into vectors.
 /// Rejects values that DuckDB would use as an index or length without a bounds check.
 class ColumnReader {
 public:
     ColumnReader(const duckdb::LogicalType& type, uint64_t row_count, ByteStreamReader& reader)
-        : type_(type), width_(GetStoredWidth(type)), validity_(reader.ReadBytes(row_count)) {
-        const uint64_t valid_count = row_count - std::ranges::count(validity_, 0);
-        has_nulls_ = valid_count < row_count;
+        : type_(type), width_(GetStoredWidth(type)) {
+        DecodeValidity(row_count, reader);
         if (width_ > 0) {
-            values_ = reader.ReadValues(valid_count, width_);
+            values_ = reader.ReadValues(valid_count_, width_);
         }
-        uint64_t child_row_count = valid_count;
+        uint64_t child_row_count = valid_count_;
         if (type.InternalType() == PhysicalType::VARCHAR) {
-            string_bytes_ = reader.ReadBytes(SumLengths());
+            strings_ = duckdb::make_buffer<StringBuffer>(reader.ReadBytes(DecodeLengths()));
+            accepts_all_strings_ = type.id() == LogicalTypeId::VARCHAR && IsAscii(strings_->bytes);
         } else if (type.InternalType() == PhysicalType::LIST) {
-            child_row_count = SumLengths();
+            child_row_count = DecodeLengths();
         } else if (type.InternalType() == PhysicalType::ARRAY) {
             child_row_count *= duckdb::ArrayType::GetSize(type);
         }
@@ -72,21 +88,23 @@ public:
     }
 
 private:
-    [[nodiscard]] uint32_t GetLength(size_t offset) const {
-        uint32_t length = 0;
-        std::memcpy(&length, &values_[offset], sizeof(length));
-        return length;
-    }
-
-    uint32_t ReadLength() { return GetLength(std::exchange(value_offset_, value_offset_ + width_)); }
-
-    [[nodiscard]] uint64_t SumLengths() const {
-        uint64_t total_length = 0;
-        for (size_t offset = 0; offset < values_.size(); offset += width_) {
-            total_length += GetLength(offset);
+    void DecodeValidity(uint64_t row_count, ByteStreamReader& reader) {
+        ValueArray validity = reader.ReadValues(row_count, 1);
+        if (validity.GetRepeatedByte().value_or(0) == 0) {
+            validity_.resize(row_count);
+            validity.ReadValues(row_count, validity_.data());
         }
-        return total_length;
+        valid_count_ = row_count - std::ranges::count(validity_, 0);
     }
+
+    /// Returns their sum.
+    uint64_t DecodeLengths() {
+        lengths_.resize(valid_count_);
+        std::exchange(values_, {}).ReadValues(valid_count_, lengths_.data());
+        return std::accumulate(lengths_.begin(), lengths_.end(), uint64_t{0});
+    }
+
+    uint32_t ReadLength() { return lengths_[length_index_++]; }
 
     void CheckValue(bool is_valid) const {
         if (!is_valid) {
@@ -96,15 +114,17 @@ private:
     }
 
     void CheckValuesBelow(uint64_t limit) const {
-        for (size_t offset = 0; offset < values_.size(); offset += width_) {
+        std::string values(valid_count_ * width_, '\0');
+        ValueArray(values_).ReadValues(valid_count_, values.data());
+        for (size_t offset = 0; offset < values.size(); offset += width_) {
             uint64_t value = 0;
-            std::memcpy(&value, &values_[offset], width_);
+            std::memcpy(&value, &values[offset], width_);
             CheckValue(value < limit);
         }
     }
 
     std::span<const uint32_t> ReadValidity(duckdb::Vector& vector, std::span<const uint32_t> rows) {
-        if (!has_nulls_) {
+        if (validity_.empty()) {
             return rows;
         }
         const size_t vector_width = duckdb::GetTypeIdSize(type_.InternalType());
@@ -121,14 +141,30 @@ private:
     }
 
     void ReadFixedValues(uint8_t* output, std::span<const uint32_t> rows) {
-        while (!rows.empty()) {
-            size_t run_length = rows.back() - rows.front() < rows.size() ? rows.size() : 1;
+        if (!rows.empty() && rows.back() - rows.front() < rows.size()) {
+            values_.ReadValues(rows.size(), output + (rows.front() * width_));
+            return;
+        }
+        std::string values(rows.size() * width_, '\0');
+        values_.ReadValues(rows.size(), values.data());
+        for (const char* next_value = values.data(); !rows.empty();) {
+            size_t run_length = 1;
             while (run_length < rows.size() && rows[run_length] == rows.front() + run_length) {
                 ++run_length;
             }
-            std::memcpy(output + rows.front() * width_, &values_[value_offset_], run_length * width_);
-            value_offset_ += run_length * width_;
+            std::memcpy(output + (rows.front() * width_), next_value, run_length * width_);
+            next_value += run_length * width_;
             rows = rows.subspan(run_length);
+        }
+    }
+
+    void CheckString(const char* bytes, uint32_t length) const {
+        if (type_.id() == LogicalTypeId::VARCHAR) {
+            CheckValue(duckdb::Utf8Proc::IsValid(bytes, length));
+        } else if (type_.id() == LogicalTypeId::BIT) {
+            CheckValue(length >= 2 && static_cast<uint8_t>(bytes[0]) < 8);  // The first byte counts padding bits.
+        } else if (type_.id() == LogicalTypeId::BIGNUM) {
+            CheckValue(length >= 4);  // A three-byte header and at least one digit.
         }
     }
 
@@ -136,17 +172,14 @@ private:
         auto* output = FlatVector::GetData<duckdb::string_t>(vector);
         for (const uint32_t row : rows) {
             const uint32_t length = ReadLength();
-            const char* bytes = &string_bytes_[string_offset_];
+            const char* bytes = &strings_->bytes[string_offset_];
             string_offset_ += length;
-            if (type_.id() == LogicalTypeId::VARCHAR) {
-                CheckValue(duckdb::Utf8Proc::IsValid(bytes, length));
-            } else if (type_.id() == LogicalTypeId::BIT) {
-                CheckValue(length >= 2 && static_cast<uint8_t>(bytes[0]) < 8);  // The first byte counts padding bits.
-            } else if (type_.id() == LogicalTypeId::BIGNUM) {
-                CheckValue(length >= 4);  // A three-byte header and at least one digit.
+            if (!accepts_all_strings_) {
+                CheckString(bytes, length);
             }
-            output[row] = duckdb::StringVector::AddStringOrBlob(vector, bytes, length);
+            std::construct_at(output + row, bytes, length);
         }
+        duckdb::StringVector::AddBuffer(vector, strings_);
     }
 
     void ReadLists(duckdb::Vector& vector, std::span<const uint32_t> rows) {
@@ -163,13 +196,15 @@ private:
 
     duckdb::LogicalType type_;
     size_t width_;
-    std::string validity_;
-    bool has_nulls_;
-    std::string values_;
-    std::string string_bytes_;
+    std::string validity_;  ///< Empty if no row is NULL.
+    uint64_t valid_count_ = 0;
+    ValueArray values_;
+    std::vector<uint32_t> lengths_;
+    duckdb::buffer_ptr<StringBuffer> strings_;
+    bool accepts_all_strings_ = false;
     std::vector<ColumnReader> children_;
     size_t row_offset_ = 0;
-    size_t value_offset_ = 0;
+    size_t length_index_ = 0;
     size_t string_offset_ = 0;
     std::vector<uint32_t> valid_rows_;
 };

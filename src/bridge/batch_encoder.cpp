@@ -20,7 +20,8 @@ constexpr uint64_t kFullBatchRows = 1 << 17;
 /// Accumulates the streams of one column.
 class ColumnWriter {
 public:
-    explicit ColumnWriter(const duckdb::LogicalType& type) : width_(GetStoredWidth(type)) {
+    explicit ColumnWriter(const duckdb::LogicalType& type)
+        : width_(GetStoredWidth(type)), is_double_(type.InternalType() == PhysicalType::DOUBLE) {
         for (const auto& child_type : GetChildTypes(type)) {
             children_.emplace_back(child_type);
         }
@@ -70,7 +71,7 @@ public:
     void FlushStreams(ByteStreamWriter& writer) {
         writer.WriteBytes(validity_);
         if (width_ > 0) {
-            writer.WriteValues(values_, width_);
+            writer.WriteValues(values_, width_, is_double_);
         }
         writer.WriteBytes(string_bytes_);
         for (auto& child : children_) {
@@ -142,6 +143,7 @@ private:
     }
 
     size_t width_;
+    bool is_double_;
     std::string validity_;
     std::string values_;
     std::string string_bytes_;

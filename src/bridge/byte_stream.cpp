@@ -2,8 +2,8 @@
 
 #include <zstd.h>
 
+#include <array>
 #include <cstring>
-#include <memory>
 
 #include "base/error.hpp"
 
@@ -13,23 +13,31 @@ namespace {
 constexpr char kRawMode = 0;
 constexpr char kRepeatedMode = 1;
 constexpr char kZstdMode = 2;
+constexpr char kTransformMode = 3;
 constexpr size_t kMinZstdBytes = 64;
+constexpr size_t kMaxWidth = 16;
+constexpr size_t kBlockValueCount = 2048;
+
+using PlanePointers = std::array<char*, kMaxWidth>;
+
+bool IsTransformable(size_t width) { return width == sizeof(uint32_t) || width == sizeof(uint64_t); }
 
 /// Transposes between an array of values and its byte planes. The constant width lets the compiler vectorize.
-template <bool kToPlanes, size_t kWidth = 16>
-void TransposeBytes(const char* __restrict input, char* __restrict output, size_t value_count, size_t width) {
+template <bool kToPlanes, size_t kWidth = kMaxWidth>
+void TransposeBytes(char* __restrict values, const PlanePointers& planes, size_t value_count, size_t width) {
     if constexpr (kWidth > 1) {
         if (width < kWidth) {
-            TransposeBytes<kToPlanes, kWidth / 2>(input, output, value_count, width);
+            TransposeBytes<kToPlanes, kWidth / 2>(values, planes, value_count, width);
             return;
         }
     }
+    const PlanePointers local_planes = planes;  // The output cannot alias a local copy.
 #pragma GCC ivdep
     for (size_t value_index = 0; value_index < value_count; ++value_index) {
         for (size_t plane_index = 0; plane_index < kWidth; ++plane_index) {
-            const size_t value_offset = value_index * kWidth + plane_index;
-            const size_t plane_offset = plane_index * value_count + value_index;
-            output[kToPlanes ? plane_offset : value_offset] = input[kToPlanes ? value_offset : plane_offset];
+            char& value_byte = values[(value_index * kWidth) + plane_index];
+            char& plane_byte = local_planes[plane_index][value_index];
+            (kToPlanes ? plane_byte : value_byte) = kToPlanes ? value_byte : plane_byte;
         }
     }
 }
@@ -70,38 +78,93 @@ void ByteStreamWriter::WriteBytes(std::string_view bytes) {
     output_ += bytes;
 }
 
-void ByteStreamWriter::WriteValues(std::string_view values, size_t width) {
+void ByteStreamWriter::WriteValues(std::span<char> values, size_t width, bool is_double) {
     const size_t value_count = values.size() / width;
-    std::string planes(values.size(), '\0');
-    TransposeBytes<true>(values.begin(), planes.data(), value_count, width);
+    if (use_zstd_ && value_count >= kMinZstdBytes && IsTransformable(width)) {
+        if (const auto transform = TransformValues(values, width, is_double)) {
+            WriteTransform(*transform);
+        }
+    }
+    std::string buffer(values.size(), '\0');
+    PlanePointers planes{};
     for (size_t plane_index = 0; plane_index < width; ++plane_index) {
-        WriteBytes(std::string_view(planes).substr(plane_index * value_count, value_count));
+        planes[plane_index] = buffer.data() + (plane_index * value_count);
+    }
+    TransposeBytes<true>(values.data(), planes, value_count, width);
+    for (const char* plane : std::span(planes).first(width)) {
+        WriteBytes({plane, value_count});
     }
 }
 
+void ByteStreamWriter::WriteTransform(const ValueTransform& transform) {
+    const auto decimal_code = static_cast<char>(transform.decimal_count ? *transform.decimal_count + 1 : 0);
+    output_ += {kTransformMode, static_cast<char>(transform.is_delta), decimal_code};
+    output_.append(reinterpret_cast<const char*>(&transform.base), sizeof(transform.base));
+}
+
+ValueTransform ByteStreamReader::ReadTransform(size_t width) {
+    const auto header = ConsumeInput(3);
+    const auto decimal_code = static_cast<uint8_t>(header[2]);
+    if (!IsTransformable(width) || decimal_code > ValueTransform::kMaxDecimalCount + 1) {
+        throw Error(ErrorCode::kInvalidBatch, "no transform has width={} and decimal_code={}", width, decimal_code);
+    }
+    ValueTransform transform{.is_delta = header[1] != 0};
+    ConsumeInput(sizeof(transform.base)).copy(reinterpret_cast<char*>(&transform.base), sizeof(transform.base));
+    if (decimal_code > 0) {
+        transform.decimal_count = decimal_code - 1;
+    }
+    return transform;
+}
+
+void ValueArray::ReadValues(size_t value_count, void* output) {
+    const size_t width = planes_.size();
+    for (size_t offset = 0; offset < value_count; offset += kBlockValueCount) {
+        const size_t block_value_count = std::min(value_count - offset, kBlockValueCount);
+        const std::span block(static_cast<char*>(output) + (offset * width), block_value_count * width);
+        PlanePointers planes{};
+        for (size_t index = 0; index < width; ++index) {
+            planes[index] = planes_[index].bytes.get() + (planes_[index].is_repeated ? 0 : next_index_);
+        }
+        TransposeBytes<false>(block.data(), planes, block_value_count, width);
+        if (transform_) {
+            RestoreValues(*transform_, block, width);
+        }
+        next_index_ += block_value_count;
+    }
+}
+
+std::optional<char> ValueArray::GetRepeatedByte() const {
+    return planes_[0].is_repeated ? std::optional(planes_[0].bytes[0]) : std::nullopt;
+}
+
 std::string ByteStreamReader::ReadBytes(uint64_t byte_count) {
-    std::string bytes = AllocateOutput(byte_count);
+    CountDecodedBytes(byte_count);
+    std::string bytes(byte_count, '\0');
     DecodeStream(bytes.data(), byte_count);
     return bytes;
 }
 
-std::string ByteStreamReader::ReadValues(uint64_t value_count, size_t width) {
-    std::string planes = AllocateOutput(value_count * width);
-    for (size_t plane_index = 0; plane_index < width; ++plane_index) {
-        DecodeStream(planes.data() + plane_index * value_count, value_count);
+ValueArray ByteStreamReader::ReadValues(uint64_t value_count, size_t width) {
+    CountDecodedBytes(value_count * width);
+    ValueArray values;
+    if (value_count > 0 && input_.starts_with(kTransformMode)) {
+        values.transform_ = ReadTransform(width);
     }
-    std::string values(planes.size(), '\0');
-    TransposeBytes<false>(planes.data(), values.data(), value_count, width);
+    values.planes_.resize(width);
+    for (auto& plane : values.planes_) {
+        plane.is_repeated = value_count > 0 && input_.starts_with(kRepeatedMode);
+        const size_t byte_count = plane.is_repeated ? std::min<size_t>(value_count, kBlockValueCount) : value_count;
+        plane.bytes = std::make_unique_for_overwrite<char[]>(byte_count);  // NOLINT(*-avoid-c-arrays)
+        DecodeStream(plane.bytes.get(), byte_count);
+    }
     return values;
 }
 
-std::string ByteStreamReader::AllocateOutput(uint64_t byte_count) {
+void ByteStreamReader::CountDecodedBytes(uint64_t byte_count) {
     if (byte_count > kMaxDecodedBytes - decoded_bytes_) {
         throw Error(ErrorCode::kInvalidBatch, "batch decodes to more than max_decoded_bytes={}", kMaxDecodedBytes);
     }
     decoded_bytes_ += byte_count;
-    std::string output(byte_count, '\0');
-    return output;
 }
 
 void ByteStreamReader::DecodeStream(char* output, size_t byte_count) {
