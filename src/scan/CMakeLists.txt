@@ -1,4 +1,4 @@
-add_module(scan MODULES bridge object_store LIBRARIES hwy::hwy absl::flat_hash_map)
+add_module(scan MODULES bridge object_store LIBRARIES hwy::hwy hwy::hwy_contrib absl::flat_hash_map)
 
 # segment_reader.cpp uses the reader of DuckDB's Parquet extension, which libduckdb exports.
 target_include_directories(splitplan_scan SYSTEM PRIVATE ${DUCKDB_SOURCE}/extension/parquet/include

@@ -1,28 +1,53 @@
-// A set of byte strings that numbers them in order of insertion.
+// A hash index on the dictionary entries of a column, which it does not copy.
 #pragma once
 
-#include "scan/string_table.hpp"
+#include "scan/encoded_column.hpp"
+#include "scan/lazy_value.hpp"
 
 namespace splitplan {
 
-/// Its const methods are thread-safe. A call takes at most kVectorSize keys.
+/// The *number* of a key is the code of the first entry that holds it. A call takes at most kVectorSize keys.
+/// Immutable. Thread-safe.
 class ByteKeySet {
 public:
-    explicit ByteKeySet(size_t max_key_count);
+    /// `column` must have the encoding kDictionary.
+    ByteKeySet(std::shared_ptr<const EncodedColumn> column, const BuildScheduler& scheduler);
 
-    void InsertKeys(std::span<const std::string_view> keys);
     /// Sets `numbers[indexes[i]]` to the number of `keys[i]`, or to kNoMatch.
     void LookUpKeys(std::span<const std::string_view> keys, const uint32_t* indexes, uint32_t* numbers) const;
+    /// Writes the number, or kNoMatch for NULL, of each selected row of the column.
+    void ReadNumbers(RowSelection selection, uint32_t* numbers) const;
     /// Writes the indexes of the `fingerprints` that can belong to a key, and returns their count. It overwrites
     /// `fingerprints`.
     size_t SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const;
-    [[nodiscard]] uint32_t GetKeyCount() const { return keys_.GetEntryCount(); }
+
+    [[nodiscard]] uint32_t GetKeyCount() const { return key_count_; }
+    /// Every number is smaller.
+    [[nodiscard]] uint32_t GetEntryCount() const { return column_->GetFrame().null_code; }
     [[nodiscard]] uint64_t GetMemoryBytes() const {
-        return keys_.GetMemoryBytes() + std::span(fingerprint_bitmap_).size_bytes();
+        return std::span(slots_).size_bytes() + std::span(entry_numbers_).size_bytes() +
+               std::span(fingerprint_bitmap_).size_bytes();
     }
 
 private:
-    StringTable keys_;
+    struct Slot {
+        uint32_t hash = 0;
+        uint32_t number = kNoMatch;
+    };
+
+    [[nodiscard]] size_t GetFirstSlot(uint32_t hash) const { return (hash * slots_.size()) >> 32; }
+    /// Returns the first slot for `hash` that is empty or whose number satisfies `is_match`.
+    template <typename Predicate>
+    size_t FindSlot(uint32_t hash, const Predicate& is_match) const;
+    [[nodiscard]] size_t FindKeySlot(uint32_t hash, std::string_view key) const;
+    /// Writes the hash of each key, and loads the slot and the entry that FindKeySlot will read into the CPU cache.
+    void PrefetchKeys(std::span<const std::string_view> keys, uint32_t* hashes) const;
+    void InsertEntries(uint32_t first_code, size_t count);
+
+    std::shared_ptr<const EncodedColumn> column_;
+    uint32_t key_count_ = 0;
+    std::vector<Slot> slots_;              ///< Linear probing.
+    std::vector<uint32_t> entry_numbers_;  ///< By code, then kNoMatch for the code of NULL.
     std::vector<RankWord> fingerprint_bitmap_;
 };
 

@@ -94,7 +94,7 @@ public:
         }
         IntegerVector values;
         column.ReadIntegers(selection, values);
-        index_.LookUpIntegers({&values}, selection.count, buffer.data());
+        index_.LookUpIntegers(values, selection.count, buffer.data());
         return SelectMatches({buffer.data(), selection.count}, indexes);
     }
 

@@ -1,43 +1,36 @@
 #include "scan/input_relation.hpp"
 
-#include <absl/strings/str_join.h>
-
-#include "bridge/batch_codec.hpp"
 #include "scan/column_encoder.hpp"
 
 namespace splitplan {
+namespace {
 
-InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches)
+ChunkReader MakeCollectionReader(const duckdb::ColumnDataCollection& rows) {
+    auto state = std::make_shared<duckdb::ColumnDataScanState>();
+    rows.InitializeScan(*state);
+    return [&rows, state](duckdb::DataChunk& chunk) { return rows.Scan(*state, chunk); };
+}
+
+}  // namespace
+
+InputRelation::InputRelation(const duckdb::ColumnDataCollection& rows)
+    : InputRelation(rows.Types(), MakeCollectionReader(rows)) {}
+
+InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const ChunkReader& read_chunk,
+                             const BuildScheduler& scheduler)
     : types_(types) {
+    std::vector<ColumnEncoder> encoders(types.begin(), types.end());
     duckdb::DataChunk chunk;
     chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
-    EncodeColumns([&](const ChunkConsumer& consume) {
-        for (const std::string& batch : batches) {
-            BatchDecoder decoder(types, batch);
-            while (decoder.ReadChunk(chunk)) {
-                consume(chunk);
-            }
-        }
-    });
-}
-
-InputRelation::InputRelation(const duckdb::ColumnDataCollection& rows) : types_(rows.Types()) {
-    EncodeColumns([&](const ChunkConsumer& consume) {
-        for (duckdb::DataChunk& chunk : rows.Chunks()) {
-            consume(chunk);
-        }
-    });
-}
-
-void InputRelation::EncodeColumns(const std::function<void(const ChunkConsumer&)>& produce_chunks) {
-    std::vector<ColumnEncoder> encoders(types_.begin(), types_.end());
-    produce_chunks([&](duckdb::DataChunk& chunk) {
+    while (read_chunk(chunk)) {
+        scheduler.yield_cpu();
         for (size_t index = 0; index < encoders.size(); ++index) {
             encoders[index].AppendVector(chunk.data[index], chunk.size());
         }
         row_count_ += chunk.size();
-    });
+    }
     for (size_t index = 0; index < encoders.size(); ++index) {
+        scheduler.yield_cpu();
         const ColumnEncoder encoder = std::move(encoders[index]);
         columns_.push_back(std::make_shared<EncodedColumn>(types_[index], encoder.BuildImage()));
         column_bytes_ += columns_.back()->GetMemoryBytes();
@@ -45,26 +38,42 @@ void InputRelation::EncodeColumns(const std::function<void(const ChunkConsumer&)
 }
 
 uint64_t InputRelation::GetMemoryBytes() const {
-    return column_bytes_ + key_indexes_.GetResidentBytes() + key_rows_.GetResidentBytes();
+    const std::scoped_lock lock(mutex_);
+    uint64_t byte_count = column_bytes_;
+    for (const auto& [key_columns, structures] : key_structures_) {
+        byte_count += structures.index.GetMemoryBytes() + structures.rows.GetMemoryBytes();
+    }
+    return byte_count;
 }
 
 void InputRelation::ReadChunk(uint64_t first_row, duckdb::DataChunk& chunk) const {
     ReadColumns(columns_, first_row, first_row < row_count_ ? std::min(kVectorSize, row_count_ - first_row) : 0, chunk);
 }
 
-const KeyIndex& InputRelation::GetKeyIndex(const std::vector<uint32_t>& key_columns) const {
-    return *key_indexes_.GetValue(absl::StrJoin(key_columns, ","), [&] {
+InputRelation::KeyStructures& InputRelation::GetKeyStructures(const std::vector<uint32_t>& key_columns) const {
+    const std::scoped_lock lock(mutex_);
+    return key_structures_[key_columns];
+}
+
+const KeyIndex& InputRelation::GetKeyIndex(const std::vector<uint32_t>& key_columns,
+                                           const BuildScheduler& scheduler) const {
+    return GetKeyStructures(key_columns).index.GetValue(scheduler, [&] {
         ColumnList columns;
         for (const uint32_t index : key_columns) {
             columns.push_back(GetColumn(index));
         }
-        return std::make_shared<KeyIndex>(columns);
+        const auto get_column_index = [&](size_t key_column) -> const KeyIndex& {
+            return GetKeyIndex({key_columns[key_column]}, scheduler);
+        };
+        return std::make_unique<KeyIndex>(columns, get_column_index, scheduler);
     });
 }
 
-const KeyRows& InputRelation::GetKeyRows(const std::vector<uint32_t>& key_columns) const {
-    return *key_rows_.GetValue(absl::StrJoin(key_columns, ","),
-                               [&] { return std::make_shared<KeyRows>(GetKeyIndex(key_columns).GroupRows()); });
+const KeyRows& InputRelation::GetKeyRows(const std::vector<uint32_t>& key_columns,
+                                         const BuildScheduler& scheduler) const {
+    return GetKeyStructures(key_columns).rows.GetValue(scheduler, [&] {
+        return std::make_unique<KeyRows>(GetKeyIndex(key_columns, scheduler).GroupRows(scheduler));
+    });
 }
 
 }  // namespace splitplan

@@ -3,22 +3,26 @@
 
 #include <duckdb/common/types/column/column_data_collection.hpp>
 
+#include <map>
 #include <memory>
-#include <string>
+#include <mutex>
 #include <vector>
 
 #include "scan/encoded_column.hpp"
 #include "scan/key_index.hpp"
-#include "scan/memory_cache.hpp"
 
 namespace splitplan {
+
+/// Fills `chunk` with the next rows of an input. Returns false at the end.
+using ChunkReader = std::function<bool(duckdb::DataChunk& chunk)>;
 
 /// The rows are immutable and belong to no DuckDB instance. Derived structures are built on first use and live as long
 /// as the relation. Thread-safe.
 class InputRelation {
 public:
-    /// Throws INVALID_BATCH, and LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
-    InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const std::vector<std::string>& batches);
+    /// Throws LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
+    InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const ChunkReader& read_chunk,
+                  const BuildScheduler& scheduler = {});
     explicit InputRelation(const duckdb::ColumnDataCollection& rows);
 
     [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return types_; }
@@ -32,21 +36,26 @@ public:
     }
 
     /// Every key column must satisfy KeyIndex::SupportsType.
-    [[nodiscard]] const KeyIndex& GetKeyIndex(const std::vector<uint32_t>& key_columns) const;
+    [[nodiscard]] const KeyIndex& GetKeyIndex(const std::vector<uint32_t>& key_columns,
+                                              const BuildScheduler& scheduler) const;
     /// Requires an index that is not unique.
-    [[nodiscard]] const KeyRows& GetKeyRows(const std::vector<uint32_t>& key_columns) const;
+    [[nodiscard]] const KeyRows& GetKeyRows(const std::vector<uint32_t>& key_columns,
+                                            const BuildScheduler& scheduler) const;
 
 private:
-    using ChunkConsumer = std::function<void(duckdb::DataChunk& chunk)>;
+    struct KeyStructures {
+        LazyValue<KeyIndex> index;
+        LazyValue<KeyRows> rows;
+    };
 
-    void EncodeColumns(const std::function<void(const ChunkConsumer& consume)>& produce_chunks);
+    KeyStructures& GetKeyStructures(const std::vector<uint32_t>& key_columns) const;
 
     duckdb::vector<duckdb::LogicalType> types_;
     ColumnList columns_;
     uint64_t row_count_ = 0;
     uint64_t column_bytes_ = 0;
-    mutable MemoryCache<KeyIndex> key_indexes_{UINT64_MAX};
-    mutable MemoryCache<KeyRows> key_rows_{UINT64_MAX};
+    mutable std::mutex mutex_;
+    mutable std::map<std::vector<uint32_t>, KeyStructures> key_structures_;
 };
 
 }  // namespace splitplan

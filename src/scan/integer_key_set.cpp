@@ -1,5 +1,7 @@
 #include "scan/integer_key_set.hpp"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
 namespace splitplan {
@@ -14,11 +16,14 @@ constexpr uint64_t kMinBloomBits = 1 << 14;
 
 }  // namespace
 
-IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source) : bounds_(bounds) {
+IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source,
+                             const BuildScheduler& scheduler)
+    : bounds_(bounds) {
     if (bounds.GetWidth() <= std::clamp(max_key_count * kMaxBitmapBitsPerKey, kSmallBitmapBits, kMaxBitmapBits)) {
         BuildBitmap(source);
     } else {
-        BuildHashTable(source);
+        sorted_keys_.reserve(max_key_count);
+        BuildHashTable(source, scheduler);
     }
 }
 
@@ -51,9 +56,9 @@ std::span<const int64_t> IntegerKeySet::GetSortedKeys() const {
     return sorted_keys_;
 }
 
-void IntegerKeySet::BuildHashTable(const KeySource& source) {
+void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler& scheduler) {
     source([&](std::span<const int64_t> keys) { std::ranges::unique_copy(keys, std::back_inserter(sorted_keys_)); });
-    std::ranges::sort(sorted_keys_);
+    hwy::VQSort(sorted_keys_.data(), sorted_keys_.size(), hwy::SortAscending());
     sorted_keys_.erase(std::ranges::unique(sorted_keys_).begin(), sorted_keys_.end());
     sorted_keys_.shrink_to_fit();
     key_count_ = sorted_keys_.size();
@@ -63,6 +68,7 @@ void IntegerKeySet::BuildHashTable(const KeySource& source) {
     sparse_ranks_.reserve(sorted_keys_.size());
     VectorArray<uint32_t> bits;
     for (size_t first_rank = 0; first_rank < key_count_; first_rank += kVectorSize) {
+        scheduler.yield_cpu();
         const auto keys = std::span(sorted_keys_).subspan(first_rank, std::min(kVectorSize, key_count_ - first_rank));
         HashKeys(keys, std::countr_zero(bloom_filter_.size() * 32), bits.data());
         for (size_t index = 0; index < keys.size(); ++index) {

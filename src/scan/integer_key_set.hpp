@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "scan/kernels.hpp"
+#include "scan/lazy_value.hpp"
 
 namespace splitplan {
 
@@ -18,7 +19,7 @@ public:
     using KeySource = std::function<void(const KeyConsumer& consume)>;
 
     /// `source` yields at most `max_key_count` keys within `bounds`, in any order and with duplicates.
-    IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source);
+    IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source, const BuildScheduler& scheduler);
 
     /// Writes the rank of each of at most kVectorSize `keys`, or kNoMatch.
     void LookUpKeys(std::span<const int64_t> keys, uint32_t* ranks) const;
@@ -35,7 +36,7 @@ public:
 
 private:
     void BuildBitmap(const KeySource& source);
-    void BuildHashTable(const KeySource& source);
+    void BuildHashTable(const KeySource& source, const BuildScheduler& scheduler);
     void LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ranks) const;
 
     ValueRange bounds_;

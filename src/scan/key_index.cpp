@@ -6,10 +6,15 @@
 #include <algorithm>
 #include <numeric>
 
+#include "scan/column_encoder.hpp"
 #include "scan/value_bytes.hpp"
 
 namespace splitplan {
 namespace {
+
+/// An integer column with a wider range has a digit index.
+constexpr uint64_t kMaxOffsetDigit = 1024;
+constexpr uint64_t kMaxTableElementsPerRow = 2;
 
 /// The keys without NULLs of a chunk. Keys have equal bytes if and only if they are equal in SQL.
 struct KeyBytes {
@@ -45,6 +50,41 @@ ValueRange GetColumnRange(const EncodedColumn& column) {
     return column.GetEncoding() == ColumnEncoding::kFrameOfReference ? column.GetFrame().GetRange() : ValueRange();
 }
 
+void VisitRows(size_t row_count, const BuildScheduler& scheduler, const std::function<void(RowSelection)>& visit) {
+    VectorArray<uint32_t> rows;
+    for (size_t first_row = 0; first_row < row_count; first_row += kVectorSize) {
+        scheduler.yield_cpu();
+        visit(SelectRange(first_row, std::min(kVectorSize, row_count - first_row), rows));
+    }
+}
+
+/// Returns a dictionary-encoded column with the KeyBytes of each row.
+std::shared_ptr<const EncodedColumn> EncodeKeyBytes(const ColumnList& columns, const BuildScheduler& scheduler) {
+    duckdb::vector<duckdb::LogicalType> types;
+    std::ranges::transform(columns, std::back_inserter(types), &EncodedColumn::GetType);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
+    ColumnEncoder encoder(duckdb::LogicalType::BLOB);
+    VisitRows(columns[0]->GetRowCount(), scheduler, [&](RowSelection selection) {
+        ReadColumns(columns, selection.rows[0], selection.count, chunk);
+        const KeyBytes bytes(chunk);
+        duckdb::Vector keys(duckdb::LogicalType::BLOB);
+        duckdb::FlatVector::Validity(keys).SetAllInvalid(selection.count);
+        for (size_t index = 0; index < bytes.keys.size(); ++index) {
+            duckdb::FlatVector::Validity(keys).SetValid(bytes.indexes[index]);
+            std::construct_at(duckdb::FlatVector::GetData<duckdb::string_t>(keys) + bytes.indexes[index],
+                              bytes.keys[index].data(), bytes.keys[index].size());
+        }
+        encoder.AppendVector(keys, selection.count);
+    });
+    return std::make_shared<EncodedColumn>(duckdb::LogicalTypeId::BLOB, encoder.BuildImage());
+}
+
+/// Returns `null_index` for a NULL.
+size_t GetTableIndex(const IntegerVector& packed_keys, size_t index, size_t null_index) {
+    return packed_keys.IsNull(index) ? null_index : packed_keys.values[index];
+}
+
 }  // namespace
 
 bool KeyIndex::SupportsType(const duckdb::LogicalType& type) {
@@ -53,137 +93,193 @@ bool KeyIndex::SupportsType(const duckdb::LogicalType& type) {
 }
 
 template <typename Function>
-void KeyIndex::VisitKeyIds(const Function& visit) const {
-    VectorArray<uint32_t> key_ids;
-    uint32_t first_row = 0;
-    const auto visit_rows = [&](size_t row_count) {
-        for (uint32_t index = 0; index < row_count; ++index) {
+void KeyIndex::VisitKeyIds(const BuildScheduler& scheduler, const Function& visit) const {
+    VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
+        VectorArray<uint32_t> key_ids;
+        ReadKeyIds(selection, key_ids.data());
+        for (size_t index = 0; index < selection.count; ++index) {
             if (key_ids[index] != kNoMatch) {
-                visit(key_ids[index], first_row + index);
+                visit(key_ids[index], selection.rows[index]);
             }
         }
-        first_row += row_count;
-    };
-    if (HasIntegerKeys()) {
-        VisitIntegers([&](const IntegerVector& packed_keys, size_t row_count) {
-            LookUpIntegers({&packed_keys}, row_count, key_ids.data());
-            visit_rows(row_count);
-        });
+    });
+}
+
+KeyIndex::KeyIndex(ColumnList key_columns, const ColumnIndexSource& get_column_index, const BuildScheduler& scheduler)
+    : columns_(std::move(key_columns)) {
+    const auto bounds = ChooseDigits(get_column_index);
+    if (!bounds) {
+        BuildByteKeys(scheduler);
+    } else if (columns_.size() > 1 && bounds->GetWidth() <= GetRowCount() * kMaxTableElementsPerRow) {
+        BuildRowTable(*bounds, scheduler);
     } else {
-        VisitVectors([&](duckdb::DataChunk& keys) {
-            LookUpVectors(keys, key_ids.data());
-            visit_rows(keys.size());
-        });
+        BuildIntegerKeys(*bounds, scheduler);
     }
 }
 
-KeyIndex::KeyIndex(ColumnList key_columns) : columns_(std::move(key_columns)) {
-    if (const auto bounds = FindPackedBounds()) {
-        integer_keys_ = std::make_unique<IntegerKeySet>(*bounds, GetRowCount(), [&](const auto& consume) {
-            VisitIntegers([&](const IntegerVector& packed_keys, size_t row_count) {
-                VectorArray<int64_t> buffer;
-                const auto keys = packed_keys.GetNonNullValues(row_count, buffer);
-                keyed_row_count_ += keys.size();
-                consume(keys);
-            });
-        });
-    } else {
-        byte_keys_ = std::make_unique<ByteKeySet>(GetRowCount());
-        VisitVectors([&](duckdb::DataChunk& chunk) {
-            const KeyBytes bytes(chunk);
-            keyed_row_count_ += bytes.keys.size();
-            byte_keys_->InsertKeys(bytes.keys);
-        });
-    }
-    // Without NULLs, the number of a unique byte key already is its row.
-    if (IsUnique() && (HasIntegerKeys() || HasNullKeys())) {
-        std::vector<uint32_t> rows(keyed_row_count_ + 1, kNoMatch);
-        VisitKeyIds([&](uint32_t number, uint32_t row) { rows[number + 1] = row; });
-        unique_rows_ = std::move(rows);
-    }
-}
-
-KeyRows KeyIndex::GroupRows() const {
-    // A counting sort. Element key_id + 1 of `offsets` advances from the start of the key's rows to their end.
-    KeyRows groups{.offsets = std::vector<uint32_t>(GetKeyCount() + 2),
-                   .rows = std::vector<uint32_t>(keyed_row_count_)};
-    VisitKeyIds([&](uint32_t key_id, uint32_t /*row*/) { ++groups.offsets[key_id + 2]; });
-    std::partial_sum(groups.offsets.begin(), groups.offsets.end(), groups.offsets.begin());
-    VisitKeyIds([&](uint32_t key_id, uint32_t row) { groups.rows[groups.offsets[key_id + 1]++] = row; });
-    groups.offsets.pop_back();
-    return groups;
-}
-
-std::optional<ValueRange> KeyIndex::FindPackedBounds() const {
-    if (!std::ranges::all_of(columns_, IsIntegerOrdered, &EncodedColumn::GetType)) {
-        return std::nullopt;
-    }
+std::optional<ValueRange> KeyIndex::ChooseDigits(const ColumnIndexSource& get_column_index) {
     if (columns_.size() == 1) {
-        return GetColumnRange(*columns_[0]);
+        digits_ = {{.range = GetColumnRange(*columns_[0])}};
+        return IsIntegerOrdered(columns_[0]->GetType()) ? std::optional(digits_[0].range) : std::nullopt;
     }
     uint64_t value_count = 1;
     for (const auto& column : columns_) {
-        const uint64_t width = GetColumnRange(*column).GetWidth();
-        if (width >= INT64_MAX / value_count) {
+        Digit digit{.range = GetColumnRange(*column)};
+        if (!IsIntegerOrdered(column->GetType()) || digit.range.GetWidth() > kMaxOffsetDigit) {
+            digit.index = &get_column_index(digits_.size());
+            digit.range = {.minimum = 0, .maximum = std::max(digit.index->key_id_count_, 1U) - 1};
+        }
+        if (digit.range.GetWidth() >= INT64_MAX / value_count) {
             return std::nullopt;
         }
-        value_count *= width + 1;
+        value_count *= digit.range.GetWidth() + 1;
+        digits_.push_back(digit);
     }
     return ValueRange{.minimum = 0, .maximum = static_cast<int64_t>(value_count)};
 }
 
-const IntegerVector& KeyIndex::PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const {
-    if (keys.size() == 1) {
-        return *keys.front();
+void KeyIndex::BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler) {
+    row_table_.assign(bounds.maximum + 1, kNoMatch);
+    VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
+        IntegerVector buffer;
+        const IntegerVector& keys = ReadPackedKeys(selection, buffer);
+        for (size_t index = 0; index < selection.count; ++index) {
+            row_table_[GetTableIndex(keys, index, bounds.maximum)] = selection.rows[index];
+        }
+        keyed_row_count_ += keys.has_null_flags
+                                ? std::ranges::count(std::span(keys.null_flags).first(selection.count), 0)
+                                : selection.count;
+    });
+    row_table_.back() = kNoMatch;
+    key_count_ = std::transform_reduce(row_table_.begin(), row_table_.end(), 0U, std::plus(),
+                                       [](uint32_t row) { return row == kNoMatch ? 0U : 1U; });
+    key_id_count_ = GetRowCount();
+}
+
+void KeyIndex::BuildIntegerKeys(ValueRange bounds, const BuildScheduler& scheduler) {
+    const auto produce_keys = [&](const IntegerKeySet::KeyConsumer& consume) {
+        VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
+            IntegerVector packed_keys;
+            VectorArray<int64_t> buffer;
+            const auto keys = ReadPackedKeys(selection, packed_keys).GetNonNullValues(selection.count, buffer);
+            keyed_row_count_ += keys.size();
+            consume(keys);
+        });
+    };
+    integer_keys_ = std::make_unique<IntegerKeySet>(bounds, GetRowCount(), produce_keys, scheduler);
+    key_id_count_ = key_count_ = integer_keys_->GetKeyCount();
+    // The rank of a unique key in a sorted column already is its row.
+    const bool is_sorted = columns_.size() == 1 && columns_[0]->HasRunIndex() &&
+                           columns_[0]->GetEncoding() == ColumnEncoding::kFrameOfReference;
+    if (IsUnique() && !is_sorted) {
+        BuildUniqueRows(scheduler);
+    }
+}
+
+void KeyIndex::BuildByteKeys(const BuildScheduler& scheduler) {
+    auto column = columns_[0];
+    if (columns_.size() > 1 || column->GetEncoding() != ColumnEncoding::kDictionary || column->GetType().IsFloating()) {
+        column = EncodeKeyBytes(columns_, scheduler);
+        key_column_bytes_ = column->GetMemoryBytes();
+    }
+    byte_keys_ = std::make_unique<ByteKeySet>(column, scheduler);
+    key_count_ = byte_keys_->GetKeyCount();
+    key_id_count_ = byte_keys_->GetEntryCount();
+    if (!column->HasNulls()) {
+        keyed_row_count_ = GetRowCount();  // The number of a unique key already is its row.
+        return;
+    }
+    VisitKeyIds(scheduler, [&](uint32_t /*key_id*/, uint32_t /*row*/) { ++keyed_row_count_; });
+    if (IsUnique()) {
+        BuildUniqueRows(scheduler);
+    }
+}
+
+void KeyIndex::BuildUniqueRows(const BuildScheduler& scheduler) {
+    std::vector<uint32_t> rows(keyed_row_count_ + 1, kNoMatch);
+    VisitKeyIds(scheduler, [&](uint32_t number, uint32_t row) { rows[number + 1] = row; });
+    unique_rows_ = std::move(rows);
+    key_id_count_ = GetRowCount();
+}
+
+KeyRows KeyIndex::GroupRows(const BuildScheduler& scheduler) const {
+    // A counting sort. Element key_id + 1 of `offsets` advances from the start of the key's rows to their end.
+    KeyRows groups{.offsets = std::vector<uint32_t>(key_id_count_ + 2),
+                   .rows = std::vector<uint32_t>(keyed_row_count_)};
+    VisitKeyIds(scheduler, [&](uint32_t key_id, uint32_t /*row*/) { ++groups.offsets[key_id + 2]; });
+    std::partial_sum(groups.offsets.begin(), groups.offsets.end(), groups.offsets.begin());
+    VisitKeyIds(scheduler, [&](uint32_t key_id, uint32_t row) { groups.rows[groups.offsets[key_id + 1]++] = row; });
+    groups.offsets.pop_back();
+    return groups;
+}
+
+const IntegerVector& KeyIndex::PackKeys(const DigitReader& reader, size_t row_count, IntegerVector& buffer) const {
+    if (digits_.size() == 1) {
+        return reader.read_integers(0);
     }
     std::fill_n(buffer.values.begin(), row_count, 0);
     std::fill_n(buffer.null_flags.begin(), row_count, 0);
-    for (size_t index = 0; index < keys.size(); ++index) {
-        AppendKeyColumn(*keys[index], row_count, GetColumnRange(*columns_[index]), buffer);
+    for (size_t key_column = 0; key_column < digits_.size(); ++key_column) {
+        const Digit& digit = digits_[key_column];
+        IntegerVector wide_key_ids;  // kNoMatch is out of range.
+        if (digit.index != nullptr) {
+            VectorArray<uint32_t> key_ids;
+            reader.read_key_ids(key_column, key_ids.data());
+            std::copy_n(key_ids.begin(), row_count, wide_key_ids.values.begin());
+        }
+        AppendKeyColumn(digit.index != nullptr ? wide_key_ids : reader.read_integers(key_column), row_count,
+                        digit.range, buffer);
     }
     buffer.has_null_flags = std::memchr(buffer.null_flags.data(), 1, row_count) != nullptr;
     return buffer;
 }
 
-void KeyIndex::VisitIntegers(const std::function<void(const IntegerVector&, size_t)>& visit) const {
-    std::vector<IntegerVector> integers(columns_.size() + 1);
-    IntegerColumns keys(columns_.size());
-    VectorArray<uint32_t> rows;
-    for (size_t first_row = 0; first_row < GetRowCount(); first_row += kVectorSize) {
-        const RowSelection selection = SelectRange(first_row, std::min(kVectorSize, GetRowCount() - first_row), rows);
-        for (size_t index = 0; index < columns_.size(); ++index) {
-            columns_[index]->ReadIntegers(selection, integers[index]);
-            keys[index] = &integers[index];
-        }
-        visit(PackKeys(keys, selection.count, integers.back()), selection.count);
-    }
+const IntegerVector& KeyIndex::ReadPackedKeys(RowSelection selection, IntegerVector& buffer) const {
+    IntegerVector digit_buffer;
+    IntegerVector& integers = digits_.size() == 1 ? buffer : digit_buffer;
+    const auto read_integers = [&](size_t key_column) -> const IntegerVector& {
+        columns_[key_column]->ReadIntegers(selection, integers);
+        return integers;
+    };
+    const auto read_key_ids = [&](size_t key_column, uint32_t* key_ids) {
+        digits_[key_column].index->ReadKeyIds(selection, key_ids);
+    };
+    return PackKeys({.read_integers = read_integers, .read_key_ids = read_key_ids}, selection.count, buffer);
 }
 
-void KeyIndex::VisitVectors(const std::function<void(duckdb::DataChunk&)>& visit) const {
-    duckdb::vector<duckdb::LogicalType> types;
-    std::ranges::transform(columns_, std::back_inserter(types), &EncodedColumn::GetType);
-    duckdb::DataChunk keys;
-    keys.Initialize(duckdb::Allocator::DefaultAllocator(), types);
-    for (size_t first_row = 0; first_row < GetRowCount(); first_row += kVectorSize) {
-        ReadColumns(columns_, first_row, std::min(kVectorSize, GetRowCount() - first_row), keys);
-        visit(keys);
+void KeyIndex::ReadKeyIds(RowSelection selection, uint32_t* key_ids) const {
+    if (byte_keys_) {
+        byte_keys_->ReadNumbers(selection, key_ids);
+        ConvertToKeyIds({key_ids, selection.count});
+    } else {
+        IntegerVector buffer;
+        LookUpIntegers(ReadPackedKeys(selection, buffer), selection.count, key_ids);
     }
 }
 
 void KeyIndex::ConvertToKeyIds(std::span<uint32_t> numbers) const {
-    for (uint32_t& number : numbers) {
-        number = GetKeyId(number);
+    if (!unique_rows_.empty()) {
+        std::ranges::transform(numbers, numbers.begin(), [&](uint32_t number) { return unique_rows_[number + 1]; });
     }
 }
 
-void KeyIndex::LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* key_ids) const {
-    IntegerVector buffer;
-    const IntegerVector& packed_keys = PackKeys(keys, row_count, buffer);
-    integer_keys_->LookUpKeys({packed_keys.values.data(), row_count}, key_ids);
-    for (size_t index = 0; packed_keys.has_null_flags && index < row_count; ++index) {
-        key_ids[index] |= packed_keys.null_flags[index] * kNoMatch;
+void KeyIndex::LookUpIntegers(const IntegerVector& keys, size_t row_count, uint32_t* key_ids) const {
+    if (!row_table_.empty()) {
+        for (size_t index = 0; index < row_count; ++index) {
+            key_ids[index] = row_table_[GetTableIndex(keys, index, row_table_.size() - 1)];
+        }
+        return;
+    }
+    integer_keys_->LookUpKeys({keys.values.data(), row_count}, key_ids);
+    for (size_t index = 0; keys.has_null_flags && index < row_count; ++index) {
+        key_ids[index] |= keys.null_flags[index] * kNoMatch;
     }
     ConvertToKeyIds({key_ids, row_count});
+}
+
+void KeyIndex::LookUpDigits(const DigitReader& reader, size_t row_count, uint32_t* key_ids) const {
+    IntegerVector buffer;
+    LookUpIntegers(PackKeys(reader, row_count, buffer), row_count, key_ids);
 }
 
 void KeyIndex::LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const {
@@ -211,8 +307,8 @@ void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, 
 }
 
 uint64_t KeyIndex::GetMemoryBytes() const {
-    return (integer_keys_ ? integer_keys_->GetMemoryBytes() : byte_keys_->GetMemoryBytes()) +
-           std::span(unique_rows_).size_bytes();
+    return (integer_keys_ ? integer_keys_->GetMemoryBytes() : 0) + (byte_keys_ ? byte_keys_->GetMemoryBytes() : 0) +
+           key_column_bytes_ + std::span(row_table_).size_bytes() + std::span(unique_rows_).size_bytes();
 }
 
 }  // namespace splitplan

@@ -9,8 +9,6 @@
 
 namespace splitplan {
 
-using IntegerColumns = std::vector<const IntegerVector*>;
-
 /// The rows of an input, grouped by key.
 struct KeyRows {
     std::vector<uint32_t> offsets;  ///< By key id, with one more at the end: the start of the key's `rows`.
@@ -22,18 +20,34 @@ struct KeyRows {
     [[nodiscard]] uint64_t GetMemoryBytes() const { return (offsets.size() + rows.size()) * sizeof(uint32_t); }
 };
 
-/// Maps each key without NULLs to a *key id*: its row if the index is unique, and otherwise a number below the count of
-/// distinct keys. Lookups yield kNoMatch for any other key. Immutable. Thread-safe.
+/// Maps each key without NULLs to a *key id*: its row if the index is unique, and otherwise a number below the row
+/// count. Lookups yield kNoMatch for any other key. Immutable. Thread-safe.
+///
+/// A composite key is packed into one integer with a *digit* per column: the offset of a value in a narrow range, or
+/// else its key id in the index of that column alone. Keys that do not fit are compared as byte strings.
 class KeyIndex {
 public:
     /// Returns true if the index compares values of `type` as DuckDB's joins do.
     static bool SupportsType(const duckdb::LogicalType& type);
 
-    explicit KeyIndex(ColumnList key_columns);
+    /// Returns the index of one key column, which must outlive the composite index.
+    using ColumnIndexSource = std::function<const KeyIndex&(size_t key_column)>;
 
-    /// If true, probe with LookUpIntegers; otherwise with LookUpVectors or LookUpEntries.
-    [[nodiscard]] bool HasIntegerKeys() const { return integer_keys_ != nullptr; }
-    void LookUpIntegers(const IntegerColumns& keys, size_t row_count, uint32_t* key_ids) const;
+    /// Supplies the digits of the keys to look up. It calls `read_key_ids` if the column has a digit index.
+    struct DigitReader {
+        std::function<const IntegerVector&(size_t key_column)> read_integers;
+        std::function<void(size_t key_column, uint32_t* key_ids)> read_key_ids;
+    };
+
+    KeyIndex(ColumnList key_columns, const ColumnIndexSource& get_column_index, const BuildScheduler& scheduler);
+
+    /// If true, probe with LookUpIntegers or LookUpDigits; otherwise with LookUpVectors or LookUpEntries.
+    [[nodiscard]] bool HasIntegerKeys() const { return byte_keys_ == nullptr; }
+    /// Requires one key column.
+    void LookUpIntegers(const IntegerVector& keys, size_t row_count, uint32_t* key_ids) const;
+    void LookUpDigits(const DigitReader& reader, size_t row_count, uint32_t* key_ids) const;
+    /// Returns nullptr if the digit is the column's value. Requires integer keys.
+    [[nodiscard]] const KeyIndex* GetDigitIndex(size_t key_column) const { return digits_[key_column].index; }
     /// `keys` must have the types of the key columns.
     void LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const;
     /// Looks up the selected dictionary entries of `column`. Requires one key column that is not floating-point.
@@ -49,32 +63,46 @@ public:
     [[nodiscard]] uint32_t GetRowCount() const { return columns_[0]->GetRowCount(); }
     [[nodiscard]] bool IsEmpty() const { return keyed_row_count_ == 0; }
     [[nodiscard]] bool HasNullKeys() const { return keyed_row_count_ < GetRowCount(); }
-    [[nodiscard]] bool IsUnique() const { return GetKeyCount() == keyed_row_count_; }
+    [[nodiscard]] bool IsUnique() const { return key_count_ == keyed_row_count_; }
     /// Requires an index that is not unique.
-    [[nodiscard]] KeyRows GroupRows() const;
+    [[nodiscard]] KeyRows GroupRows(const BuildScheduler& scheduler) const;
     [[nodiscard]] uint64_t GetMemoryBytes() const;
 
 private:
-    [[nodiscard]] uint32_t GetKeyCount() const {
-        return integer_keys_ ? integer_keys_->GetKeyCount() : byte_keys_->GetKeyCount();
-    }
-    /// Returns the bounds of the results of PackKeys, or nullopt if the keys do not fit in one integer.
-    [[nodiscard]] std::optional<ValueRange> FindPackedBounds() const;
-    /// Returns one integer per row. It is NULL if a column is NULL or outside the range of its key column.
-    const IntegerVector& PackKeys(const IntegerColumns& keys, size_t row_count, IntegerVector& buffer) const;
+    struct Digit {
+        const KeyIndex* index = nullptr;
+        ValueRange range;
+    };
+
+    /// Returns the range of the packed keys, or nullopt if they do not fit in one integer.
+    std::optional<ValueRange> ChooseDigits(const ColumnIndexSource& get_column_index);
+    void BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler);
+    void BuildIntegerKeys(ValueRange bounds, const BuildScheduler& scheduler);
+    void BuildByteKeys(const BuildScheduler& scheduler);
+    void BuildUniqueRows(const BuildScheduler& scheduler);
+
+    /// Returns one integer per row. It is NULL if a digit is NULL or out of range.
+    const IntegerVector& PackKeys(const DigitReader& reader, size_t row_count, IntegerVector& buffer) const;
     void ConvertToKeyIds(std::span<uint32_t> numbers) const;
 
-    // These pass the index's own rows to `visit`, in order.
-    void VisitIntegers(const std::function<void(const IntegerVector& packed_keys, size_t row_count)>& visit) const;
-    void VisitVectors(const std::function<void(duckdb::DataChunk& keys)>& visit) const;
+    // These read the index's own rows.
+    const IntegerVector& ReadPackedKeys(RowSelection selection, IntegerVector& buffer) const;
+    void ReadKeyIds(RowSelection selection, uint32_t* key_ids) const;
     template <typename Function>
-    void VisitKeyIds(const Function& visit) const;
+    void VisitKeyIds(const BuildScheduler& scheduler, const Function& visit) const;
 
     ColumnList columns_;
+    std::vector<Digit> digits_;
     uint32_t keyed_row_count_ = 0;
+    uint32_t key_count_ = 0;
+    uint32_t key_id_count_ = 0;      ///< Every key id is smaller.
+    uint64_t key_column_bytes_ = 0;  ///< Of a column that only `byte_keys_` holds.
+    // One of these three holds the keys.
     std::unique_ptr<IntegerKeySet> integer_keys_;
     std::unique_ptr<ByteKeySet> byte_keys_;
-    std::vector<uint32_t> unique_rows_;  ///< By key number plus 1, so that element 0 maps kNoMatch to itself.
+    std::vector<uint32_t> row_table_;  ///< By packed key: its last row or kNoMatch. The last element is kNoMatch.
+    /// By key number plus 1, so that element 0 maps kNoMatch to itself. Empty if the numbers are the key ids.
+    std::vector<uint32_t> unique_rows_;
 };
 
 }  // namespace splitplan

@@ -3,6 +3,7 @@
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "planner/plan_codec.hpp"
+#include "worker/input_source.hpp"
 
 namespace splitplan {
 namespace {
@@ -11,23 +12,27 @@ constexpr std::chrono::milliseconds kBroadcastTtl{30'000};
 /// Bounded, because two workers can be told to fetch the same upload from each other.
 constexpr std::chrono::seconds kPendingFetchTimeout{1};
 
-std::string ComputeUnitsDigest(const proto::TaskInput& input) {
+std::string ComputeUnitsDigest(const google::protobuf::RepeatedPtrField<proto::Unit>& units) {
     DigestBuilder builder;
-    for (const proto::Unit& unit : input.units()) {
+    for (const proto::Unit& unit : units) {
         builder.AddBytes(std::format("{}:{};", unit.byte_count(), unit.checksum()));
     }
     return builder.FinishDigest();
 }
 
-uint64_t EstimateRelationBytes(const proto::TaskInput& input, const duckdb::vector<duckdb::LogicalType>& types,
+uint64_t CountRows(const proto::TaskInput& input) {
+    uint64_t total_row_count = input.upload().row_count();
+    for (const proto::Unit& unit : input.units()) {
+        total_row_count += unit.row_count();
+    }
+    return total_row_count;
+}
+
+uint64_t EstimateRelationBytes(uint64_t row_count, const duckdb::vector<duckdb::LogicalType>& types,
                                const BatchBuffer& batches) {
     constexpr uint64_t kIndexBytesPerRow = 24;
     constexpr uint64_t kDecodedBytesPerBatch = 1 << 20;
     constexpr uint64_t kMaxCompressionRatio = 256;
-    uint64_t row_count = input.upload().row_count();
-    for (const proto::Unit& unit : input.units()) {
-        row_count += unit.row_count();
-    }
     uint64_t row_bytes = kIndexBytesPerRow;
     uint64_t variable_bytes = 0;
     for (const auto& type : types) {
@@ -37,71 +42,75 @@ uint64_t EstimateRelationBytes(const proto::TaskInput& input, const duckdb::vect
                                       batches.GetByteCount() * kMaxCompressionRatio);
         }
     }
-    return (row_count * row_bytes) + variable_bytes;
+    return row_count > kMaxColumnRowCount ? UINT64_MAX : (row_count * row_bytes) + variable_bytes;
 }
 
-std::unique_ptr<const InputRelation> DecodeRelation(const duckdb::vector<duckdb::LogicalType>& types,
-                                                    const BatchBuffer& buffer) {
-    std::vector<std::string> batches(buffer.GetBatchCount());
-    for (uint64_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
-        batches[batch_index] = buffer.ReadBatch(batch_index);
-    }
-    return std::make_unique<InputRelation>(types, batches);
+std::unique_ptr<InputRelation> DecodeRelation(uint64_t row_count, const duckdb::vector<duckdb::LogicalType>& types,
+                                              const BatchBuffer& batches, const BuildScheduler& scheduler) {
+    const ChunkReader read_chunk = MakeDecodingReader(types, batches);
+    uint64_t decoded_row_count = 0;
+    const auto read_declared_rows = [&](duckdb::DataChunk& chunk) {
+        if (decoded_row_count > row_count) {
+            throw Error(ErrorCode::kInvalidBatch, "an input exceeds its declared row_count={}", row_count);
+        }
+        const bool has_rows = read_chunk(chunk);
+        decoded_row_count += chunk.size();
+        return has_rows;
+    };
+    return std::make_unique<InputRelation>(types, read_declared_rows, scheduler);
 }
 
 }  // namespace
 
 InputCache::InputCache(uint64_t relation_capacity_bytes, std::chrono::milliseconds upload_ttl)
-    : relation_capacity_bytes_(relation_capacity_bytes),
-      uploads_(relation_capacity_bytes / 2, upload_ttl),
-      broadcasts_(relation_capacity_bytes / 8, std::min(upload_ttl, kBroadcastTtl)) {}
+    : relation_pool_(relation_capacity_bytes),
+      uploads_(relation_capacity_bytes / 3, upload_ttl),
+      broadcasts_(relation_capacity_bytes / 16, std::min(upload_ttl, kBroadcastTtl)) {}
 
 CompleteInput InputCache::LoadInput(const std::string& user, const proto::TaskInput& input,
                                     const std::string& column_types, const BatchFetcher& fetch_batches) {
-    auto entry = std::make_shared<Entry>(relation_bytes_);
-    entry = input.has_upload() ? uploads_.InsertUpload(user, input.upload().digest(), entry)
-                               : broadcasts_.InsertUpload(user, ComputeUnitsDigest(input), entry);
+    const auto entry = FetchEntry(user, input, fetch_batches);
     const std::scoped_lock lock(entry->mutex);
-    if (!entry->batches) {
-        entry->batches = fetch_batches();
-        entry->batch_bytes = entry->batches->GetByteCount();
-    }
-    auto& relation = entry->relations[column_types];
-    if (!relation) {
-        const auto types = DeserializeTypes(column_types);
-        if (TryReserveRelation(*entry, EstimateRelationBytes(input, types, *entry->batches))) {
-            relation = DecodeRelation(types, *entry->batches);
-        }
-    }
-    if (const uint64_t actual_bytes = relation ? relation->GetMemoryBytes() : 0; actual_bytes > entry->relation_bytes) {
-        relation_bytes_ += actual_bytes - entry->relation_bytes.exchange(actual_bytes);
-    }
-    // Both pointers share ownership of the entry, which marks it as in use.
-    return {.batches = {entry, entry->batches.get()}, .relation = {entry, relation.get()}};
+    auto& relation = entry->relations.try_emplace(column_types, relation_pool_).first->second;
+    const auto acquire_relation = [entry, &relation, row_count = CountRows(input),
+                                   types = DeserializeTypes(column_types)](const BuildScheduler& scheduler) {
+        return relation.AcquireRelation(
+            EstimateRelationBytes(row_count, types, *entry->batches),
+            [&] { return DecodeRelation(row_count, types, *entry->batches, scheduler); }, scheduler);
+    };
+    // Shared ownership of the entry marks it as in use.
+    return {.batches = {entry, entry->batches.get()}, .acquire_relation = acquire_relation};
 }
 
-std::shared_ptr<const BatchBuffer> InputCache::GetUpload(const std::string& user, const std::string& digest) {
-    if (const auto entry = uploads_.FindUpload(user, digest)) {
-        const std::unique_lock lock(entry->mutex, kPendingFetchTimeout);
+std::shared_ptr<const BatchBuffer> InputCache::LoadBatches(const std::string& user, const proto::TaskInput& input,
+                                                           const BatchFetcher& fetch_batches) {
+    const auto entry = FetchEntry(user, input, fetch_batches);
+    return {entry, entry->batches.get()};
+}
+
+std::shared_ptr<const BatchBuffer> InputCache::GetBatches(const proto::FetchBatchesRequest& request) {
+    if (const auto entry = request.has_upload()
+                               ? uploads_.FindUpload(request.user(), request.upload().digest())
+                               : broadcasts_.FindUpload(request.user(), ComputeUnitsDigest(request.units()))) {
+        const std::unique_lock lock(entry->fetch_mutex, kPendingFetchTimeout);
         if (lock && entry->batches) {
             return entry->batches;
         }
     }
-    throw Error(ErrorCode::kUnitLost, "this worker does not hold the upload");
+    throw Error(ErrorCode::kUnitLost, "this worker does not hold the input");
 }
 
-bool InputCache::TryReserveRelation(Entry& entry, uint64_t byte_count) {
-    relation_bytes_ += byte_count;
-    if (relation_bytes_ > relation_capacity_bytes_) {
-        uploads_.EvictUploads();
-        broadcasts_.EvictUploads();
+std::shared_ptr<InputCache::Entry> InputCache::FetchEntry(const std::string& user, const proto::TaskInput& input,
+                                                          const BatchFetcher& fetch_batches) {
+    auto entry = std::make_shared<Entry>();
+    entry = input.has_upload() ? uploads_.InsertUpload(user, input.upload().digest(), entry)
+                               : broadcasts_.InsertUpload(user, ComputeUnitsDigest(input.units()), entry);
+    const std::scoped_lock lock(entry->fetch_mutex);
+    if (!entry->batches) {
+        entry->batches = fetch_batches();
+        entry->batch_bytes = entry->batches->GetByteCount();
     }
-    if (relation_bytes_ > relation_capacity_bytes_) {
-        relation_bytes_ -= byte_count;
-        return false;
-    }
-    entry.relation_bytes += byte_count;
-    return true;
+    return entry;
 }
 
 }  // namespace splitplan

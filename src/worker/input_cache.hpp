@@ -6,14 +6,16 @@
 #include "bridge/batch_buffer.hpp"
 #include "bridge/upload_store.hpp"
 #include "proto/task.pb.h"
-#include "scan/input_relation.hpp"
+#include "worker/input_relation_pool.hpp"
 
 namespace splitplan {
 
+/// Keeps an input's batches in the cache.
 struct CompleteInput {
     std::shared_ptr<const BatchBuffer> batches;
-    /// Null if the decoded rows do not fit the memory budget; tasks then decode `batches` as they read.
-    std::shared_ptr<const InputRelation> relation;
+    /// Returns the decoded rows, which must be released before this object, or nullptr if they do not fit in memory.
+    /// Throws INVALID_BATCH.
+    std::function<std::shared_ptr<const InputRelation>(const BuildScheduler& scheduler)> acquire_relation;
 };
 
 /// Inputs are addressed by user and content. Thread-safe.
@@ -27,28 +29,28 @@ public:
     /// `column_types` is the output of SerializeTypes.
     CompleteInput LoadInput(const std::string& user, const proto::TaskInput& input, const std::string& column_types,
                             const BatchFetcher& fetch_batches);
-    /// Returns a cached upload, waiting briefly if it is being fetched. Throws UNIT_LOST.
-    std::shared_ptr<const BatchBuffer> GetUpload(const std::string& user, const std::string& digest);
+    /// Like LoadInput, for a caller that needs only the batches.
+    std::shared_ptr<const BatchBuffer> LoadBatches(const std::string& user, const proto::TaskInput& input,
+                                                   const BatchFetcher& fetch_batches);
+    /// Returns a cached upload or broadcast, waiting briefly if it is being fetched. Throws UNIT_LOST.
+    std::shared_ptr<const BatchBuffer> GetBatches(const proto::FetchBatchesRequest& request);
 
 private:
     struct Entry {
-        explicit Entry(std::atomic<uint64_t>& total_bytes) : total_relation_bytes(total_bytes) {}
-        ~Entry() { total_relation_bytes -= relation_bytes; }
-        [[nodiscard]] uint64_t GetByteCount() const { return batch_bytes + relation_bytes; }
+        [[nodiscard]] uint64_t GetByteCount() const { return batch_bytes; }
 
-        std::timed_mutex mutex;
-        std::shared_ptr<const BatchBuffer> batches;
+        std::timed_mutex fetch_mutex;
+        std::shared_ptr<const BatchBuffer> batches;  ///< Constant once it is set.
+        std::mutex mutex;
         /// Keyed by column types, because batches carry none.
-        std::map<std::string, std::unique_ptr<const InputRelation>> relations;
+        std::map<std::string, InputRelationPool::Entry> relations;
         std::atomic<uint64_t> batch_bytes = 0;
-        std::atomic<uint64_t> relation_bytes = 0;
-        std::atomic<uint64_t>& total_relation_bytes;
     };
 
-    bool TryReserveRelation(Entry& entry, uint64_t byte_count);
+    std::shared_ptr<Entry> FetchEntry(const std::string& user, const proto::TaskInput& input,
+                                      const BatchFetcher& fetch_batches);
 
-    uint64_t relation_capacity_bytes_;
-    std::atomic<uint64_t> relation_bytes_ = 0;
+    InputRelationPool relation_pool_;
     UploadStore<Entry> uploads_;
     UploadStore<Entry> broadcasts_;  ///< Separate, so that single-use broadcasts do not evict uploads.
 };

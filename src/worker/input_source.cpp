@@ -85,6 +85,12 @@ ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types,
     };
 }
 
+ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types, const BatchBuffer& batches) {
+    return MakeDecodingReader(types, [&batches, next_index = uint64_t{0}]() mutable {
+        return next_index < batches.GetBatchCount() ? std::optional(batches.ReadBatch(next_index++)) : std::nullopt;
+    });
+}
+
 void BindInputs(duckdb::unique_ptr<duckdb::LogicalOperator>& plan, const InputOpener& open_input) {
     if (const auto* input = dynamic_cast<const LogicalInput*>(plan.get())) {
         plan = duckdb::make_uniq<LogicalInputSource>(*input, open_input);

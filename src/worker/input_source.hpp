@@ -4,13 +4,11 @@
 #include <functional>
 #include <optional>
 
+#include "bridge/batch_buffer.hpp"
 #include "planner/plan_leaves.hpp"
 #include "scan/input_relation.hpp"
 
 namespace splitplan {
-
-/// Fills `chunk` with the next rows of an input. Returns false at the end.
-using ChunkReader = std::function<bool(duckdb::DataChunk& chunk)>;
 
 /// Starts a pass over an input. An input is read once per leaf, and once per iteration in a recursive CTE.
 using InputOpener = std::function<ChunkReader(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types)>;
@@ -20,6 +18,8 @@ ChunkReader MakeRelationReader(std::shared_ptr<const InputRelation> relation);
 /// Returns a reader that decodes the batches of `read_batch` until it returns nullopt.
 ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types,
                                std::function<std::optional<std::string>()> read_batch);
+/// `batches` must outlive the reader.
+ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types, const BatchBuffer& batches);
 
 /// Replaces each LogicalInput in `plan` with a source that reads through `open_input`.
 void BindInputs(duckdb::unique_ptr<duckdb::LogicalOperator>& plan, const InputOpener& open_input);

@@ -50,13 +50,9 @@ public:
                      .splits = task.splits(),
                      .yield_cpu = [this] { YieldCpu(); },
                      .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task),
-                     .statistics = *result.mutable_statistics()} {
-        for (const auto& [input_id, input] : stage.complete_inputs) {
-            if (input.relation) {
-                scan_task_.inputs.emplace(input_id, input.relation);
-            }
-        }
-    }
+                     .build_scheduler = {.yield_cpu = [this] { YieldCpuWhileBuilding(); },
+                                         .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)},
+                     .statistics = *result.mutable_statistics()} {}
 
     void ExecuteTask() {
         CheckCancellation();
@@ -85,7 +81,9 @@ private:
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
         if (stage_.request.stage().has_scan()) {
+            AcquireRelations();
             plan = BindScan(context, std::move(plan), scan_task_);
+            initial_heap_bytes_ = GetThreadHeapBytes();  // Relations and their indexes have their own budget.
         }
         BindInputs(plan, [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
             return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
@@ -94,6 +92,14 @@ private:
             };
         });
         return plan;
+    }
+
+    void AcquireRelations() {
+        for (const auto& [input_id, input] : stage_.complete_inputs) {
+            if (auto relation = input.acquire_relation(scan_task_.build_scheduler)) {
+                scan_task_.inputs[input_id] = std::move(relation);
+            }
+        }
     }
 
     ChunkReader OpenInput(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
@@ -107,13 +113,15 @@ private:
             throw Error(ErrorCode::kInvalidPlan, "the plan reads input_id={}, which the task does not supply",
                         input_id);
         }
-        const CompleteInput& input = position->second;
-        if (input.relation) {
-            return MakeRelationReader(input.relation);
-        }
-        return MakeDecodingReader(types, [&batches = *input.batches, next_index = uint64_t{0}]() mutable {
-            return next_index < batches.GetBatchCount() ? std::optional(batches.ReadBatch(next_index++)) : std::nullopt;
-        });
+        const auto relation = scan_task_.inputs.find(input_id);
+        return relation != scan_task_.inputs.end() ? MakeRelationReader(relation->second)
+                                                   : MakeDecodingReader(types, *position->second.batches);
+    }
+
+    /// It must not wait for operator memory, whose holder can be waiting for the structure under construction.
+    void YieldCpuWhileBuilding() {
+        scheduled_task_.YieldCpu();
+        CheckCancellation();
     }
 
     void YieldCpu() {

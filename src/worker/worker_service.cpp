@@ -138,7 +138,7 @@ grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,
         AuthenticateNode(*context, worker_.config.security());
         BatchStreamWriter stream(*writer);
         if (request->has_upload()) {
-            const auto batches = worker_.inputs.GetUpload(request->user(), request->upload().digest());
+            const auto batches = worker_.inputs.GetBatches(*request);
             for (uint64_t batch_index = 0; batch_index < batches->GetBatchCount(); ++batch_index) {
                 stream.WriteBatch(batches->ReadBatch(batch_index));
             }

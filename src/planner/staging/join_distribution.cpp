@@ -22,7 +22,7 @@ constexpr double kShuffleAndJoinCost = 180;
 constexpr double kGatherCost = 100;
 constexpr double kProbeInOneTaskCost = 80;
 constexpr double kSingleKeyIndexCost = 60;
-constexpr double kCompositeKeyIndexCost = 200;
+constexpr double kCompositeKeyIndexCost = 20;
 
 struct SideEstimate {
     double row_count = 0;

@@ -122,7 +122,7 @@ std::optional<KeyCondition> MatchKeyCondition(ScanPipeline& pipeline, const Expr
     }
     constants.Append(chunk);
     return KeyCondition{.slot = column.Cast<duckdb::BoundReferenceExpression>().index,
-                        .index = &pipeline.AddConstantInput(constants).GetKeyIndex({0})};
+                        .index = &pipeline.GetKeyIndex(pipeline.AddConstantInput(constants), {0})};
 }
 
 /// An expression with the executor that refers to it.

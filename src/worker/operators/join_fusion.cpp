@@ -183,10 +183,8 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
     } else if (join_type == JoinType::SEMI || join_type == JoinType::ANTI) {
         probe.AddFilteringJoin(/*keeps_unmatched_rows=*/join_type == JoinType::ANTI);
     } else {
-        const KeyRows* key_rows = nullptr;
-        if (!index->IsUnique()) {
-            pipeline.PrepareInput(input, [&] { key_rows = &input.GetKeyRows(keys.build_columns); });
-        }
+        const KeyRows* key_rows =
+            index->IsUnique() ? nullptr : &input.GetKeyRows(keys.build_columns, pipeline.GetTask().build_scheduler);
         const size_t source_index =
             probe.AddMatchingJoin(key_rows, /*keeps_unmatched_rows=*/join_type == JoinType::LEFT);
         for (const auto& [binding, column_index] : build_side->column_indexes) {

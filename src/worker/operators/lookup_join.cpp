@@ -1,5 +1,7 @@
 #include "worker/operators/lookup_join.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 
 #include "scan/column_encoder.hpp"
@@ -58,9 +60,17 @@ private:
             return false;
         }
         ScanBatch& batch = pipeline_.GetBatch();
-        probe_.LookUpKeys(key_ids_.data());
+        VectorArray<uint32_t> key_ids;
+        probe_.LookUpKeys(key_ids.data());
         next_child_index_ = 0;
         child_row_count_ = batch.GetRowCount();
+        // Cache misses overlap in this loop, but not among the unpredictable branches of EnumerateMatches.
+        for (size_t index = 0; index < child_row_count_; ++index) {
+            const uint32_t key_id = key_ids[index];
+            matches_[index] =
+                key_id == kNoMatch ? std::span<const uint32_t>(unmatched_rows_) : key_rows_.GetRows(key_id);
+            hwy::Prefetch(matches_[index].data());
+        }
         for (size_t source_index = 0; source_index < child_rows_.size(); ++source_index) {
             std::copy_n(batch.GetRows(source_index), child_row_count_, child_rows_[source_index].data());
         }
@@ -75,9 +85,7 @@ private:
                 input_rows[row_count++] = pending_rows_.front();
                 pending_rows_ = pending_rows_.subspan(1);
             } else if (next_child_index_ < child_row_count_) {
-                const uint32_t key_id = key_ids_[next_child_index_++];
-                pending_rows_ =
-                    key_id == kNoMatch ? std::span<const uint32_t>(unmatched_rows_) : key_rows_.GetRows(key_id);
+                pending_rows_ = matches_[next_child_index_++];
             } else {
                 break;
             }
@@ -89,9 +97,9 @@ private:
     ScanPipeline& pipeline_;
     JoinProbe probe_;
     const KeyRows& key_rows_;
-    std::vector<uint32_t> unmatched_rows_;           ///< The input's NULL row in an outer join; otherwise empty.
-    std::vector<VectorArray<uint32_t>> child_rows_;  ///< By source. The join's own source follows them.
-    VectorArray<uint32_t> key_ids_{};
+    std::vector<uint32_t> unmatched_rows_;            ///< The input's NULL row in an outer join; otherwise empty.
+    std::vector<VectorArray<uint32_t>> child_rows_;   ///< By source. The join's own source follows them.
+    VectorArray<std::span<const uint32_t>> matches_;  ///< The input rows of each row of the child.
     size_t child_row_count_ = 0;
     size_t next_child_index_ = 0;
     std::span<const uint32_t> pending_rows_;  ///< The remaining matches of the row before `next_child_index_`.
@@ -99,16 +107,29 @@ private:
 
 }  // namespace
 
+JoinProbe::JoinProbe(ScanPipeline& pipeline, const KeyIndex& index, std::vector<Slot> key_slots)
+    : pipeline_(pipeline), index_(index), key_slots_(std::move(key_slots)), digit_probes_(key_slots_.size()) {
+    for (size_t key_column = 0; index.HasIntegerKeys() && key_column < key_slots_.size(); ++key_column) {
+        if (const KeyIndex* digit_index = index.GetDigitIndex(key_column)) {
+            digit_probes_[key_column] =
+                std::make_shared<JoinProbe>(pipeline, *digit_index, std::vector{key_slots_[key_column]});
+        }
+    }
+}
+
 void JoinProbe::LookUpKeys(uint32_t* key_ids) const {
     ScanBatch& batch = pipeline_.GetBatch();
     if (const uint32_t* known_key_ids = pipeline_.GetSelector().FindKeyIds(key_slots_[0], index_)) {
         std::copy_n(known_key_ids, batch.GetRowCount(), key_ids);
     } else if (index_.HasIntegerKeys()) {
-        IntegerColumns keys;
-        for (const Slot slot : key_slots_) {
-            keys.push_back(&batch.GetIntegers(slot));
-        }
-        index_.LookUpIntegers(keys, batch.GetRowCount(), key_ids);
+        const auto read_integers = [&](size_t key_column) -> const IntegerVector& {
+            return batch.GetIntegers(key_slots_[key_column]);
+        };
+        const auto read_key_ids = [&](size_t key_column, uint32_t* digits) {
+            digit_probes_[key_column]->LookUpKeys(digits);
+        };
+        index_.LookUpDigits({.read_integers = read_integers, .read_key_ids = read_key_ids}, batch.GetRowCount(),
+                            key_ids);
     } else if (!TryLookUpCodes(key_ids)) {
         duckdb::DataChunk keys;
         for (const Slot slot : key_slots_) {

@@ -9,8 +9,7 @@ namespace splitplan {
 class JoinProbe {
 public:
     /// `key_slots` correspond to the key columns of `index`.
-    JoinProbe(ScanPipeline& pipeline, const KeyIndex& index, std::vector<Slot> key_slots)
-        : pipeline_(pipeline), index_(index), key_slots_(std::move(key_slots)) {}
+    JoinProbe(ScanPipeline& pipeline, const KeyIndex& index, std::vector<Slot> key_slots);
 
     /// Appends an inner or left outer join. Returns the batch source that holds the matching input rows.
     /// `key_rows` is nullptr if the index is unique.
@@ -36,6 +35,7 @@ private:
     ScanPipeline& pipeline_;
     const KeyIndex& index_;
     std::vector<Slot> key_slots_;
+    std::vector<std::shared_ptr<const JoinProbe>> digit_probes_;  ///< By key column; null without a digit index.
     std::shared_ptr<DictionaryKeyIds> dictionary_ = std::make_shared<DictionaryKeyIds>();
 };
 

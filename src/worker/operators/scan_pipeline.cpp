@@ -87,21 +87,6 @@ duckdb::unique_ptr<duckdb::Expression> ScanPipeline::ResolveExpression(const duc
     return copy;
 }
 
-void ScanPipeline::PrepareInput(const InputRelation& input, const std::function<void()>& build) const {
-    constexpr uint64_t kLargeInputRowCount = 500'000;
-    if (input.GetRowCount() >= kLargeInputRowCount) {
-        task_.run_blocking(build);
-    } else {
-        build();
-    }
-}
-
-const KeyIndex& ScanPipeline::GetKeyIndex(const InputRelation& input, const std::vector<uint32_t>& key_columns) const {
-    const KeyIndex* index = nullptr;
-    PrepareInput(input, [&] { index = &input.GetKeyIndex(key_columns); });
-    return *index;
-}
-
 ScanStep& ScanPipeline::PrepareLastStep() {
     if (!unevaluated_slots_.empty()) {
         AddPredicate([this, slots = std::exchange(unevaluated_slots_, {})](uint32_t* /*indexes*/) {

@@ -44,11 +44,10 @@ public:
     /// Ensures that `slot` is evaluated for all rows of the last step, so that later steps cannot hide its errors.
     void RequireEvaluation(Slot slot) { unevaluated_slots_.push_back(slot); }
 
-    /// Runs `build`, which derives a structure from `input`, without a CPU slot if `input` is large, because all tasks
-    /// of the stage wait for the first one's result and would occupy every slot.
-    void PrepareInput(const InputRelation& input, const std::function<void()>& build) const;
     [[nodiscard]] const KeyIndex& GetKeyIndex(const InputRelation& input,
-                                              const std::vector<uint32_t>& key_columns) const;
+                                              const std::vector<uint32_t>& key_columns) const {
+        return input.GetKeyIndex(key_columns, task_.build_scheduler);
+    }
     /// Returns an input that lives as long as the pipeline.
     const InputRelation& AddConstantInput(const duckdb::ColumnDataCollection& rows) {
         return constant_inputs_.emplace_back(rows);

@@ -33,6 +33,7 @@ struct ScanTask {
     std::function<void()> yield_cpu;
     /// Runs an operation that waits for I/O without occupying a CPU slot.
     std::function<void(const std::function<void()>& operation)> run_blocking;
+    BuildScheduler build_scheduler;  ///< For the indexes of `inputs`.
     proto::ExecutionStatistics& statistics;
     ScanOptions options;
 };

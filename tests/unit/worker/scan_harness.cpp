@@ -9,7 +9,6 @@
 #include <duckdb/planner/operator/logical_join.hpp>
 #include <duckdb/planner/planner.hpp>
 
-#include "bridge/batch_codec.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/scan_binding.hpp"
 
@@ -31,13 +30,7 @@ std::shared_ptr<const InputRelation> MaterializeInput(duckdb::DatabaseInstance& 
     duckdb::Connection connection(database);
     RunSql(connection, "PRAGMA disable_optimizer");
     const auto result = connection.Query(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan)));
-    BatchEncoder encoder(result->types, BatchCompression::kFast);
-    std::vector<std::string> batches;
-    while (const auto chunk = result->Fetch()) {
-        encoder.AppendChunk(*chunk);
-        batches.push_back(encoder.FinishBatch());
-    }
-    return std::make_shared<InputRelation>(result->types, batches);
+    return std::make_shared<InputRelation>(result->Collection());
 }
 
 /// Places a filter above `plan` that passes every row and counts it.
