@@ -31,6 +31,8 @@ class Response:
     snapshot_id: int = 0
     bytes_uploaded: int = 0
     bytes_downloaded: int = 0
+    retry_count: int = 0
+    task_cpu_ms: float = 0
 
 
 class Session(Protocol):

@@ -25,6 +25,8 @@ class ClusterSession:
         response.snapshot_id = statistics["snapshot_id"]
         response.bytes_uploaded = statistics["bytes_uploaded"]
         response.bytes_downloaded = statistics["bytes_downloaded"]
+        response.retry_count = statistics["retry_count"]
+        response.task_cpu_ms = statistics["cpu_microseconds"] / 1000
 
 
 class PeerSession:

@@ -5,14 +5,22 @@ import os
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
 from bench.freight.reference import ReferenceDatabase
+from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.peer.duckdb_peer import copy_peer_database
-from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster
+from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster, wait_until
+
+CLUSTER_OPTIONS = ("--worker-memory", "--worker-cache-memory", "--settings")
+# A coordinator has a second worker cache the columns that occur in 12 queries, sampled 250 ms apart.
+WARM_UP_RUN_COUNT = 13
+WARM_UP_INTERVAL_SECONDS = 0.25
+MAX_IDLE_CPU_SHARE = 0.3
 
 
 @dataclass
@@ -32,7 +40,8 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--seed", type=int, default=1, help="seed of the data and the traffic")
     parser.add_argument("--server-cores", type=int, default=server_core_count, help="cores of the cluster or the peer")
     parser.add_argument("--workers", type=int, default=2, help="worker processes")
-    parser.add_argument("--worker-cache-memory", help="passed to `splitplan cluster up`")
+    for option in CLUSTER_OPTIONS:
+        parser.add_argument(option, dest=option, metavar="VALUE", help="passed to `splitplan cluster up`")
     parser.add_argument("--unclustered", action="store_true", help="store shipments in arrival order in both systems")
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="keeps generated files")
     return parser
@@ -41,6 +50,10 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
 def get_cpu_seconds(pids: Iterable[int]) -> float:
     """Sums the processes' CPU clocks. The clock id is the one that clock_getcpuclockid(3) returns on Linux."""
     return sum(time.clock_gettime((~pid << 3) | 2) for pid in pids)
+
+
+def get_peak_resident_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
 
 
 @contextmanager
@@ -61,11 +74,28 @@ def report_duration(step_name: str) -> Iterator[None]:
     print(f"{step_name}: {time.monotonic() - start_time:.1f} s", flush=True)
 
 
+def warm_cluster(cluster: LocalCluster, dataset: FreightDataset) -> None:
+    """Returns once the workers have cached both copies of every column that the queries read."""
+    plan_paths = dataset.generate_route_plan(0), dataset.generate_daily_plan()
+    with cluster.connect_client() as connection:
+        for query in list_queries():
+            for _ in range(WARM_UP_RUN_COUNT):
+                connection.execute(Request(query, *plan_paths, MAX_DATE_SHIFT_DAYS).render_sql())
+                time.sleep(WARM_UP_INTERVAL_SECONDS)
+
+    def is_cluster_idle() -> bool:
+        start_cpu_seconds = get_cpu_seconds(cluster.list_pids())
+        time.sleep(1)
+        return get_cpu_seconds(cluster.list_pids()) - start_cpu_seconds < MAX_IDLE_CPU_SHARE
+
+    wait_until(is_cluster_idle, timeout_seconds=600)
+
+
 @contextmanager
-def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
+def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> Iterator[Testbed]:
     """Loads the same data into a cluster, the peer's database file and the reference database."""
     all_cores = os.sched_getaffinity(0)
-    server_cores = set(sorted(all_cores)[: options.server_cores])
+    server_cores = set(sorted(all_cores)[-options.server_cores :])
     dataset = FreightDataset(options.data_directory, options.row_count, options.seed)
     print(
         f"row_count={options.row_count} seed={options.seed} server_cores={len(server_cores)} workers={options.workers}"
@@ -77,15 +107,16 @@ def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=dataset.directory)))
         os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
         up_arguments = ["--workers", options.workers]
-        if options.worker_cache_memory:
-            up_arguments += ["--worker-cache-memory", options.worker_cache_memory]
+        up_arguments += [f"{option}={value}" for option in CLUSTER_OPTIONS if (value := vars(options)[option])]
         with restrict_cores(server_cores):
             cluster = stack.enter_context(run_cluster(directory / "cluster", *up_arguments))
         with report_duration("Load the cluster"):
             dataset.load_tables(cluster, not options.unclustered)
-        with report_duration("Load the peer"):
-            copy_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
+        with report_duration("Warm the cluster, load the peer and the reference"), ThreadPoolExecutor() as executor:
+            warm_up = executor.submit(warm_cluster, cluster, dataset)
+            if includes_peer:
+                copy_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
+            reference = ReferenceDatabase(dataset)
+            warm_up.result()
         client_cores = all_cores - server_cores or all_cores
-        yield Testbed(
-            dataset, cluster, directory / "peer.duckdb", ReferenceDatabase(dataset), server_cores, client_cores
-        )
+        yield Testbed(dataset, cluster, directory / "peer.duckdb", reference, server_cores, client_cores)

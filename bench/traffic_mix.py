@@ -2,6 +2,9 @@
 
 import itertools
 import random
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
@@ -48,3 +51,19 @@ class TrafficMix:
             )
             for query, session_index, plan_path in zip(queries, session_indexes, plan_paths, strict=True)
         ]
+
+
+def repeat_arrivals(arrivals: list[Arrival], own_plan_paths: set[Path], output_directory: Path) -> Iterator[Arrival]:
+    """Repeats `arrivals` without end. A new plan stays new, because each repetition omits a different row of it."""
+    output_directory.mkdir()
+    for repetition_index in itertools.count():
+        for arrival in arrivals:
+            path = arrival.request.route_plan_path
+            if path not in own_plan_paths:
+                lines = path.read_bytes().split(b"\n", repetition_index + 2)
+                del lines[-2]
+                # Only a plan whose answer is checked must outlive its repetition.
+                path = output_directory / f"{path.stem}_{repetition_index if arrival.keeps_result else 0}.csv"
+                path.unlink(missing_ok=True)
+                path.write_bytes(b"\n".join(lines))
+            yield replace(arrival, request=replace(arrival.request, route_plan_path=path))

@@ -13,8 +13,8 @@ from bench.load_generator import LoadGenerator
 from bench.peer.duckdb_peer import PeerConnection, copy_peer_database, run_peer
 from bench.sessions import PeerSession
 from bench.testbed import create_argument_parser, get_cpu_seconds
-from bench.traffic import summarize_responses
 from bench.traffic_mix import TrafficMix
+from bench.traffic_summary import summarize_responses
 
 SESSION_COUNT = 400
 CONCURRENCY = 150
