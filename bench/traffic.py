@@ -136,7 +136,9 @@ class TrafficBenchmark:
         users = [f"analyst-{index}" for index in range(options.session_count)]
         with ThreadPoolExecutor() as executor:
             tokens = list(executor.map(cluster.create_token, users))
-        factories = [functools.partial(ClusterSession, cluster.endpoint, token) for token in tokens]
+        factories = [
+            functools.partial(ClusterSession, cluster.endpoint, token, options.result_cache) for token in tokens
+        ]
         generator = stack.enter_context(LoadGenerator(factories, len(self._testbed.client_cores)))
         writer = create_cluster_writer(self._testbed.dataset, cluster, options.commit_interval)
         pids_by_role = {process["role"]: cluster.list_pids(process["role"]) for process in cluster.processes}
@@ -246,6 +248,7 @@ def parse_options() -> argparse.Namespace:
         help="one open-loop round for each value, at that multiple of the peer's peak throughput (the cluster's with "
         "--skip-peer); the peer does not run above 1",
     )
+    parser.add_argument("--result-cache", action="store_true", help="turn the partial-result cache on")
     parser.add_argument("--checked-share", type=float, default=1, help="share of the answers to check")
     parser.add_argument("--commit-interval", type=float, default=10, help="seconds between the writer's commits")
     parser.add_argument("--scenario-count", type=int, help="adds a peak round with five-minute queries of this cost")
