@@ -38,7 +38,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def client(cluster):
     """Stock DuckDB with the cluster attached as `wh`."""
-    with cluster.connect_client(threads=4) as connection:
+    with cluster.connect_client(threads=4, uses_result_cache=True) as connection:
         yield connection
 
 

@@ -5,6 +5,7 @@
 #include <duckdb/main/config.hpp>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
@@ -13,6 +14,12 @@ namespace splitplan {
 namespace {
 
 constexpr const char* kExtensionName = "splitplan_leaf";
+
+/// A commit rarely changes the rounded estimate, and so the plan's bytes, which key the partial-result cache.
+uint64_t RoundCardinality(uint64_t row_count) {
+    constexpr uint64_t kMaxExactRowCount = 8;  // Above DuckDB's nested_loop_join_threshold.
+    return row_count <= kMaxExactRowCount ? row_count : std::bit_floor(row_count);
+}
 
 void DeserializeScanFields(duckdb::Deserializer& deserializer, LogicalRemoteScan& scan) {
     if (!scan.table.ParseFromString(deserializer.ReadProperty<std::string>(205, "table"))) {
@@ -74,7 +81,7 @@ void LogicalLeaf::Serialize(duckdb::Serializer& serializer) const {
     LogicalExtensionOperator::Serialize(serializer);
     serializer.WriteProperty(201, "bindings", bindings);
     serializer.WriteProperty(202, "column_types", column_types);
-    serializer.WriteProperty<uint64_t>(203, "estimated_cardinality", estimated_cardinality);
+    serializer.WriteProperty<uint64_t>(203, "estimated_cardinality", RoundCardinality(estimated_cardinality));
 }
 
 duckdb::PhysicalOperator& LogicalLeaf::CreatePlan(duckdb::ClientContext& context,

@@ -49,7 +49,7 @@ class FreightWarehouse:
         generator = random.Random(analyst)
         queries = generator.sample(list(QUERIES.values()), len(QUERIES))
         snapshot_ids = []
-        with self.cluster.connect_client(threads=2) as connection:
+        with self.cluster.connect_client(threads=2, uses_result_cache=True) as connection:
             while len(snapshot_ids) < len(queries) or not stop_event.is_set():
                 query = queries[len(snapshot_ids) % len(queries)]
                 execution = self.run_request(connection, self.make_request(query, analyst, generator.randrange(31)))

@@ -172,7 +172,7 @@ def is_retryable(error: duckdb.Error) -> bool:
 def connect_with_retries(endpoint: str) -> duckdb.DuckDBPyConnection:
     while True:
         try:
-            return connect_warehouse(endpoint, os.environ["SPLITPLAN_TOKEN"], threads=2)
+            return connect_warehouse(endpoint, os.environ["SPLITPLAN_TOKEN"], uses_result_cache=True, threads=2)
         except duckdb.Error as error:
             if not is_retryable(error):
                 raise

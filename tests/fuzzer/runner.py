@@ -1,6 +1,7 @@
 """Differential fuzzer: compares split execution with plain DuckDB and checks the download bound on the socket.
 
-Each seed determines a cluster size, a schema, its data and a sequence of queries.
+Each seed determines a cluster size, a schema, its data and a sequence of queries. The queries that use the
+partial-result cache are repeated after each append.
 Usage: PYTHONPATH=tests python -m fuzzer.runner --first-seed 100 --seed-count 200 --query-count 500
 """
 
@@ -28,6 +29,7 @@ from harness.results import DOWNLOAD_ALLOWANCE_BYTES, assert_results_equal, comp
 
 REFERENCE_TIMEOUT_SECONDS = 2
 CLUSTER_TIMEOUT_SECONDS = 120
+RESULT_CACHE_COUNTS_SQL = "SELECT sum(result_cache_hit_count), sum(result_cache_miss_count) FROM splitplan_last_query()"
 
 
 def fetch_with_timeout(connection, sql, timeout_seconds):
@@ -49,22 +51,35 @@ class FuzzDatabase:
         with connect_plain_duckdb(threads=1) as connection:
             connection.execute("SET TimeZone = 'UTC'")
             for table in self.tables:
-                connection.execute(f"COPY ({table.sql}) TO {self.get_file_literal(table)}")
+                connection.execute(f"COPY ({table.render_sql(0, table.row_count)}) TO {self.get_file_literal(table)}")
                 for layer_index in range(table.layer_count):
                     sql = f"FROM {self.get_file_literal(table)} WHERE id % {table.layer_count} = {layer_index}"
                     cluster.load_query(table.name, sql, *([] if layer_index else ["--create", *table.load_arguments]))
         self.open_connections()
 
-    def get_file_literal(self, table):
-        return quote_literal(self.directory / f"{table.name}.parquet")
+    def get_file_literal(self, table, suffix=""):
+        return quote_literal(self.directory / f"{table.name}{suffix}.parquet")
+
+    def append_rows(self, generator, append_index):
+        """Appends to half of the remote tables, so that joins have changed and unchanged sides, and compacts one."""
+        with connect_plain_duckdb(threads=1) as connection:
+            connection.execute("SET TimeZone = 'UTC'")
+            for table in generator.sample(self.tables, len(self.tables) // 2):
+                added_row_count = table.row_count // 5 + 1
+                begin_id = table.row_count + append_index * added_row_count
+                file_literal = self.get_file_literal(table, f"-{append_index}")
+                connection.execute(f"COPY ({table.render_sql(begin_id, begin_id + added_row_count)}) TO {file_literal}")
+                self.cluster.load_query(table.name, f"FROM {file_literal}")
+        self.cluster.run_command("compact", generator.choice(self.tables).name)
+        self.open_connections()
 
     def open_connections(self):
-        self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, threads=2)
+        self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, uses_result_cache=True, threads=2)
         self.reference = connect_plain_duckdb(threads=1, memory_limit="2GB", temp_directory="")
         self.reference.execute("CREATE SCHEMA wh")
         for table in self.tables:
             source = self.get_file_literal(table)
-            self.reference.execute(f"CREATE TABLE wh.{table.name} AS FROM {source}")
+            self.reference.execute(f"CREATE TABLE wh.{table.name} AS FROM {self.get_file_literal(table, '*')}")
             for connection in (self.client, self.reference):
                 connection.execute(f"CREATE TABLE {table.name} AS FROM {source}")
                 connection.execute(f"CREATE VIEW {table.name}_file AS FROM {source}")
@@ -131,21 +146,36 @@ def create_fuzz_database(generator):
         yield FuzzDatabase(generator, cluster, stack.enter_context(CountingProxy(cluster.endpoint)), directory)
 
 
-def run_seed(seed, query_indexes):
+def run_seed(seed, query_indexes, append_count=0):
     """Returns the count of each outcome and a description of each failure."""
     outcomes, failures = Counter(), []
-    with create_fuzz_database(random.Random(seed)) as database:
-        for query_index in query_indexes:
-            sql, is_ordered = QueryGenerator(random.Random(f"{seed}/{query_index}"), database.tables).generate_query()
-            try:
-                outcomes[database.check_query(sql, is_ordered)] += 1
-            except (AssertionError, duckdb.Error) as error:
-                outcomes["failed"] += 1
-                failures.append(
-                    f"seed={seed} query_index={query_index} {type(error).__name__}: {str(error)[:300]!r}\n    {sql}"
-                )
-                database.cluster.start_processes()
-                database.open_connections()
+
+    def run_query(query_index):
+        """Returns true if the query used the partial-result cache."""
+        sql, is_ordered = QueryGenerator(random.Random(f"{seed}/{query_index}"), database.tables).generate_query()
+        try:
+            outcome = database.check_query(sql, is_ordered)
+        except (AssertionError, duckdb.Error) as error:
+            outcome = "failed"
+            failures.append(
+                f"seed={seed} query_index={query_index} {type(error).__name__}: {str(error)[:300]!r}\n    {sql}"
+            )
+            database.cluster.start_processes()
+            database.open_connections()
+        outcomes[outcome] += 1
+        if outcome != "equal":
+            return False
+        hit_count, miss_count = database.client.execute(RESULT_CACHE_COUNTS_SQL).fetchone()
+        outcomes["equal, of which with cached partial results"] += bool(hit_count)
+        return hit_count or miss_count
+
+    generator = random.Random(seed)
+    with create_fuzz_database(generator) as database:
+        cached_query_indexes = list(filter(run_query, query_indexes))
+        for append_index in range(append_count):
+            database.append_rows(generator, append_index)
+            for query_index in cached_query_indexes:
+                run_query(query_index)
     return outcomes, failures
 
 
@@ -155,9 +185,12 @@ def main():
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--query-count", type=int, default=500, help="queries per seed")
     parser.add_argument("--query-index", type=int, nargs="+", help="run only these queries")
+    parser.add_argument("--append-count", type=int, default=1, help="appends after which cached queries are repeated")
     parser.add_argument("--process-count", type=int, default=max(1, os.cpu_count() // 2))
     options = parser.parse_args()
-    run_queries = functools.partial(run_seed, query_indexes=options.query_index or range(options.query_count))
+    run_queries = functools.partial(
+        run_seed, query_indexes=options.query_index or range(options.query_count), append_count=options.append_count
+    )
     total_outcomes = Counter()
     with ProcessPoolExecutor(options.process_count, multiprocessing.get_context("spawn")) as executor:
         for outcomes, failures in executor.map(

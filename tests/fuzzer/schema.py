@@ -62,11 +62,14 @@ KIND_WEIGHTS = {
 @dataclass
 class Table:
     name: str
-    sql: str
+    select_list: str
     columns: dict  # Name to kind.
     row_count: int
     load_arguments: list
     layer_count: int
+
+    def render_sql(self, begin_id, end_id):
+        return f"SELECT {self.select_list}, i AS id FROM range({begin_id}, {end_id}) source(i)"
 
 
 def generate_column(generator, kind):
@@ -99,8 +102,7 @@ def generate_table(generator, name, row_count):
             "--partition-by",
             generator.choice(["id % 3", f"id // {row_count // 5 + 1}", "integer_0 > 5"]),
         ]
-    sql = f"SELECT {select_list}, i AS id FROM range({row_count}) source(i)"
-    return Table(name, sql, columns, row_count, load_arguments, generator.randint(1, 3))
+    return Table(name, select_list, columns, row_count, load_arguments, generator.randint(1, 3))
 
 
 def generate_tables(generator):

@@ -42,15 +42,20 @@ def connect_plain_duckdb(database: str | Path = ":memory:", **config: Any) -> du
 
 
 def connect_warehouse(
-    endpoint: str, token: str, ca_file: Path | None = None, **config: Any
+    endpoint: str, token: str, ca_file: Path | None = None, uses_result_cache: bool = False, **config: Any
 ) -> duckdb.DuckDBPyConnection:
-    """Opens a new DuckDB instance with the cluster at `endpoint` attached as `wh`."""
+    """Opens a new DuckDB instance with the cluster at `endpoint` attached as `wh`.
+
+    Unlike in the product, the partial-result cache is off by default, so that a repeated query repeats its work.
+    """
     database = config.pop("database", ":memory:")
     config = {"autoinstall_known_extensions": False, **config}
     connection = splitplan.connect(
         endpoint, token, ca_file=ca_file, database=database, config=config, extension_path=EXTENSION_PATH
     )
-    return connection.execute("SET enable_progress_bar = false")
+    return connection.execute(
+        f"SET enable_progress_bar = false; SET GLOBAL splitplan_result_cache = {uses_result_cache}"
+    )
 
 
 def get_last_query(connection: duckdb.DuckDBPyConnection) -> dict[str, Any]:

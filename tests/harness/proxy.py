@@ -11,11 +11,18 @@ from typing import Self
 class CountingProxy:
     """Forwards connections from `endpoint` to the first address in `target_endpoints`."""
 
-    def __init__(self, target_endpoints: str, record_uploads: bool = False, upload_bits_per_second: float = 0) -> None:
+    def __init__(
+        self,
+        target_endpoints: str,
+        record_uploads: bool = False,
+        upload_bits_per_second: float = 0,
+        upload_delay_seconds: float = 0,
+    ) -> None:
         host, port = target_endpoints.split(",")[0].rsplit(":", 1)
         self._target = (host, int(port))
         self._record_uploads = record_uploads
         self._upload_bits_per_second = upload_bits_per_second
+        self._upload_delay_seconds = upload_delay_seconds
         self._listener = socket.create_server(("127.0.0.1", 0))
         if upload_bits_per_second:
             # Loopback's default buffers would queue seconds of data, which a real uplink does not.
@@ -91,6 +98,8 @@ class CountingProxy:
                     # A late wakeup shortens the next sleep, so that it does not lower the rate.
                     send_time = max(send_time, time.monotonic() - 0.002) + 8 * len(data) / self._upload_bits_per_second
                     time.sleep(max(0, send_time - time.monotonic()))
+                if is_upload and self._upload_delay_seconds:
+                    time.sleep(self._upload_delay_seconds)
                 destination.sendall(data)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

@@ -12,3 +12,9 @@ def test_random_queries_equal_plain_duckdb(seed):
     outcomes, failures = run_seed(seed, range(QUERY_COUNT))
     assert not failures, "\n".join(failures)
     assert outcomes["equal"] > 0.8 * QUERY_COUNT
+
+
+def test_queries_repeated_after_appends_equal_plain_duckdb():
+    outcomes, failures = run_seed(22000, range(100), append_count=2)
+    assert not failures, "\n".join(failures)
+    assert outcomes["equal, of which with cached partial results"] > 50

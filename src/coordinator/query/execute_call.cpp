@@ -131,7 +131,8 @@ private:
     ExecutableQuery BuildExecutableQuery(proto::StagePlan plan, ScanResolver& scans, const proto::Pin& pin) {
         ExecutableQuery query{.plan = std::move(plan),
                               .upload_address = environment_.config.internal_address(),
-                              .row_cost_factor = environment_.limits.row_cost_factor};
+                              .row_cost_factor = environment_.limits.row_cost_factor,
+                              .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr};
         // The suffix separates the units of this call from those of any other call with the same query_id.
         query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
         query.request_prototype.set_user(principal_.user);

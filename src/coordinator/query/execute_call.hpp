@@ -6,6 +6,7 @@
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
 #include "coordinator/scheduler/cache_warmer.hpp"
+#include "coordinator/scheduler/result_cache.hpp"
 #include "proto/query.grpc.pb.h"
 
 namespace splitplan {
@@ -22,6 +23,7 @@ struct QueryEnvironment {
     QueryRegistry registry{limits};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
+    ResultCache result_cache{limits.result_cache_bytes, limits.upload_ttl};
 };
 
 using ExecuteStream = grpc::ServerReaderWriter<proto::ExecuteResponse, proto::ExecuteRequest>;

@@ -9,6 +9,8 @@
 
 namespace splitplan {
 
+class ResultCache;
+
 struct ExecutableQuery {
     /// The fields that every RunTasks call shares: query_id, user, snapshot and settings.
     proto::RunTasksRequest request_prototype;
@@ -20,6 +22,7 @@ struct ExecutableQuery {
     std::string upload_address;
     /// Multiplies the cost of a row in task sizing.
     uint64_t row_cost_factor = 1;
+    ResultCache* result_cache = nullptr;  ///< Null if the query does not use it.
 };
 
 }  // namespace splitplan

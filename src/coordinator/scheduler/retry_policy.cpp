@@ -18,7 +18,7 @@ constexpr int kStragglerDurationFactor = 4;
 // Only scans qualify: their tasks have similar sizes, whereas a slow partition is usually just large.
 bool IsStraggler(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
     return !task.row_groups.empty() && task.running_attempts.size() == 1 &&
-           stage.CountCommittedTasks() >= stage.running_task_indexes.size() &&
+           stage.CountExecutedTasks() >= stage.running_task_indexes.size() &&
            now - task.running_attempts.front().start_time >
                kStragglerDelay + (kStragglerDurationFactor * stage.max_task_duration);
 }
@@ -36,7 +36,7 @@ bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time
 // The tasks of a long scan are in flight for many seconds, so they meet failures that they did not cause. A committed
 // task of similar size shows that the plan can run. See journal/fault-harness.md.
 bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task) {
-    return !task.row_groups.empty() && stage.CountCommittedTasks() > 0 &&
+    return !task.row_groups.empty() && stage.CountExecutedTasks() > 0 &&
            SchedulerClock::now() - task.earliest_start_time > kUnrelatedCrashInterval;
 }
 

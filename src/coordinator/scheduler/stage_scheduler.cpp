@@ -75,6 +75,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
     }
     summary_.set_row_count(result_stage.committed_row_count);
     summary_.mutable_statistics()->set_task_count(GetProgress().completed_task_count);
+    cached_stages_.StoreOutputs(graph_);
     return summary_;
 }
 
@@ -96,8 +97,8 @@ std::shared_ptr<const WorkerList> StageScheduler::WaitForWorkers() {
 QueryProgress StageScheduler::GetProgress() const {
     QueryProgress progress{.cpu_microseconds = summary_.statistics().cpu_microseconds()};
     for (const StageState& stage : graph_.GetStages()) {
-        progress.task_count += stage.tasks.size();
-        progress.completed_task_count += stage.CountCommittedTasks();
+        progress.task_count += stage.tasks.size() - stage.cached_task_count;
+        progress.completed_task_count += stage.CountExecutedTasks();
     }
     return progress;
 }
@@ -117,7 +118,12 @@ void StageScheduler::StartRunnableTasks(bool should_hedge) {
         const WorkerList workers = SelectUsableWorkers(*registered_workers);
         if (stage->tasks.empty()) {
             // Task boundaries depend only on the membership, so that another coordinator can reproduce them.
-            TaskGraph::SetTasks(*stage, CreateTasks(query_, graph_, *stage->stage, *registered_workers));
+            TaskGraph::SetTasks(*stage,
+                                CreateTasks(query_, graph_, *stage->stage, *registered_workers, cached_stages_));
+            if (stage->IsComplete()) {
+                StartRunnableTasks(should_hedge);  // All its tasks are cached, so its consumers can be runnable.
+                return;
+            }
         }
         std::vector<TaskState*> tasks = SelectPendingTasks(*stage, workers);
         for (const uint32_t task_index : stage->running_task_indexes) {

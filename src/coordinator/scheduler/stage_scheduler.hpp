@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bridge/batch_buffer.hpp"
+#include "coordinator/scheduler/cached_stages.hpp"
 #include "coordinator/scheduler/task_calls.hpp"
 #include "coordinator/scheduler/task_graph.hpp"
 
@@ -63,6 +64,7 @@ private:
     uint32_t next_attempt_id_ = 0;
     /// Result tasks are delivered in index order, so that a repeated query can reproduce an interrupted result.
     size_t delivered_task_count_ = 0;
+    CachedStages cached_stages_{query_, *summary_.mutable_statistics()};
     TaskCalls calls_;
     TaskGraph graph_;
 };

@@ -32,11 +32,11 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
     return row_count;
 }
 
-std::vector<TaskState> CreateScanTasks(const std::vector<proto::Segment>& segments, const ScanTaskLimits& limits,
-                                       const WorkerList& workers) {
+std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
+                                       const ScanTaskLimits& limits, const WorkerList& workers) {
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(ListRowGroups(segments), workers)) {
+    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers)) {
         auto divisions = DivideRowGroups(row_groups, worker->GetDescription().thread_count, limits);
         rounds.resize(std::max(rounds.size(), divisions.size()));
         for (size_t index = 0; index < divisions.size(); ++index) {
@@ -73,10 +73,12 @@ std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const Tas
 }  // namespace
 
 std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
-                                   const WorkerList& workers) {
+                                   const WorkerList& workers, CachedStages& cached_stages) {
     const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
-    std::vector<TaskState> tasks = CreateScanTasks(query.stage_segments[stage.stage_id()],
-                                                   ChooseScanTaskLimits(query, stage, broadcast_row_count), workers);
+    std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
+    std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
+    std::ranges::move(CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers),
+                      std::back_inserter(tasks));
     if (!tasks.empty()) {
         return tasks;
     }

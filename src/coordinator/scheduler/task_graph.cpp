@@ -8,9 +8,6 @@
 namespace splitplan {
 namespace {
 
-// A stage with a row limit keeps whichever tasks finish first, so its output varies even if each task's does not.
-bool IsRepeatable(const proto::Stage& stage) { return stage.is_deterministic() && !stage.has_row_limit(); }
-
 auto ListProducerIds(const proto::Stage& stage) {
     return stage.inputs() | std::views::filter(&proto::StageInput::has_producer_stage_id) |
            std::views::transform(&proto::StageInput::producer_stage_id);
@@ -78,8 +75,12 @@ void TaskGraph::SetTasks(StageState& stage, std::vector<TaskState> tasks) {
     stage.tasks = std::move(tasks);
     for (uint32_t index = 0; index < stage.tasks.size(); ++index) {
         stage.tasks[index].task_index = index;
-        stage.pending_task_indexes.insert(stage.pending_task_indexes.end(), index);
+        stage.committed_row_count += CountRows(stage.tasks[index].output);
+        if (stage.tasks[index].output.empty()) {
+            stage.pending_task_indexes.insert(stage.pending_task_indexes.end(), index);
+        }
     }
+    stage.cached_task_count = stage.CountCommittedTasks();
 }
 
 void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) {
@@ -201,6 +202,9 @@ void TaskGraph::RestartConsumers(const StageState& producer) {
         callbacks_.restart_result();
     }
 }
+
+// A stage with a row limit keeps whichever tasks finish first, so its output varies even if each task's does not.
+bool IsRepeatable(const proto::Stage& stage) { return stage.is_deterministic() && !stage.has_row_limit(); }
 
 bool IsResultRestartable(const proto::StagePlan& plan) {
     const auto last_stage = std::prev(plan.stages().end());

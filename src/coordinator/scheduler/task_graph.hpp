@@ -50,11 +50,14 @@ struct StageState {
     /// A task that is in neither set is committed.
     std::set<uint32_t> pending_task_indexes;
     std::set<uint32_t> running_task_indexes;
+    size_t cached_task_count = 0;
     uint64_t committed_row_count = 0;
     SchedulerClock::duration max_task_duration{};
     bool has_lost_output = false;
 
     [[nodiscard]] size_t CountCommittedTasks() const;
+    /// Counts the committed tasks that ran for this query.
+    [[nodiscard]] size_t CountExecutedTasks() const { return CountCommittedTasks() - cached_task_count; }
     [[nodiscard]] bool IsComplete() const;
 };
 
@@ -78,6 +81,7 @@ public:
     /// consumers of any nondeterministic stage that must replace lost output.
     std::vector<StageState*> FindRunnableStages();
 
+    /// A task that already has its `output` is committed.
     static void SetTasks(StageState& stage, std::vector<TaskState> tasks);
     static void AddAttempt(StageState& stage, TaskState& task, Attempt attempt);
     [[nodiscard]] static bool IsAttemptRunning(TaskState& task, uint32_t attempt_id);
@@ -101,6 +105,9 @@ private:
     std::vector<StageState> stages_;
     Callbacks callbacks_;
 };
+
+/// Returns true if `stage` yields the same rows whenever its inputs do.
+bool IsRepeatable(const proto::Stage& stage);
 
 /// Returns true if the loss of a worker can invalidate result tasks that were already delivered.
 bool IsResultRestartable(const proto::StagePlan& plan);
