@@ -60,3 +60,7 @@ a dropped connection from Ctrl-C, which must free the pin. The default retention
 - The library read the null buffer of HAProxy's `recv` and crashed it. The check for unexpected exits caught that.
 - A clock jump makes a commit that waits for another return the retryable `OVERLOADED` early. We did not establish
   whether a real clock step does too.
+- On other machines the namespaces did not route. A new network namespace inherits the machine's IPv4 settings. Trying
+  them one at a time, `arp_ignore=1` or `2` broke every link, and `ip_forward=1` with `default.forwarding=0` broke
+  host-to-host traffic, because writing an unchanged `ip_forward` propagates nothing. `rp_filter`, `arp_filter` and
+  `arp_announce` were harmless, and addresses cannot collide outside the namespace. The testbed now sets all of them.

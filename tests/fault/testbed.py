@@ -42,6 +42,21 @@ def run_program(*arguments: object) -> None:
     subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
 
 
+def configure_network(*enter_command: str, is_router: bool) -> None:
+    """Overrides the IPv4 settings that a new network namespace inherits from the machine.
+
+    rp_filter would make every partition two-way, and the ARP settings can break point-to-point links.
+    """
+    settings = {"forwarding": int(is_router), "rp_filter": 0, "arp_ignore": 0, "arp_announce": 0, "arp_filter": 0}
+    script = " && ".join(
+        f"echo {value} > /proc/sys/net/ipv4/conf/{interface}/{name}"
+        for name, value in settings.items()
+        for interface in ("all", "default")
+    )
+    run_program(*enter_command, "sh", "-c", script)
+    run_program(*enter_command, "ip", "link", "set", "lo", "up")
+
+
 class IsolatedHost(DeployedHost):
     def __init__(self, address: str, role: str, log_directory: Path) -> None:
         super().__init__(MEMORY_DIRECTORY / address, MEMORY_DIRECTORY / "generated", address)
@@ -57,8 +72,9 @@ class IsolatedHost(DeployedHost):
     def _create_network(self) -> None:
         namespace_path = self.data_directory / "network_namespace"
         namespace_path.touch()
-        run_program("unshare", f"--net={namespace_path}", "ip", "link", "set", "lo", "up")
+        run_program("unshare", f"--net={namespace_path}", "true")
         self._enter_command = ("nsenter", f"--net={namespace_path}")
+        configure_network(*self._enter_command, is_router=False)
         run_program("ip", "link", "add", self.name, "up", "type", "veth", "peer", "eth0", "netns", namespace_path)
         run_program(*self._enter_command, "ip", "link", "set", "eth0", "up")
         run_program(*self._enter_command, "ip", "address", "add", self.name, "peer", CLIENT_ADDRESS, "dev", "eth0")
@@ -98,10 +114,7 @@ def start_testbed(log_directory: Path) -> list[IsolatedHost]:
         os.execvpe(command[0], command, {**os.environ, "FAULT_HAS_NAMESPACES": "1"})
     log_directory.mkdir(parents=True)
     run_program("mount", "-t", "tmpfs", "testbed", MEMORY_DIRECTORY)
-    run_program("ip", "link", "set", "lo", "up")
-    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    for interface in ("all", "default"):  # Reverse-path filtering would make every partition two-way.
-        Path(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter").write_text("0")
+    configure_network(is_router=True)
     # Partition rules must precede local delivery to affect the packets that are addressed to the clients.
     run_program("ip", "rule", "add", "priority", 1000, "lookup", "local")
     run_program("ip", "rule", "delete", "priority", 0)
