@@ -7,7 +7,6 @@
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 
 #include "planner/determinism.hpp"
-#include "planner/expression_workarounds.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
 #include "planner/staging/distinct_key_join.hpp"
 #include "planner/staging/join_properties.hpp"
@@ -153,7 +152,6 @@ private:
 }  // namespace
 
 void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
-    VisitOperators(*plan, SplitNestedBetweens);
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
     RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
 }

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <format>
 
+#include "planner/expression_workarounds.hpp"
 #include "planner/lateral_functions.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
@@ -160,6 +161,7 @@ std::string StagingFixture::PlanQuery(const std::string& sql) {
         if (is_optimizer_enabled) {
             plan = duckdb::Optimizer(*planner.binder, *client_.context).Optimize(std::move(plan));
         }
+        VisitOperators(*plan, SplitNestedBetweens);
         RewriteLateralFunctions(*client_.context, plan);
         ReplaceTables(plan, data_, options.uploads);
         plan_bytes = SerializePlan(*plan);
