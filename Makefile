@@ -26,7 +26,7 @@ build: build/build.ninja
 test: build
 	(command -v haproxy && command -v ip && command -v curl) >/dev/null \
 		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl)
-	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadgroup $(PYTEST_ARGUMENTS)
+	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGUMENTS)
 
 test-sanitizers: build-sanitizer-address build-sanitizer-thread
 	env SPLITPLAN_SANITIZERS="address thread" pytest -n $$(((${JOB_COUNT} + 1) / 2)) tests/unit

@@ -6,6 +6,7 @@ import pytest
 from harness.cluster import connect_plain_duckdb, run_cluster
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+LONGEST_MODULE_NAMES = ("test_worker_memory", "test_freight", "test_storage", "test_schedules", "test_execution")
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -50,7 +51,9 @@ def plain_duckdb():
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Keeps each file's tests in one process, unless they share no fixture and are long."""
+    """Starts the longest modules first. Keeps a module's tests in one process, unless they share no fixture."""
+    for module_name in reversed(LONGEST_MODULE_NAMES):
+        items.sort(key=lambda item: item.path.stem != module_name)
     for item in items:
         if item.path.name not in ("test_cpp_modules.py", "test_fuzzer.py", "test_schedules.py"):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))

@@ -1,0 +1,28 @@
+# Flaky tests
+
+## The failure
+
+One CI run failed because the shuffle test saw `retry_count` 1 after it paused a worker, and expected more. The rows were
+right. Alternating its kill and pause cases 12 times, while reading the worker's call counters, gave 15 to 38 retries in
+23 runs and 0 in one. In that run the worker had served no `RunTasks` call: the previous case had just restarted it, and
+the coordinator avoids a lost worker until a probe succeeds, which the reconnect backoff delays by up to 0.5 s. The scan
+stage takes about as long. A worker that returns between the two stages gets only a partition task, which explains one
+retry. The system was right, and the test did not force its premise.
+
+| Option | Verdict |
+|---|---|
+| Wait until the worker gets tasks, then poll for the second stage | The fault must still arrive within the 1 s of that stage, and a 150 ms stall removes the worker again. |
+| Hold the query by pausing the object store | Hedges of the blocked scan count as retries. |
+| A fault point in `FetchBatches` | Deterministic, but weaker: no consumer has read the lost output, so mixing two attempts goes unnoticed. |
+| A fault point at the end of a partition task that read the worker's own output | Chosen. Reaching it proves the premise, and the other consumers can already have committed. |
+
+## The same class elsewhere
+
+| Assumption | Replacement |
+|---|---|
+| A polling thread drops a connection before a 12 MB upload ends | The proxy drops it at a byte count. |
+| The only listed query is the test's own | The test first waits until every coordinator is idle. |
+| A coordinator lists the queries of a peer that just restarted | The test waits for the row. |
+| A query reaches a killed worker before it restarts | The restart waits for a retry. |
+| A released port stays free | The port stays bound, without listening. |
+| A scan runs once | One cached copy is allowed per hedge. |
