@@ -1,7 +1,6 @@
 #include "worker/worker.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership.hpp"
@@ -17,18 +16,9 @@ namespace {
 constexpr std::chrono::seconds kDrainTimeout{5};
 constexpr std::chrono::milliseconds kMonitorInterval{25};
 
-/// Each retained task output that has spilled holds a file descriptor.
-void RaiseOpenFileLimit() {
-    rlimit limit{};
-    getrlimit(RLIMIT_NOFILE, &limit);
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 void RunWorker(const proto::NodeConfig& config) {
-    RaiseOpenFileLimit();
     const auto object_store = CreateS3ObjectStore(config.object_store());
     WorkerResources worker(config, *object_store);
     const proto::WorkerConfig& limits = worker.config.worker();
