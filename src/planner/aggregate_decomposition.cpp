@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
+#include "planner/determinism.hpp"
 
 namespace splitplan {
 namespace {
@@ -68,7 +69,7 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
                                                                            {"stddev_pop", kVariance},
                                                                            {"stddev_samp", kVariance}};
     const auto entry = kRules.find(aggregate.function.name);
-    if (entry == kRules.end() || aggregate.order_bys || aggregate.IsVolatile()) {
+    if (entry == kRules.end() || aggregate.order_bys || IsVolatile(aggregate)) {
         return kNone;
     }
     const auto& arguments = aggregate.children;

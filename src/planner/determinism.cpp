@@ -116,8 +116,16 @@ bool IsDeterministic(duckdb::LogicalOperator& plan) {
     });
 }
 
+bool IsVolatile(const duckdb::Expression& expression) {
+    bool is_volatile = false;
+    ForEachSubexpression(const_cast<duckdb::Expression&>(expression), [&](const duckdb::Expression& node) {
+        const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&node);
+        is_volatile |= call != nullptr && call->function.stability == duckdb::FunctionStability::VOLATILE;
+    });
+    return is_volatile;
+}
+
 bool HasVolatileExpression(duckdb::LogicalOperator& node) {
-    // Expression::IsVolatile would skip the bodies of lambda functions.
     bool is_volatile = false;
     ForEachSubexpression(node, [&](duckdb::Expression& expression) {
         if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {

@@ -8,6 +8,10 @@ namespace splitplan {
 /// Returns true only if `plan` yields the same multiset of rows whenever its leaves yield the same multisets.
 bool IsDeterministic(duckdb::LogicalOperator& plan);
 
+/// Returns true if `expression`, such as random(), must be evaluated exactly once per row. Unlike
+/// Expression::IsVolatile, it examines the bodies of lambda functions.
+bool IsVolatile(const duckdb::Expression& expression);
+
 /// Returns true if an expression of `node` itself, such as random(), can differ between two evaluations on one row.
 bool HasVolatileExpression(duckdb::LogicalOperator& node);
 

@@ -257,6 +257,13 @@ def test_large_input_strategy(hybrid, reference, strategy, sql):
     assert strategy == "relation" or statistics["bytes_uploaded"] < 20000
 
 
+@pytest.mark.parametrize("argument", ["length(kind)", "site_id", "length(label)"])
+def test_volatile_lambda_is_evaluated_for_each_row(hybrid, argument):
+    sql = f"""SELECT count(*) AS n FROM wh.events JOIN plan USING (site_id)
+              GROUP BY list_transform([{argument}], x -> concat(x, uuid()))[1] ORDER BY n DESC LIMIT 1"""
+    assert hybrid.execute(sql).fetchall() == [(1,)]
+
+
 def test_between_on_a_local_struct(hybrid):
     """Plain DuckDB fails whenever it evaluates this filter, which it skips if the other side of the join is empty."""
     sql = """SELECT site_id FROM wh.sites JOIN tags USING (site_id)

@@ -92,9 +92,7 @@ void PullUpThroughTopN(duckdb::ClientContext& context, Plan& plan) {
     for (const auto& order : plan->Cast<duckdb::LogicalTopN>().orders) {
         auto& key = orders.emplace_back(order.Copy()).expression;
         key = InlineDefinitions(*key, child.expressions);
-        bool is_volatile = false;
-        ForEachSubexpression(*key, [&](duckdb::Expression& node) { is_volatile = is_volatile || node.IsVolatile(); });
-        if (is_volatile || FindClientOnlyFunction(context, *key)) {
+        if (IsVolatile(*key) || FindClientOnlyFunction(context, *key)) {
             return;
         }
     }

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 
+#include "planner/determinism.hpp"
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/opaque_ids.hpp"
@@ -37,7 +38,6 @@ bool IsInfallibleCast(const duckdb::BoundCastExpression& cast) {
 
 bool IsMovable(Expression& expression) {
     bool can_fail = expression.CanThrow();
-    bool is_volatile = false;
     // Ids suffice for NULL tests and defaults, and a cast reveals as much as its operand.
     bool hides_operands = false;
     ForEachSubexpression(expression, [&](Expression& node) {
@@ -47,10 +47,9 @@ bool IsMovable(Expression& expression) {
                    node.type != ExpressionType::BOUND_COLUMN_REF && node.type != ExpressionType::OPERATOR_COALESCE) {
             hides_operands = true;
             can_fail = can_fail || node.CanThrow();
-            is_volatile = is_volatile || node.IsVolatile();
         }
     });
-    return hides_operands && !can_fail && !is_volatile;
+    return hides_operands && !can_fail && !IsVolatile(expression);
 }
 
 bool PadsWithNulls(LogicalOperator& node, size_t child_index) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "planner/determinism.hpp"
 #include "planner/placement/subexpressions.hpp"
 
 namespace splitplan {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "planner/aggregate_decomposition.hpp"
+#include "planner/determinism.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/weighted_median.hpp"
@@ -90,7 +91,7 @@ bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& agg
     return std::ranges::all_of(aggregate.expressions, [&](const ExpressionPointer& expression) {
         const auto& function = expression->Cast<BoundAggregateExpression>();
         const bool is_deferrable = function.IsDistinct() || (defers_medians && IsMedian(function));
-        return IsDecomposable(function) || (is_deferrable && !function.order_bys && !function.IsVolatile());
+        return IsDecomposable(function) || (is_deferrable && !function.order_bys && !IsVolatile(function));
     });
 }
 

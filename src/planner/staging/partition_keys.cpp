@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "planner/determinism.hpp"
+
 namespace splitplan::staging {
 namespace {
 
@@ -23,7 +25,7 @@ KeyList GetCommonPartitions(duckdb::LogicalOperator& window) {
     auto keys = MakeKeyList(window.expressions[0]->Cast<duckdb::BoundWindowExpression>().partitions);
     for (const auto& function : window.expressions) {
         std::erase_if(keys, [&](const ExpressionPointer* key) {
-            return (*key)->IsVolatile() ||
+            return IsVolatile(**key) ||
                    std::ranges::none_of(function->Cast<duckdb::BoundWindowExpression>().partitions,
                                         [&](const auto& partition) { return partition->Equals(**key); });
         });

@@ -6,6 +6,7 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 
+#include "planner/determinism.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 
 namespace splitplan {
@@ -52,7 +53,7 @@ std::string GetCanonicalName(const BoundAggregateExpression& call) {
 
 std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpression& call) {
     const std::string name = GetCanonicalName(call);
-    if (call.IsDistinct() || call.order_bys || call.IsVolatile() || call.children.size() > 1) {
+    if (call.IsDistinct() || call.order_bys || IsVolatile(call) || call.children.size() > 1) {
         return std::nullopt;
     }
     if (name == "count" || name == "count_star") {

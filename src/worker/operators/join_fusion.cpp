@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "planner/determinism.hpp"
 #include "worker/operators/filter_fusion.hpp"
 #include "worker/operators/lookup_join.hpp"
 
@@ -116,7 +117,7 @@ JoinKeys SplitConditions(const duckdb::LogicalComparisonJoin& join, size_t scan_
 
 bool HasVolatileCondition(const duckdb::LogicalComparisonJoin& join) {
     return std::ranges::any_of(join.conditions, [](const duckdb::JoinCondition& condition) {
-        return condition.left->IsVolatile() || condition.right->IsVolatile();
+        return IsVolatile(*condition.left) || IsVolatile(*condition.right);
     });
 }
 

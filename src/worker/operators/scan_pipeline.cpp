@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "planner/determinism.hpp"
 
 namespace splitplan {
 namespace {
@@ -38,7 +39,7 @@ private:
 }  // namespace
 
 bool HasVolatileExpression(const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions) {
-    return std::ranges::any_of(expressions, [](const auto& expression) { return expression->IsVolatile(); });
+    return std::ranges::any_of(expressions, [](const auto& expression) { return IsVolatile(*expression); });
 }
 
 ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const LogicalRemoteScan& scan)

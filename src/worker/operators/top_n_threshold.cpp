@@ -4,6 +4,8 @@
 
 #include <queue>
 
+#include "planner/determinism.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -64,7 +66,7 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
         return;
     }
     const duckdb::Expression& key = *top_n.orders[0].expression;
-    if (!key.IsVolatile() &&
+    if (!IsVolatile(key) &&
         (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE)) {
         pipeline.AddPredicate(ThresholdPredicate(pipeline.GetBatch(), pipeline.AddExpression(key), top_n.orders[0],
                                                  top_n.limit + top_n.offset));
