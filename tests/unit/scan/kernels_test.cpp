@@ -61,7 +61,7 @@ TEST_P(KernelsTest, FindsKeysInABitmap) {
     for (int64_t range = 1; range < 200; ++range) {
         std::vector<int64_t> keys(range);
         std::ranges::generate(keys, [&] { return static_cast<int64_t>(random() % range) + 50; });
-        const IntegerKeySet key_set(FindExtremes(keys), keys.size(), [&](const auto& consume) { consume(keys); });
+        const IntegerKeySet key_set(FindExtremes(keys), keys.size(), [&](const auto& consume) { consume(keys); }, {});
         const auto sorted_keys = key_set.GetSortedKeys();
         FillSequence(0, 301, rows.data());
         const std::vector<int64_t> probes(rows.data(), rows.data() + 301);
