@@ -5,6 +5,7 @@ import pickle
 from collections import Counter
 from pathlib import Path
 
+from bench.five_minute_queries import list_five_minute_queries
 from bench.freight.workload import Request, list_queries
 from bench.scale.client import SAMPLED_ANALYST
 from bench.scale.dataset import ScaleDataset, create_argument_parser
@@ -20,10 +21,11 @@ MAX_CLOCK_SKEW_SECONDS = 0.1
 class AnswerChecker:
     """Each check raises AssertionError for the first wrong answer, or returns the number of answers by query."""
 
-    def __init__(self, dataset: ScaleDataset, record_directory: Path) -> None:
+    def __init__(self, dataset: ScaleDataset, record_directory: Path, scenario_count: int) -> None:
         self._dataset = dataset
         self._directory = record_directory
-        self._queries = {query.name: query for query in list_queries()}
+        queries = list_queries() + [item.reference_query for item in list_five_minute_queries(scenario_count)]
+        self._queries = {query.name: query for query in queries}
         self._commits = read_records(record_directory, COMMITS_FILE_NAME)
         answers = [record for record in read_records(record_directory, "*.requests.jsonl") if "error" not in record]
         self._answers = sorted(answers, key=lambda answer: answer["snapshot_id"])
@@ -67,7 +69,7 @@ def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("record_directory", type=Path, help="holds the output directories of all hosts")
     options = parser.parse_args()
-    checker = AnswerChecker(ScaleDataset(options), options.record_directory)
+    checker = AnswerChecker(ScaleDataset(options), options.record_directory, options.scenario_count)
     for check in (checker.check_freshness, checker.check_totals, checker.check_results):
         counts = check()
         print(f"{check.__name__}: {counts.total()} answers are correct: {dict(sorted(counts.items()))}", flush=True)

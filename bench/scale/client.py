@@ -10,6 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.five_minute_queries import list_five_minute_queries
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.load_generator import Arrival, LoadGenerator
 from bench.scale.commands import run_splitplan
@@ -36,6 +37,9 @@ def draw_arrivals(dataset: ScaleDataset, sessions: range, options: argparse.Name
         return TrafficMix(dataset, options.session_count, sessions, stream_index).draw_arrivals(options.request_count)
     if options.mode == "each-query":
         requests = [(sessions[0], query, sessions[0]) for query in queries]
+    elif options.mode == "five-minute":
+        queries = [item.query for item in list_five_minute_queries(options.scenario_count)]
+        requests = list(zip(reversed(sessions), queries, itertools.repeat(SAMPLED_ANALYST)))
     else:
         first_analyst = options.session_count + stream_index * MAX_STREAM_PLAN_COUNT
         analysts = range(first_analyst, first_analyst + options.request_count)
@@ -63,9 +67,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("phase_index", type=int, help="a number that no earlier phase has used")
     parser.add_argument(
         "--mode",
-        choices=["mix", "each-query", "new-plans"],
+        choices=["mix", "each-query", "five-minute", "new-plans"],
         default="mix",
-        help="the traffic mix, each query once, or q01 with a new plan each time",
+        help="the traffic mix, each query once, the three five-minute queries, or q01 with a new plan each time",
     )
     parser.add_argument("--session-count", type=int, default=400, help="sessions of all hosts")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight from all hosts")

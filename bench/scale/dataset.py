@@ -23,6 +23,7 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--row-count", type=int, required=True, help="rows of the shipments table")
     parser.add_argument("--seed", type=int, default=1, help="seed of the data and the traffic")
+    parser.add_argument("--scenario-count", type=int, default=240, help="cost of the five-minute queries")
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="holds generated files")
     return parser
 

@@ -54,7 +54,7 @@ def main() -> None:
     connection = connect_plain_duckdb().execute(f"""
         CREATE TABLE requests AS
         SELECT *, if(error IS NULL, 1000 * (end_time - start_time), 'infinity') AS latency_ms,
-               CASE WHEN query NOT LIKE 'q__' THEN 'other' WHEN query <= 'q06' THEN 'short' ELSE 'long' END AS class
+               CASE WHEN query > 'q10' THEN 'five-minute' WHEN query <= 'q06' THEN 'short' ELSE 'long' END AS class
         FROM read_json({request_files}, columns = {REQUEST_COLUMNS});
         CREATE TABLE bounds AS
         SELECT min(start_time) + {options.begin} AS first_time,

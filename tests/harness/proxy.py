@@ -23,6 +23,7 @@ class CountingProxy:
         self._record_uploads = record_uploads
         self._upload_bits_per_second = upload_bits_per_second
         self._upload_delay_seconds = upload_delay_seconds
+        self._uplink_idle_time = 0.0
         self._listener = socket.create_server(("127.0.0.1", 0))
         if upload_bits_per_second:
             # Loopback's default buffers would queue seconds of data, which a real uplink does not.
@@ -80,9 +81,15 @@ class CountingProxy:
             self._upload_callback[1]()
             self._upload_callback = None
 
+    def _wait_for_uplink(self, byte_count: int) -> None:
+        """All connections share the uplink. A late wakeup shortens the next wait, so it does not lower the rate."""
+        with self._lock:
+            start_time = max(self._uplink_idle_time, time.monotonic() - 0.002)
+            end_time = self._uplink_idle_time = start_time + 8 * byte_count / self._upload_bits_per_second
+        time.sleep(max(0, end_time - time.monotonic()))
+
     def _forward_bytes(self, source: socket.socket, destination: socket.socket, is_upload: bool) -> None:
         stream = bytearray()
-        send_time = 0.0
         if is_upload:
             self.uploaded_streams.append(stream)
         with suppress(OSError):
@@ -95,9 +102,7 @@ class CountingProxy:
                 if is_upload and self._record_uploads:
                     stream += data
                 if is_upload and self._upload_bits_per_second:
-                    # A late wakeup shortens the next sleep, so that it does not lower the rate.
-                    send_time = max(send_time, time.monotonic() - 0.002) + 8 * len(data) / self._upload_bits_per_second
-                    time.sleep(max(0, send_time - time.monotonic()))
+                    self._wait_for_uplink(len(data))
                 if is_upload and self._upload_delay_seconds:
                     time.sleep(self._upload_delay_seconds)
                 destination.sendall(data)
