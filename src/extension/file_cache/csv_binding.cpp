@@ -10,6 +10,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "planner/plan_codec.hpp"
 #include "rpc/channel.hpp"
@@ -83,7 +84,7 @@ bool TryLocateFile(duckdb::ClientContext& context, CsvBindData& data) {
         data.entry_path =
             std::filesystem::absolute(file_system.ExpandPath(GetSetting(context, kDirectorySetting).ToString())) /
             ComputeEntryName(context, data);
-        data.schema.set_file_version(ReadFileVersion(data.file_path).value_or(""));
+        data.schema.set_file_version(ReadVersionPrefix(data.file_path).value_or(""));
         return !data.schema.file_version().empty();
     } catch (const std::exception&) {
         return false;
@@ -96,9 +97,39 @@ std::unique_ptr<const CacheEntryReader> TryOpenEntry(const CsvBindData& data) {
             return nullptr;
         }
         auto entry = std::make_unique<CacheEntryReader>(data.entry_path);
-        return entry->GetFooter().schema().file_version() == data.schema.file_version() ? std::move(entry) : nullptr;
+        const std::string& entry_version = entry->GetFooter().schema().file_version();
+        const std::string& prefix = data.schema.file_version();
+        const bool is_current =
+            entry_version.starts_with(prefix) && entry_version == CompleteFileVersion(data.file_path, prefix);
+        return is_current ? std::move(entry) : nullptr;
     } catch (const std::exception&) {
         return nullptr;
+    }
+}
+
+duckdb::unique_ptr<duckdb::FunctionData> BindWithOptions(duckdb::ClientContext& context, CsvBindData& data,
+                                                         duckdb::named_parameter_map_t& options) {
+    duckdb::vector<duckdb::LogicalType> input_table_types;
+    duckdb::vector<std::string> input_table_names;
+    const duckdb::TableFunctionRef reference;
+    duckdb::TableFunctionBindInput input(data.arguments, options, input_table_types, input_table_names,
+                                         data.reader.function_info.get(), nullptr, data.reader, reference);
+    data.types.clear();
+    data.names.clear();
+    return data.reader.bind(context, input, data.types, data.names);
+}
+
+duckdb::unique_ptr<duckdb::FunctionData> SniffFile(duckdb::ClientContext& context, CsvBindData& data) {
+    auto hint = data.options.empty() ? FindDialectHint(data.file_path) : duckdb::named_parameter_map_t();
+    if (hint.empty()) {
+        return BindWithOptions(context, data, data.options);
+    }
+    try {
+        auto reader_data = BindWithOptions(context, data, hint);
+        MarkDialectDetected(*reader_data);
+        return reader_data;
+    } catch (const duckdb::Exception&) {
+        return BindWithOptions(context, data, data.options);  // The message must not list the hint as user options.
     }
 }
 
@@ -106,14 +137,9 @@ std::unique_ptr<const CacheEntryReader> TryOpenEntry(const CsvBindData& data) {
 
 duckdb::FunctionData& CsvBindData::BindReader(duckdb::ClientContext& context) {
     if (!reader_data) {
-        duckdb::vector<duckdb::LogicalType> input_table_types;
-        duckdb::vector<std::string> input_table_names;
-        const duckdb::TableFunctionRef reference;
-        duckdb::TableFunctionBindInput input(arguments, options, input_table_types, input_table_names,
-                                             reader.function_info.get(), nullptr, reader, reference);
-        const auto expected_types = std::exchange(types, {});
-        const auto expected_names = std::exchange(names, {});
-        reader_data = reader.bind(context, input, types, names);
+        const auto expected_types = types;
+        const auto expected_names = names;
+        reader_data = SniffFile(context, *this);
         reader.get_virtual_columns(context, reader_data.get());  // Stores them in reader_data.
         if (!expected_types.empty() && (types != expected_types || names != expected_names)) {
             throw Error(ErrorCode::kUnavailable, "the columns of path={} changed during the query; run it again",

@@ -28,7 +28,7 @@ struct CsvBindData final : duckdb::TableFunctionData {
     std::filesystem::path file_path;
     std::filesystem::path entry_path;
     uint64_t cache_capacity_bytes = 0;
-    proto::ParsedFileSchema schema;
+    proto::ParsedFileSchema schema;  ///< `file_version` is only a prefix until an entry is found or recording starts.
     std::unique_ptr<const CacheEntryReader> entry;  ///< Null unless an entry exists for `schema.file_version`.
     bool has_retyped_columns = false;  ///< The reader parses columns as other types, so the cache does not apply.
     bool is_recording_enabled = false;

@@ -1,5 +1,6 @@
 #include "extension/file_cache/file_version.hpp"
 
+#include <absl/strings/str_join.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -9,6 +10,7 @@
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
+#include "base/parallel_loop.hpp"
 
 namespace splitplan {
 namespace {
@@ -30,10 +32,10 @@ bool HasReliableTimestamps(const File& file) {
             status.f_type == BTRFS_SUPER_MAGIC);
 }
 
-uint64_t ComputeFileChecksum(const File& file, uint64_t byte_count) {
+uint64_t ComputeFileChecksum(const File& file, uint64_t begin_offset, uint64_t end_offset) {
     std::string buffer(64 << 10, '\0');
     uint64_t checksum = 0;
-    for (uint64_t offset = 0; offset < byte_count; offset += buffer.size()) {
+    for (uint64_t offset = begin_offset; offset < end_offset; offset += buffer.size()) {
         checksum = ComputeChecksum({buffer.data(), file.ReadAt(offset, buffer)}, checksum);
     }
     return checksum;
@@ -41,7 +43,7 @@ uint64_t ComputeFileChecksum(const File& file, uint64_t byte_count) {
 
 }  // namespace
 
-std::optional<std::string> ReadFileVersion(const std::filesystem::path& path) {
+std::optional<std::string> ReadVersionPrefix(const std::filesystem::path& path) {
     if (!std::filesystem::is_regular_file(path)) {  // Opening a pipe would disturb its writer.
         return std::nullopt;
     }
@@ -52,12 +54,28 @@ std::optional<std::string> ReadFileVersion(const std::filesystem::path& path) {
     }
     const auto byte_count = static_cast<uint64_t>(status.st_size);
     const bool is_checksummed = byte_count <= kMaxChecksummedFileBytes;
-    if (!is_checksummed && (!HasReliableTimestamps(file) || IsWithinTimestampResolution(status.st_ctim))) {
+    if (!is_checksummed && IsWithinTimestampResolution(status.st_ctim)) {
         return std::nullopt;
     }
-    return std::format("{} {} {} {}.{} {}.{} {}", status.st_dev, status.st_ino, byte_count, status.st_mtim.tv_sec,
+    return std::format("{} {} {} {}.{} {}.{} {};", status.st_dev, status.st_ino, byte_count, status.st_mtim.tv_sec,
                        status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
-                       is_checksummed ? ComputeFileChecksum(file, byte_count) : 0);
+                       is_checksummed ? ComputeFileChecksum(file, 0, byte_count) : 0);
+}
+
+std::string CompleteFileVersion(const std::filesystem::path& path, const std::string& prefix) {
+    constexpr uint64_t kPartBytes = 16 << 20;
+    constexpr size_t kMaxThreadCount = 8;
+    const File file(path, O_RDONLY);
+    const uint64_t byte_count = file.GetSize();
+    if (byte_count <= kMaxChecksummedFileBytes || HasReliableTimestamps(file)) {
+        return prefix;
+    }
+    std::vector<uint64_t> checksums((byte_count + kPartBytes - 1) / kPartBytes);
+    RunParallelLoop(checksums.size(), kMaxThreadCount, [&](size_t index) {
+        checksums[index] =
+            ComputeFileChecksum(file, index * kPartBytes, std::min((index + 1) * kPartBytes, byte_count));
+    });
+    return prefix + std::to_string(ComputeChecksum(absl::StrJoin(checksums, " ")));
 }
 
 bool ArmChangeDetection(const std::filesystem::path& path) {

@@ -18,6 +18,9 @@ bool TryPrepareRecording(CsvBindData& data, const ColumnIds& column_ids) {
     try {
         if (!std::exchange(data.is_change_detection_armed, true) && ArmChangeDetection(data.file_path)) {
             data.reader_data.reset();  // It holds the bytes that the sniffer read.
+            if (!data.entry) {
+                data.schema.set_file_version(CompleteFileVersion(data.file_path, data.schema.file_version()));
+            }
         }
     } catch (const std::exception&) {
         data.is_recording_enabled = false;
@@ -205,7 +208,8 @@ private:
     }
 
     void PublishEntry() {
-        if (is_recording_.exchange(false) && ReadFileVersion(data_.file_path) == data_.schema.file_version()) {
+        const auto prefix = is_recording_.exchange(false) ? ReadVersionPrefix(data_.file_path) : std::nullopt;
+        if (prefix && CompleteFileVersion(data_.file_path, *prefix) == data_.schema.file_version()) {
             writer_->PublishEntry();
         }
     }

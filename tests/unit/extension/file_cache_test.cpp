@@ -6,10 +6,13 @@
 #include <duckdb/optimizer/optimizer_extension.hpp>
 
 #include <format>
+#include <fstream>
+#include <random>
 #include <thread>
 
 #include "base/digest.hpp"
 #include "extension/file_cache/cache_entry.hpp"
+#include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "ingest/temporary_directory.hpp"
 
@@ -86,6 +89,46 @@ TEST_F(FileCacheTest, DoesNotOpenCachedFileWithTheReader) {
     EXPECT_EQ(count_reads(), 0);
 }
 
+/// Returns a regular table with random value types. Half of the tables then get one irregularity at a random offset.
+std::string GenerateCsvText(std::mt19937& random, size_t line_count) {
+    const auto choose_text = [&](const std::vector<std::string>& texts) { return texts[random() % texts.size()]; };
+    const std::vector<std::string> values = {"",     " ",   "7",          "007",        " 12 ",     "1.5",     "true",
+                                             "NULL", "a b", "2026-01-31", "31/01/2026", "10:30:00", "\xC3\xA9"};
+    const std::string delimiter = choose_text({",", ";", "|", "\t"});
+    const std::string line_ending = choose_text({"\n", "\r\n"});
+    std::vector<std::vector<std::string>> columns(1 + (random() % 4));
+    for (auto& column : columns) {
+        std::ranges::sample(values, std::back_inserter(column), 1 + static_cast<int>(random() % 2), random);
+    }
+    const bool has_header = random() % 2 == 0;
+    std::string text = choose_text({"", "", "\xEF\xBB\xBF"});
+    for (size_t line_index = 0; line_index < line_count; ++line_index) {
+        for (const auto& column : columns) {
+            text += choose_text(has_header && line_index == 0 ? values : column);
+            text += &column == &columns.back() ? line_ending : delimiter;
+        }
+    }
+    text.resize(text.size() - (random() % 4 == 0 ? line_ending.size() : 0));
+    if (random() % 2 == 0) {
+        const size_t offset = random() % (text.size() + 1);
+        text.insert(offset, choose_text({",", ";", "\"", "\"x\"", "'", "\\", "\n#\n", "\r", "\n", "x", "\xFF"}));
+    }
+    return text;
+}
+
+TEST_F(FileCacheTest, DialectHintChangesNoResultOrError) {
+    constexpr int kFileCount = 80;
+    int hinted_file_count = 0;
+    for (int seed = 0; seed < kFileCount; ++seed) {
+        SCOPED_TRACE(seed);
+        std::mt19937 random(seed);
+        std::ofstream(path_) << GenerateCsvText(random, 1 + (random() % (seed % 16 == 0 ? 60'000 : 12)));
+        hinted_file_count += FindDialectHint(path_).empty() ? 0 : 1;
+        ExpectEqualResults("SELECT *, count(*) FROM FILE GROUP BY ALL ORDER BY ALL");
+    }
+    EXPECT_GT(hinted_file_count, kFileCount / 5);
+}
+
 TEST_F(FileCacheTest, PreservesValuesAndOrderOfParallelScan) {
     WriteRows(500'000);
     ASSERT_GT(fs::file_size(path_), kMaxChecksummedFileBytes);
@@ -147,6 +190,8 @@ TEST_F(FileCacheTest, DetectsEditsThroughMemoryMapping) {
             ExpectEqualResults("SELECT sum(id) FROM FILE");
         }
         munmap(content, 100);
+        EXPECT_THAT(ListEntries(), SizeIs(1)) << path_ << " with row_count=" << row_count;
+        fs::remove_all(cache_directory_);
     }
 }
 
