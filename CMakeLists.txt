@@ -44,6 +44,7 @@ target_include_directories(duckdb SYSTEM INTERFACE ${DUCKDB_SOURCE}/src/include
     ${DUCKDB_SOURCE}/third_party/utf8proc/include ${DUCKDB_SOURCE}/third_party/fast_float)
 target_link_libraries(duckdb INTERFACE ${DUCKDB_LIBRARY})
 
+include(cmake/duckdb_extension.cmake)
 include(cmake/module.cmake)
 add_subdirectory(proto)
 

@@ -7,19 +7,20 @@ cd "$(dirname "$0")/.."
 environment=$(realpath "${SPLITPLAN_ENVIRONMENT:-build/env}")
 PATH=$environment/bin:$PATH
 extension=lib/splitplan.duckdb_extension
+shell_extension=lib/splitplan_shell.duckdb_extension
 extension_footer_bytes=512
 
 # `install` replaces a file instead of overwriting it, so running processes keep their version.
 install -D -t "$output_directory/bin" build/bin/splitplan
 install -D -t "$output_directory/libexec" build/libexec/*
-install -D -t "$output_directory/lib" "build/$extension"
+install -D -t "$output_directory/lib" build/{"$extension","$shell_extension"}
 
 # The environment's programs and libraries already locate each other through $ORIGIN. glibc comes from the system.
 # Each library gets a private soname, because the process that loads the extension may have loaded an older version.
 # libduckdb.so keeps its soname: DuckDB loads the extension only into the same version.
 libraries=()
 renames=()
-for source in $(ldd build/bin/splitplan "build/$extension" "$environment"/bin/{duckdb,garage} |
+for source in $(ldd build/libexec/splitplan-main "build/$extension" "$environment"/bin/{duckdb,garage} |
     sed -n 's/.* => \(.*\) (0x.*/\1/p' | xargs realpath --no-symlinks | sort -u); do
     [[ $(realpath "$source") == "$environment"/* ]] || continue
     soname=$(basename "$source")
@@ -31,16 +32,18 @@ for source in $(ldd build/bin/splitplan "build/$extension" "$environment"/bin/{d
     libraries+=("$output_directory/lib/$soname")
 done
 
-x86_64-conda-linux-gnu-strip --strip-debug "$output_directory"/{bin/splitplan,"$extension",lib/libstdc++-splitplan.so.6}
+built_files=("$output_directory"/{bin/splitplan,libexec/splitplan-main,"$extension","$shell_extension"})
+x86_64-conda-linux-gnu-strip --strip-debug "${built_files[@]}" "$output_directory/lib/libstdc++-splitplan.so.6"
 for library in "${libraries[@]}"; do
     patchelf --set-soname "${library##*/}" "$library"
 done
-patchelf "${renames[@]}" "${libraries[@]}" "$output_directory"/{bin/splitplan,"$extension",libexec/{duckdb,garage}}
-# The host's C++ runtime comes first, and the bundled one supplies only the symbols that it lacks. If two runtimes threw
-# and caught one exception, std::uncaught_exceptions() would stay nonzero, and DuckDB would skip its final checkpoint.
+patchelf "${renames[@]}" "${libraries[@]}" "${built_files[@]}" "$output_directory"/libexec/{duckdb,garage}
+# The host's C++ runtime comes first, and the bundled one supplies only the symbols that it lacks. An exception that
+# passes through two copies of the unwinder aborts the process.
 patchelf --add-needed libstdc++.so.6 --add-needed libgcc_s.so.1 "$output_directory/$extension"
-patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$output_directory/bin/splitplan"
 # The second entry applies when DuckDB loads the extension through the symbolic link that `make install` creates.
-patchelf --force-rpath --set-rpath '$ORIGIN:$ORIGIN/splitplan/lib' "$output_directory/$extension"
+patchelf --force-rpath --set-rpath '$ORIGIN/../lib:$ORIGIN/splitplan/lib' "${built_files[@]}"
 # DuckDB reads an extension's metadata from the end of the file, which strip removes.
-tail -c "$extension_footer_bytes" "build/$extension" >>"$output_directory/$extension"
+for path in "$extension" "$shell_extension"; do
+    tail -c "$extension_footer_bytes" "build/$path" >>"$output_directory/$path"
+done

@@ -8,9 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <random>
 #include <utility>
 
-#include "base/digest.hpp"
 #include "base/error.hpp"
 
 namespace splitplan {
@@ -105,7 +105,8 @@ std::string ReadFile(const std::filesystem::path& path) {
 }
 
 void WriteFileAtomically(const std::filesystem::path& path, std::string_view content) {
-    const std::string temporary_path = std::format("{}.{}.tmp", path.native(), GenerateRandomId(4));
+    // GenerateRandomId would link OpenSSL into bin/splitplan.
+    const std::string temporary_path = std::format("{}.{:08x}.tmp", path.native(), std::random_device()());
     const File file(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
     absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
     file.WriteAt(0, content);

@@ -1,7 +1,19 @@
 add_module(cli MODULES coordinator worker LIBRARIES absl::crc32c CLI11::CLI11 nlohmann_json::nlohmann_json prometheus-cpp::pull)
 
-add_executable(splitplan main.cpp)
-target_link_libraries(splitplan PRIVATE splitplan_cli)
+add_executable(splitplan-main main.cpp)
+target_link_libraries(splitplan-main PRIVATE splitplan_cli)
+set_target_properties(splitplan-main PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
+
+add_duckdb_extension(shell_extension splitplan_shell shell_extension/main.cpp duckdb)
+target_include_directories(shell_extension PRIVATE ${CMAKE_BINARY_DIR}/include/cli)
+
+# Loading the modules' libraries would double the start-up time of `splitplan sql`, so this links single objects.
+add_executable(splitplan entry_point/main.cpp
+    "$<FILTER:$<TARGET_OBJECTS:splitplan_cli>,INCLUDE,/(command_line|installation|sql_command)[.]cpp>"
+    "$<FILTER:$<TARGET_OBJECTS:splitplan_base>,INCLUDE,/(error|file)[.]cpp>")
+target_link_libraries(splitplan PRIVATE $<COMPILE_ONLY:splitplan_cli> Threads::Threads)
+target_link_options(splitplan PRIVATE -static-libstdc++ -static-libgcc)
+add_dependencies(splitplan splitplan-main shell_extension)
 
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 foreach(program duckdb etcd etcdctl garage)

@@ -13,6 +13,8 @@ std::filesystem::path GetBundledProgramPath(std::string_view program_name) {
     return GetInstallationPrefix() / "libexec" / program_name;
 }
 
-std::filesystem::path GetExtensionPath() { return GetInstallationPrefix() / "lib" / "splitplan.duckdb_extension"; }
+std::filesystem::path GetExtensionPath(const std::string& extension_name) {
+    return GetInstallationPrefix() / "lib" / (extension_name + ".duckdb_extension");
+}
 
 }  // namespace splitplan

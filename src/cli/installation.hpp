@@ -8,9 +8,10 @@ namespace splitplan {
 
 std::filesystem::path GetExecutablePath();
 
-/// `program_name` is "duckdb", "etcd", "etcdctl" or "garage".
+/// `program_name` is "splitplan-main", "duckdb", "etcd", "etcdctl" or "garage".
 std::filesystem::path GetBundledProgramPath(std::string_view program_name);
 
-std::filesystem::path GetExtensionPath();
+/// `extension_name` is "splitplan" or "splitplan_shell".
+std::filesystem::path GetExtensionPath(const std::string& extension_name);
 
 }  // namespace splitplan

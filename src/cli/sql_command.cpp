@@ -7,14 +7,16 @@
 #include <csignal>
 #include <ext/stdio_filebuf.h>
 #include <future>
+#include <iomanip>
 #include <iostream>
 #include <regex>
 
+#include "base/error.hpp"
 #include "base/file.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "cli/installation.hpp"
-#include "ingest/ingest_session.hpp"
+#include "cli/shell_extension/exit_status.hpp"
 
 namespace splitplan {
 namespace {
@@ -26,19 +28,35 @@ struct SqlArguments {
     std::string format = "table";
 };
 
-std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, bool is_interactive) {
+enum class ShellMode : uint8_t { kInteractive, kBatch, kBatchWithOptionalWarehouse };
+
+std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
+    // QuoteSqlString would link DuckDB into bin/splitplan.
+    const auto quote_text = [](const std::string& text) {
+        return (std::ostringstream() << std::quoted(text, '\'', '\'')).str();
+    };
     // The extension reads the token from the environment, so it appears on no command line.
-    const std::string attach_sql = std::format(
+    std::string attach_sql = std::format(
         "SET autoinstall_known_extensions = false; LOAD {}; ATTACH {} AS wh (PROFILE {}); SET search_path = "
         "'memory.main,wh.main'",
-        QuoteSqlString(GetExtensionPath()), QuoteSqlString("splitplan:" + arguments.client.endpoints),
-        QuoteSqlString(arguments.client.profile));
+        quote_text(GetExtensionPath("splitplan")), quote_text("splitplan:" + arguments.client.endpoints),
+        quote_text(arguments.client.profile));
+    constexpr size_t kMaxInspectedSqlBytes = 32 << 10;  // When quoted, it must fit Linux's 128 KiB for one argument.
+    if (mode != ShellMode::kBatchWithOptionalWarehouse || !arguments.sql ||
+        arguments.sql->size() > kMaxInspectedSqlBytes) {
+        return attach_sql;
+    }
+    return std::format("LOAD {}; PRAGMA run_unless_local({}, {})", quote_text(GetExtensionPath("splitplan_shell")),
+                       quote_text(attach_sql), quote_text(*arguments.sql));
+}
+
+std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, ShellMode mode) {
     std::vector<std::string> shell_arguments = {GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd",
-                                                attach_sql};
+                                                BuildStartupSql(arguments, mode)};
     const auto add_arguments = [&](std::initializer_list<std::string> added_arguments) {
         shell_arguments.insert(shell_arguments.end(), added_arguments);
     };
-    if (is_interactive) {
+    if (mode == ShellMode::kInteractive) {
         add_arguments({"-cmd", ".bail off"});
     } else {
         add_arguments({"-batch", "-init", "/dev/null", "-cmd", ".maxrows -1"});
@@ -92,7 +110,7 @@ bool ForwardOutput(int descriptor) {
 }
 
 /// The shell exits with status 1 for every error, so it runs as a child whose messages decide the status.
-int RunBatchShell(const SqlArguments& arguments) {
+int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
     if (!arguments.script_path.empty()) {
         dup2(File(arguments.script_path, O_RDONLY).GetDescriptor(), STDIN_FILENO);
     }
@@ -109,7 +127,7 @@ int RunBatchShell(const SqlArguments& arguments) {
         if (arguments.format == "json") {
             dup2(json_pipe[1], STDOUT_FILENO);
         }
-        ExecuteProgram(BuildShellArguments(arguments, false));
+        ExecuteProgram(BuildShellArguments(arguments, mode));
     }
     close(error_pipe[1]);
     close(json_pipe[1]);
@@ -124,6 +142,9 @@ int RunBatchShell(const SqlArguments& arguments) {
         }
         return EXIT_SUCCESS;
     }
+    if (mode == ShellMode::kBatchWithOptionalWarehouse && wait_status == W_EXITCODE(kWarehouseRequiredStatus, 0)) {
+        return RunBatchShell(arguments, ShellMode::kBatch);
+    }
     if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGPIPE) {
         throw Error(ErrorCode::kInternal, "the DuckDB shell was terminated by signal {}", WTERMSIG(wait_status));
     }
@@ -132,9 +153,9 @@ int RunBatchShell(const SqlArguments& arguments) {
 
 [[noreturn]] void RunSql(const SqlArguments& arguments) {
     if (!arguments.sql && arguments.script_path.empty() && isatty(STDIN_FILENO) != 0) {
-        ExecuteProgram(BuildShellArguments(arguments, true));
+        ExecuteProgram(BuildShellArguments(arguments, ShellMode::kInteractive));
     }
-    std::_Exit(RunBatchShell(arguments));
+    std::_Exit(RunBatchShell(arguments, arguments.sql ? ShellMode::kBatchWithOptionalWarehouse : ShellMode::kBatch));
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ def test_package_is_relocatable(tmp_path):
 
 @pytest.fixture(scope="module")
 def wheel_prefix(tmp_path_factory):
-    """A Python environment with the wheel. Its pyarrow has other Protobuf and Abseil versions than the extension."""
+    """A Python environment with the wheel. pyarrow needs another gRPC version than the build environment has."""
     directory = tmp_path_factory.mktemp("wheel")
     run_program = partial(subprocess.run, cwd=directory, check=True)
     run_program([REPOSITORY_ROOT / "scripts" / "package.sh", "package"])

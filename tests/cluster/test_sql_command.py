@@ -46,3 +46,26 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
     os.close(controller)
     os.close(terminal)
     assert "3333" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_local"),
+    [
+        ("FROM 'ids.csv'", True),
+        ("WITH ids AS (FROM read_csv('i*.csv', header = true)) FROM ids WHERE id IN (FROM 'ids.csv')", True),
+        ("COPY (FROM 'ids.csv') TO '/dev/stdout'", True),
+        ("SELECT 2 AS id", False),
+        ("FROM 'ids.csv' WHERE id IN (SELECT id FROM notes)", False),
+        ("WITH notes AS (SELECT id FROM notes) FROM notes JOIN 'ids.csv' USING (id)", False),
+        ("FROM 'ids.csv' WHERE 'notes' IN (SELECT table_name FROM duckdb_tables)", False),
+        ("SELECT id FROM 'ids.csv', duckdb_tables() WHERE table_name = 'notes'", False),
+        ("FROM 'ids.csv' WHERE current_setting('splitplan_upload_policy') = 'as_needed'", False),
+    ],
+)
+def test_only_a_statement_on_local_files_skips_the_cluster(cluster, tmp_path, sql, is_local):
+    (tmp_path / "ids.csv").write_text("id\n2\n")
+    arguments = ("sql", "--format", "csv", "-c", sql)
+    assert cluster.run_command(*arguments, cwd=tmp_path).stdout == "id\n2\n"
+    environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
+    result = cluster.run_command(*arguments, cwd=tmp_path, env=environment, check=False)
+    assert (result.returncode, "UNAUTHENTICATED" in result.stderr) == ((0, False) if is_local else (1, True))

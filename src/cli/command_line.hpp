@@ -1,0 +1,11 @@
+// Parses the command line of the splitplan command.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace splitplan {
+
+/// Runs the selected one of the subcommands that `add_commands` adds. Prints any error and returns the exit status.
+int RunCommandLine(int argument_count, char** arguments, void (*add_commands)(CLI::App&));
+
+}  // namespace splitplan
