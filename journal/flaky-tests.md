@@ -16,6 +16,9 @@ retry. The system was right, and the test did not force its premise.
 | A fault point in `FetchBatches` | Deterministic, but weaker: no consumer has read the lost output, so mixing two attempts goes unnoticed. |
 | A fault point at the end of a partition task that read the worker's own output | Chosen. Reaching it proves the premise, and the other consumers can already have committed. |
 
+With the restart of a nondeterministic stage's consumers disabled, the new test failed in 4 of 4 runs, with counts such
+as 3,000,145 for 3,000,000 rows.
+
 ## The same class elsewhere
 
 | Assumption | Replacement |

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/polling.hpp"
 #include "catalog/leader_election.hpp"
 #include "catalog/membership.hpp"
 #include "unit/catalog/etcd_server.hpp"
@@ -10,17 +11,6 @@ namespace splitplan {
 namespace {
 
 using namespace std::chrono_literals;
-
-bool WaitUntil(const std::function<bool()>& predicate) {
-    const auto deadline = std::chrono::steady_clock::now() + 60s;
-    while (!predicate()) {
-        if (std::chrono::steady_clock::now() > deadline) {
-            return false;
-        }
-        std::this_thread::sleep_for(10ms);
-    }
-    return true;
-}
 
 proto::CommitRecord MakeRecord(uint64_t snapshot_id, const std::string& batch_id) {
     proto::CommitRecord record;
@@ -108,16 +98,16 @@ TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
     const NodeDirectory directory(server.GetConfig(), server.GetChannels());
     auto registration = std::make_unique<NodeRegistration>(server.GetConfig(), server.GetChannels(),
                                                            NodeDescription{.name = "worker-0", .thread_count = 3});
-    ASSERT_TRUE(WaitUntil([&] { return !directory.ListNodes()->empty(); }));
+    ASSERT_TRUE(WaitUntil([&] { return !directory.ListNodes()->empty(); }, 60s));
     EXPECT_EQ(directory.ListNodes()->front().thread_count, 3);
 
     client.ScanRange(MakePrefixRange("workers/"), [&](const auto& entry) {
         client.RevokeLease(entry.lease());
         return true;
     });
-    EXPECT_TRUE(WaitUntil([&] { return client.GetValue("workers/worker-0").has_value(); }));
+    EXPECT_TRUE(WaitUntil([&] { return client.GetValue("workers/worker-0").has_value(); }, 60s));
     registration.reset();
-    EXPECT_TRUE(WaitUntil([&] { return directory.ListNodes()->empty(); }));
+    EXPECT_TRUE(WaitUntil([&] { return directory.ListNodes()->empty(); }, 60s));
 }
 
 }  // namespace
