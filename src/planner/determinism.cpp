@@ -1,5 +1,6 @@
 #include "planner/determinism.hpp"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
@@ -51,7 +52,20 @@ bool IsDeterministicWindow(const duckdb::BoundWindowExpression& window) {
     }
 }
 
+/// DuckDB labels these as consistent, but age(timestamp) reads the date and a cast to TIMETZ today's UTC offset.
+bool ReadsClock(const duckdb::Expression& expression) {
+    if (const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression)) {
+        return (call->function.name == "age" && call->children.size() == 1) ||
+               call->return_type.id() == duckdb::LogicalTypeId::TIME_TZ;
+    }
+    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST &&
+           duckdb::TypeVisitor::Contains(expression.return_type, duckdb::LogicalTypeId::TIME_TZ);
+}
+
 bool IsDeterministicExpression(const duckdb::Expression& expression) {
+    if (ReadsClock(expression)) {
+        return false;
+    }
     if (expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
         const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
         return IsOrderIndependent(aggregate.function.name, aggregate.children);

@@ -149,6 +149,8 @@ def test_nondeterministic_stages_are_not_cached(client, table):
         "SELECT count(*) FROM wh.{0} WHERE id * random() < 100",
         "SELECT sum(id) FROM wh.{0} USING SAMPLE 50 PERCENT (bernoulli)",
         "SELECT any_value(id) FROM wh.{0}",
+        "SELECT count(*) FROM wh.{0} WHERE age(created_at) > INTERVAL 1 DAY",
+        "SELECT max(make_time(id % 24, 0, 0)::TIMETZ) FROM wh.{0}",
         "SELECT sum(id / 7) FROM wh.{0}",
         "SELECT sum(id) FROM (FROM wh.{0} LIMIT 10)",
     ]:

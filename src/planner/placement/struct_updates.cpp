@@ -27,7 +27,7 @@ ExpressionPointer ExtractField(duckdb::ClientContext& context, duckdb::Expressio
 
 void RewriteCall(duckdb::ClientContext& context, duckdb::Expression& expression) {
     auto* call = MatchCall(expression, "struct_update");
-    if (call == nullptr || call->children[0]->IsVolatile()) {
+    if (call == nullptr || IsVolatile(*call->children[0])) {
         return;
     }
     const auto arguments = std::exchange(call->children, {});
