@@ -12,11 +12,13 @@ namespace {
 using duckdb::FlatVector;
 using duckdb::PhysicalType;
 
-std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql) {
+std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
+                             PartitionCounter& partition_counter) {
     std::string partition_expression = "NULL";
     std::vector<std::string> sort_positions;
     if (!table.partition_by().empty()) {
-        partition_expression = AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").sql;
+        partition_expression = partition_counter.WrapExpression(
+            session, AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").sql);
         sort_positions.push_back(std::to_string(table.columns_size() + 1));
     }
     for (const uint32_t column_id : table.cluster_column_ids()) {
@@ -69,14 +71,16 @@ uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, const duckdb::Value&
 }  // namespace
 
 RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
-                               const std::stop_token& stop_token)
-    : connection_(session.GetDatabase()), stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
+                               uint64_t max_partition_count, const std::stop_token& stop_token)
+    : partition_counter_(table.partition_by(), max_partition_count),
+      connection_(session.GetDatabase()),
+      stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
     auto& config = duckdb::ClientConfig::GetConfig(*connection_.context);
     config.enable_progress_bar = true;  // For IngestSession::GetProgressPercent.
     config.print_progress_bar = false;
     // With the default of 1 MB, only one thread at a time can produce rows.
     config.streaming_buffer_size = uint64_t{session.GetResources().thread_count} * (16 << 20);
-    result_ = connection_.SendQuery(BuildLayoutQuery(session, table, source_sql));
+    result_ = connection_.SendQuery(BuildLayoutQuery(session, table, source_sql, partition_counter_));
 }
 
 std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count) {
@@ -101,6 +105,7 @@ bool RowGroupReader::FetchChunk() {
     if (!chunk_ && result_) {
         chunk_ = result_->HasError() ? nullptr : result_->Fetch();
         if (result_->HasError()) {
+            partition_counter_.CheckLimit();
             result_->ThrowError();
         }
         if (!chunk_) {

@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "ingest/ingest_session.hpp"
+#include "ingest/partition_counter.hpp"
 #include "proto/table.pb.h"
 
 namespace splitplan {
@@ -19,12 +20,12 @@ struct RowGroupRows {
     bool has_negative_zero = false;
 };
 
-/// Throws duckdb::Exception if the query fails. Not thread-safe.
+/// Throws LIMIT_EXCEEDED for too many partitions, and duckdb::Exception if the query fails. Not thread-safe.
 class RowGroupReader {
 public:
     /// `source_sql` is a query that returns the columns of `table`, with their names and types.
     RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
-                   const std::stop_token& stop_token);
+                   uint64_t max_partition_count, const std::stop_token& stop_token);
 
     /// Reads until the partition ends or either limit is reached; the last chunk can exceed a limit.
     /// Returns nullopt after the last row.
@@ -34,6 +35,7 @@ private:
     bool FetchChunk();
     duckdb::unique_ptr<duckdb::DataChunk> TakeRows(uint64_t row_count);
 
+    PartitionCounter partition_counter_;
     duckdb::Connection connection_;
     std::stop_callback<std::function<void()>> stop_callback_;
     duckdb::unique_ptr<duckdb::QueryResult> result_;

@@ -71,10 +71,11 @@ private:
     }
 
     void AppendRowGroup(const EncodedRowGroup& row_group) {
-        if (partition_count_ == 0 || !duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
-            StartPartition(row_group.partition_value);
+        if (file_ && !duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
+            CloseFile();
         }
         if (!file_) {
+            partition_value_ = row_group.partition_value;
             path_ = session_.GetResources().directory / (GenerateRandomId() + ".parquet");
             file_ = std::make_unique<ParquetFile>(encoder_, path_);
             segment_.set_partition_value(table_.partition_by().empty() ? "" : partition_value_.ToString());
@@ -85,17 +86,6 @@ private:
         if (segment_.row_count() >= limits_.segment_row_count || file_->IsLargerThan(limits_.segment_bytes)) {
             CloseFile();
         }
-    }
-
-    void StartPartition(const duckdb::Value& partition_value) {
-        if (++partition_count_ > limits_.max_partition_count) {
-            throw Error(ErrorCode::kLimitExceeded,
-                        "partition_by='{}' divides the rows into more than {} partitions; use a coarser expression, or "
-                        "--cluster-by for a column with many values",
-                        table_.partition_by(), limits_.max_partition_count);
-        }
-        CloseFile();
-        partition_value_ = partition_value;
     }
 
     void CloseFile() {
@@ -143,7 +133,6 @@ private:
     ParquetEncoder encoder_;
     ParquetEncoder plain_encoder_;
 
-    uint64_t partition_count_ = 0;
     duckdb::Value partition_value_;
     std::filesystem::path path_;
     std::unique_ptr<ParquetFile> file_;
@@ -162,7 +151,7 @@ std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::T
                                           const std::stop_token& stop_token, const SegmentLimits& limits) {
     while (true) {
         try {
-            RowGroupReader reader(session, table, source_sql, stop_token);
+            RowGroupReader reader(session, table, source_sql, limits.max_partition_count, stop_token);
             SegmentPipeline pipeline(session.GetResources(), table, store_file, limits);
             while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
                 if (stop_token.stop_requested()) {
