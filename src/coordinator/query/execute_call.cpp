@@ -37,13 +37,13 @@ public:
 
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });
-        const SelectedSnapshot selected =
+        SelectedSnapshot selected =
             SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned =
             environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
         AnnouncePin(selected.pin);
-        OpenResult(planned);
+        OpenResult(planned, selected);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
 
@@ -115,14 +115,30 @@ private:
         return start_.max_download_bytes() == 0 ? max_bytes : std::min(max_bytes, start_.max_download_bytes());
     }
 
-    void OpenResult(const PlannedQuery& planned) {
+    /// A client that has part of a result resumes on the same snapshot, so it needs a pin that outlives this call.
+    void RetainPin(SelectedSnapshot& selected) {
+        if (!selected.pin.pin_id().empty()) {
+            return;
+        }
+        selected.pin = environment_.database.CreateClientPin(*selected.snapshot, principal_.user);
+        *response_.mutable_pin() = selected.pin;
+        try {
+            SendResponse();
+        } catch (const Error&) {
+            environment_.database.ReleaseClientPin(selected.pin, principal_.user);
+            throw;
+        }
+    }
+
+    void OpenResult(const PlannedQuery& planned, SelectedSnapshot& selected) {
         ResultStreamOptions options{.types = planned.result_types,
                                     .max_download_bytes = GetMaxDownloadBytes(),
                                     .local_consumer = start_.local_consumer(),
                                     .resume_position = start_.resume_position(),
                                     .is_restartable = IsResultRestartable(planned.plan)};
         result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
-                                                 [this](proto::ResultChunk chunk) {
+                                                 [this, &selected](proto::ResultChunk chunk) {
+                                                     RetainPin(selected);
                                                      *response_.mutable_result() = std::move(chunk);
                                                      SendResponse();
                                                  });

@@ -9,6 +9,8 @@ namespace {
 // A batch has a fixed overhead of a few bytes per column, which is negligible above this size.
 constexpr uint64_t kSmallBatchBytes = 4 << 10;
 constexpr uint64_t kMaxMergedBytes = 64 << 10;
+// A smaller result is one message, which is never resumed and therefore needs no pin of its own.
+constexpr uint64_t kMinChunkBytes = 256 << 10;
 
 std::vector<std::string> ReencodeBatches(const duckdb::vector<duckdb::LogicalType>& types,
                                          const std::vector<std::string>& batches) {
@@ -79,7 +81,8 @@ std::optional<proto::ResultChunk> ResultStream::FinishResult() {
     for (uint64_t index = 0; index < withheld_batches_->GetBatchCount(); ++index) {
         AddBatch(withheld_batches_->ReadBatch(index));
     }
-    auto last_chunk = MergePendingBatches();
+    MergePendingBatches();
+    auto last_chunk = CreateChunk();
     if (position_.chunk_count() < options_.resume_position.chunk_count()) {
         ThrowResumeError();
     }
@@ -89,28 +92,36 @@ std::optional<proto::ResultChunk> ResultStream::FinishResult() {
 void ResultStream::AddBatch(std::string batch) {
     const bool is_small = batch.size() < kSmallBatchBytes;
     if (!is_small || pending_bytes_ >= kMaxMergedBytes) {
-        SendChunk(MergePendingBatches());
+        MergePendingBatches();
+    }
+    if (chunk_bytes_ >= kMinChunkBytes) {
+        if (auto chunk = CreateChunk()) {
+            send_chunk_(std::move(*chunk));
+        }
     }
     pending_bytes_ += batch.size();
     pending_batches_.push_back(std::move(batch));
     if (!is_small) {
-        SendChunk(MergePendingBatches());
+        MergePendingBatches();
     }
 }
 
-std::optional<proto::ResultChunk> ResultStream::MergePendingBatches() {
-    if (pending_batches_.empty()) {
+void ResultStream::MergePendingBatches() {
+    if (pending_batches_.size() > 1) {
+        pending_batches_ = ReencodeBatches(options_.types, pending_batches_);
+    }
+    std::ranges::move(std::exchange(pending_batches_, {}), std::back_inserter(chunk_batches_));
+    chunk_bytes_ += std::exchange(pending_bytes_, 0);
+}
+
+std::optional<proto::ResultChunk> ResultStream::CreateChunk() {
+    if (chunk_batches_.empty()) {
         return std::nullopt;
     }
-    pending_bytes_ = 0;
-    std::vector<std::string> batches = std::exchange(pending_batches_, {});
-    return CreateChunk(batches.size() == 1 ? std::move(batches) : ReencodeBatches(options_.types, batches));
-}
-
-std::optional<proto::ResultChunk> ResultStream::CreateChunk(std::vector<std::string> batches) {
+    chunk_bytes_ = 0;
     proto::ResultChunk chunk;
     chunk.set_chunk_index(position_.chunk_count());
-    for (std::string& batch : batches) {
+    for (std::string& batch : std::exchange(chunk_batches_, {})) {
         position_.set_checksum(ComputeChecksum(batch, position_.checksum()));
         chunk.add_batches(std::move(batch));
     }
@@ -126,12 +137,6 @@ std::optional<proto::ResultChunk> ResultStream::CreateChunk(std::vector<std::str
         ThrowResumeError();
     }
     return std::nullopt;
-}
-
-void ResultStream::SendChunk(std::optional<proto::ResultChunk> chunk) {
-    if (chunk) {
-        send_chunk_(std::move(*chunk));
-    }
 }
 
 void ResultStream::ThrowResumeError() const {

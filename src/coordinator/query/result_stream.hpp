@@ -37,10 +37,10 @@ public:
 
 private:
     void AddBatch(std::string batch);
-    std::optional<proto::ResultChunk> MergePendingBatches();
-    /// Returns nullopt for a chunk that the client already holds.
-    std::optional<proto::ResultChunk> CreateChunk(std::vector<std::string> batches);
-    void SendChunk(std::optional<proto::ResultChunk> chunk);
+    /// Moves the pending batches to the next chunk.
+    void MergePendingBatches();
+    /// Returns nullopt if the chunk is empty or the client already holds it.
+    std::optional<proto::ResultChunk> CreateChunk();
     [[noreturn]] void ThrowResumeError() const;
 
     ResultStreamOptions options_;
@@ -50,6 +50,8 @@ private:
     uint64_t appended_bytes_ = 0;
     std::vector<std::string> pending_batches_;
     uint64_t pending_bytes_ = 0;
+    std::vector<std::string> chunk_batches_;
+    uint64_t chunk_bytes_ = 0;
     proto::ResultPosition position_;
 };
 

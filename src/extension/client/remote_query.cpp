@@ -148,6 +148,10 @@ void RemoteQuery::ReceiveResponse() {
     }
     progress_percent_ = std::max(progress_percent_.load(), response.has_summary() ? 100 : response.progress_percent());
     if (response.has_pin()) {
+        const std::string& pin_id = response.pin().pin_id();
+        if (!pin_id.empty() && pin_id != pin_.pin_id() && pin_id != start_.snapshot().pin().pin_id()) {
+            pin_lease_.emplace(session_, response.pin());
+        }
         pin_ = response.pin();
         statistics_.snapshot_id = pin_.snapshot().snapshot_id();
         session_->RecordSnapshot(pin_.snapshot().snapshot_id());

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "extension/client/execute_stream.hpp"
+#include "extension/client/pin_lease.hpp"
 #include "extension/client/query_statistics.hpp"
 
 namespace splitplan {
@@ -69,6 +70,7 @@ private:
     std::unique_ptr<ExecuteStream> stream_;
     uint32_t sent_plan_count_ = 0;
     proto::Pin pin_;
+    std::optional<PinLease> pin_lease_;  ///< For a pin that the coordinator retained for this query alone.
     proto::ResultChunk chunk_;
     int next_batch_index_ = 0;
     std::optional<uint64_t> result_row_count_;  ///< Set by the summary.

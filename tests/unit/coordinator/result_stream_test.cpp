@@ -29,12 +29,22 @@ public:
         stream.AppendResult(batches);
     }
 
+    /// 17 batches of 16,000 bytes are the fewest that reach 256 KiB.
+    void AppendFullChunk(ResultStream& stream, uint64_t seed) {
+        for (int index = 0; index < 17; ++index) {
+            AppendRandomRows(stream, 2000, seed);
+        }
+    }
+
+    /// Sends one chunk for each seed.
     void SendLargeBatches(const std::vector<uint64_t>& seeds) {
         ResultStream stream = OpenStream();
         for (const uint64_t seed : seeds) {
-            AppendRandomRows(stream, 2000, seed);
+            AppendFullChunk(stream, seed);
         }
-        stream.FinishResult();
+        if (auto last_chunk = stream.FinishResult()) {
+            chunks.push_back(std::move(*last_chunk));
+        }
     }
 
     ResultStreamOptions options{.types = {duckdb::LogicalType::UBIGINT}, .max_download_bytes = 1 << 20};
@@ -59,8 +69,15 @@ TEST_F(ResultStreamTest, MergesTheSmallBatchesOfManyTasksInOrder) {
                 testing::ElementsAreArray(duckdb::FlatVector::GetData<uint64_t>(chunk.data[0]), chunk.size()));
 }
 
+TEST_F(ResultStreamTest, ResultOfOneChunkIsSentWithTheSummary) {
+    ResultStream stream = OpenStream();
+    AppendFullChunk(stream, 1);
+    EXPECT_TRUE(stream.FinishResult().has_value());
+    EXPECT_THAT(chunks, testing::IsEmpty());
+}
+
 TEST_F(ResultStreamTest, SendsNothingBeyondTheDownloadLimit) {
-    options.max_download_bytes = 40'000;
+    options.max_download_bytes = 700'000;
     EXPECT_THAT([&] { SendLargeBatches({1, 2, 3}); }, ThrowsErrorCode(ErrorCode::kDownloadLimitExceeded));
     EXPECT_EQ(chunks.size(), 2);
 }
@@ -83,9 +100,10 @@ TEST_F(ResultStreamTest, ResumesOnlyAfterAnIdenticalPrefix) {
 TEST_F(ResultStreamTest, WithholdsARestartableResultUntilItIsComplete) {
     options.is_restartable = true;
     ResultStream stream = OpenStream();
-    AppendRandomRows(stream, 2000, 1);
+    AppendFullChunk(stream, 1);
     stream.RestartResult();
-    AppendRandomRows(stream, 2000, 2);
+    AppendFullChunk(stream, 2);
+    AppendFullChunk(stream, 3);
     EXPECT_THAT(chunks, testing::IsEmpty());
     stream.FinishResult();
     EXPECT_EQ(chunks.size(), 1);
