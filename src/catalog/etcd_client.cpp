@@ -193,6 +193,12 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         if (status.error_code() == grpc::StatusCode::INVALID_ARGUMENT) {
             throw Error(ErrorCode::kInternal, "the catalog refused a request: {}", status.error_message());
         }
+        // The same status code also reports a temporary overload.
+        if (status.error_message().ends_with("database space exceeded")) {
+            throw Error(ErrorCode::kUnavailable,
+                        "the catalog has exceeded its space quota and refuses writes; run `splitplan gc`, then "
+                        "`etcdctl defrag` on each member and `etcdctl alarm disarm`");
+        }
         current_index_.compare_exchange_strong(index, (index + 1) % members_.size());
         if (!has_retries_ || std::chrono::steady_clock::now() > deadline) {
             throw Error(ErrorCode::kUnavailable,

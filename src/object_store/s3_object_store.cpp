@@ -4,6 +4,7 @@
 #include <aws/core/Aws.h>
 #include <aws/core/auth/AWSCredentials.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/utils/HashingUtils.h>
 #include <aws/core/utils/stream/PreallocatedStreamBuf.h>
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/CreateBucketRequest.h>
@@ -18,6 +19,7 @@
 #include <csignal>
 #include <mutex>
 #include <optional>
+#include <random>
 #include <set>
 #include <span>
 #include <thread>
@@ -97,7 +99,26 @@ Failure ReadBody(model::GetObjectResult& result, std::string& content) {
 }
 
 Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
-    return page.IsSuccess() && page.GetResult().GetName().empty() ? "the response has no body" : GetFailure(page);
+    if (page.IsSuccess() && page.GetResult().GetName().empty()) {
+        return "the response has no body";
+    }
+    // A request with an empty token would start the listing again.
+    if (page.IsSuccess() && page.GetResult().GetIsTruncated() && page.GetResult().GetNextContinuationToken().empty()) {
+        return "the listing is truncated but has no NextContinuationToken";
+    }
+    return GetFailure(page);
+}
+
+/// Every stored object has an ETag. A status of 200 alone can precede an error document or a broken connection.
+Failure GetPutFailure(const model::PutObjectOutcome& outcome) {
+    return outcome.IsSuccess() && outcome.GetResult().GetETag().empty() ? "the response has no ETag"
+                                                                        : GetFailure(outcome);
+}
+
+/// Keeps the nodes that received SlowDown at the same time from retrying at the same time.
+std::chrono::duration<double> AddJitter(std::chrono::milliseconds backoff) {
+    std::random_device random;
+    return backoff * std::uniform_real_distribution(0.5, 1.0)(random);
 }
 
 /// Garage refuses the whitespace that the SDK puts between XML elements.
@@ -141,7 +162,7 @@ public:
             Aws::Utils::Stream::PreallocatedStreamBuf buffer(bytes, content.size());
             auto request = model::PutObjectRequest().WithBucket(config_.bucket()).WithKey(key);
             request.SetBody(std::make_shared<Aws::IOStream>(&buffer));
-            return GetFailure(client.PutObject(request));
+            return GetPutFailure(client.PutObject(request));
         });
     }
 
@@ -245,6 +266,10 @@ private:
         }
         UnindentedDeleteRequest request;
         request.WithBucket(config_.bucket()).WithDelete(objects);
+        // The API requires this header, but the SDK sends only x-amz-checksum-crc64nvme.
+        using Aws::Utils::HashingUtils;
+        request.SetAdditionalCustomHeaderValue(
+            "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
         CallWithRetries("DeleteObjects", keys.front(), [&](const S3Client& client) -> Failure {
             const auto outcome = client.DeleteObjects(request);
             if (!outcome.IsSuccess()) {
@@ -281,7 +306,7 @@ private:
                 throw Error(ErrorCode::kUnavailable, "{} of {} failed at endpoint={}: {}; check the object store",
                             operation, key, config_.endpoints(static_cast<int>(index)), *failure);
             }
-            std::this_thread::sleep_for(backoff);
+            std::this_thread::sleep_for(AddJitter(backoff));
             backoff = std::min(2 * backoff, kMaxBackoff);
         }
     }

@@ -6,6 +6,7 @@
 #include "catalog/leader_election.hpp"
 #include "catalog/membership.hpp"
 #include "unit/catalog/etcd_server.hpp"
+#include "unit/error_matchers.hpp"
 
 namespace splitplan {
 namespace {
@@ -44,6 +45,18 @@ TEST_F(CatalogTest, SwapRequiresParentAbsentBatchAndLiveWriter) {
     EXPECT_FALSE(catalog.SwapHead(first, second, revoked_writer));
     EXPECT_TRUE(catalog.SwapHead(first, second, writer));
     EXPECT_FALSE(catalog.SwapHead(second, MakeRecord(3, "c"), writer));
+}
+
+TEST(EtcdClientTest, ExceededQuotaNamesItsRemedyAndAllowsReadsAndDeletions) {
+    EtcdServer server(1 << 20);
+    EtcdClient client(server.GetConfig(), server.GetChannels());
+    client.PutValue("small", "value");
+    EXPECT_THAT([&] { client.PutValue("large", std::string(1 << 20, 'x')); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("alarm disarm")));
+    EXPECT_THAT([&] { client.GrantLease(60s); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    EXPECT_EQ(client.GetValue("small"), "value");
+    client.RunTransaction(EtcdTransaction().DeleteRange({.begin = "small"}));
+    EXPECT_EQ(client.GetValue("small"), std::nullopt);
 }
 
 TEST_F(CatalogTest, HorizonAndPinsExcludeEachOther) {

@@ -17,10 +17,12 @@ namespace splitplan {
 
 class EtcdServer {
 public:
-    EtcdServer() : channels_(MakeSecurityConfig()) {
+    /// `quota_bytes` 0 selects etcd's default.
+    explicit EtcdServer(uint64_t quota_bytes = 0) : channels_(MakeSecurityConfig()) {
         const std::string client_url = "http://" + client_port_.GetAddress();
         const std::string peer_url = "http://" + peer_port_.GetAddress();
         const std::string cluster = "default=" + peer_url;
+        const std::string quota = std::to_string(quota_bytes);
         pid_ = fork();
         if (pid_ < 0) {
             ThrowSystemError("fork", "etcd");
@@ -31,7 +33,7 @@ public:
                    "--advertise-client-urls", client_url.c_str(), "--listen-peer-urls", peer_url.c_str(),
                    "--initial-advertise-peer-urls", peer_url.c_str(), "--initial-cluster", cluster.c_str(),
                    "--heartbeat-interval=10", "--election-timeout=50", "--grpc-keepalive-min-time=1s", "--logger=zap",
-                   "--log-outputs=/dev/null", nullptr);
+                   "--log-outputs=/dev/null", "--quota-backend-bytes", quota.c_str(), nullptr);
             _exit(1);
         }
         config_.add_endpoints(client_port_.GetAddress());

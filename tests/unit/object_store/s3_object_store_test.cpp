@@ -123,6 +123,27 @@ TEST(S3ObjectStoreTest, ListsEveryPage) {
     EXPECT_THAT(server.CollectRequests().at(1), HasSubstr("continuation-token=next"));
 }
 
+TEST(S3ObjectStoreTest, RepeatsListingsThatHaveStatus200ButAreInvalid) {
+    const ScriptedServer server({MakeErrorResponse(200, "InternalError"),
+                                 MakeResponse(200, "<ListBucketResult><Name>bucket</Name><Contents><Key>a"),
+                                 MakeListing("<IsTruncated>true</IsTruncated><Contents><Key>a</Key></Contents>"),
+                                 MakeListing("<Contents><Key>a</Key></Contents>")});
+    EXPECT_THAT(server.CreateClient()->ListObjects("", ""), testing::ElementsAre("a"));
+}
+
+TEST(S3ObjectStoreTest, RepeatsPutUntilResponseHasEntityTag) {
+    ScriptedServer server({MakeErrorResponse(200, "InternalError"), MakeResponse(200, "<html></html>"),
+                           "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n"});
+    server.CreateClient()->PutObject("key", "content");
+    EXPECT_EQ(server.CollectRequests().size(), 3);
+}
+
+TEST(S3ObjectStoreTest, RepeatsDeletionAfterErrorDocumentWithStatus200) {
+    ScriptedServer server({MakeErrorResponse(200, "InternalError"), MakeResponse(200, "<DeleteResult/>")});
+    server.CreateClient()->DeleteObjects({"key"});
+    EXPECT_THAT(server.CollectRequests(), testing::ElementsAre(HasSubstr("content-md5: "), HasSubstr("content-md5: ")));
+}
+
 TEST(S3ObjectStoreTest, DeletesInBatchesAndRepeatsPartialFailures) {
     const std::string success = MakeResponse(200, "<DeleteResult></DeleteResult>");
     ScriptedServer server({MakeResponse(200, "<DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>"),
