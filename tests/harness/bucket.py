@@ -11,7 +11,7 @@ from harness.cluster import LocalCluster
 class Bucket:
     def __init__(self, cluster: LocalCluster) -> None:
         config_path = min(cluster.data_directory.glob("coordinator-*/config.json"))
-        self._config = json.loads(config_path.read_text())["object_store"]
+        self.config = json.loads(config_path.read_text())["object_store"]
 
     def list_keys(self, suffix: str = "") -> list[str]:
         keys = [""]
@@ -33,7 +33,7 @@ class Bucket:
         return [str(key.text) for key in ElementTree.fromstring(page).iterfind(".//{*}Key")]
 
     def _send_request(self, method: str, path: str, content: bytes = b"") -> bytes:
-        config = self._config
+        config = self.config
         command = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*", "--request", method]
         command += ["--aws-sigv4", f"aws:amz:{config['region']}:s3", "--data-binary", "@-"]
         command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
