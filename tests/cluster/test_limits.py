@@ -4,6 +4,7 @@ import resource
 
 import pytest
 
+from harness.bucket import Bucket
 from harness.cluster import connect_plain_duckdb, run_cluster
 from harness.grpc_client import call_method, encode_field
 
@@ -116,6 +117,13 @@ def load_rows(cluster, path, sql, table_name, *arguments):
     with connect_plain_duckdb(threads=1) as connection:
         connection.execute(f"COPY ({sql}) TO '{path}'")
     return get_outcome(cluster, "load", table_name, path, "--create", "--memory-limit", "1GB", *arguments)
+
+
+def test_too_many_partitions_are_refused_before_any_is_stored(cluster, tmp_path):
+    segment_keys = set(Bucket(cluster).list_keys(".parquet"))
+    load_arguments = ("SELECT range AS n FROM range(10001)", "partitions", "--partition-by", "n")
+    assert "LIMIT_EXCEEDED" in load_rows(cluster, tmp_path / "input.parquet", *load_arguments)
+    assert set(Bucket(cluster).list_keys(".parquet")) <= segment_keys
 
 
 def test_csv_row_limit(cluster, tmp_path):
