@@ -15,6 +15,9 @@ int RunCommandLine(int argument_count, char** arguments, void (*add_commands)(CL
         app.require_subcommand(1);
         add_commands(app);
         app.parse(argument_count, arguments);
+        if (!std::cout.flush()) {
+            throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+        }
         return EXIT_SUCCESS;
     } catch (const CLI::ParseError& error) {
         return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -115,8 +115,8 @@ int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
         dup2(File(arguments.script_path, O_RDONLY).GetDescriptor(), STDIN_FILENO);
     }
     std::array<int, 2> error_pipe{};
-    std::array<int, 2> json_pipe{};
-    const bool has_pipes = pipe2(error_pipe.data(), O_CLOEXEC) == 0 && pipe2(json_pipe.data(), O_CLOEXEC) == 0;
+    std::array<int, 2> output_pipe{};
+    const bool has_pipes = pipe2(error_pipe.data(), O_CLOEXEC) == 0 && pipe2(output_pipe.data(), O_CLOEXEC) == 0;
     const pid_t shell_pid = has_pipes ? fork() : -1;
     if (shell_pid < 0) {
         ThrowSystemError("start", "duckdb");
@@ -124,20 +124,21 @@ int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
     if (shell_pid == 0) {
         prctl(PR_SET_PDEATHSIG, SIGINT);  // Makes the shell cancel its query and exit.
         dup2(error_pipe[1], STDERR_FILENO);
-        if (arguments.format == "json") {
-            dup2(json_pipe[1], STDOUT_FILENO);
+        // The shell ignores errors when it writes to a file, such as a full disk. A pipe or terminal is not seekable.
+        if (arguments.format == "json" || lseek(STDOUT_FILENO, 0, SEEK_CUR) >= 0) {
+            dup2(output_pipe[1], STDOUT_FILENO);
         }
         ExecuteProgram(BuildShellArguments(arguments, mode));
     }
     close(error_pipe[1]);
-    close(json_pipe[1]);
+    close(output_pipe[1]);
     auto is_retryable = std::async(std::launch::async, ForwardErrorMessages, error_pipe[0]);
-    const bool has_json_output = ForwardOutput(json_pipe[0]);
+    const bool has_output = ForwardOutput(output_pipe[0]);
     is_retryable.wait();
     int wait_status = 0;
     waitpid(shell_pid, &wait_status, 0);
     if (wait_status == 0) {
-        if (arguments.format == "json" && !has_json_output) {
+        if (arguments.format == "json" && !has_output) {
             std::cout << "[]\n" << std::flush;  // The shell prints nothing for an empty result.
         }
         return EXIT_SUCCESS;

@@ -3,8 +3,11 @@
 import json
 import os
 import pty
+import subprocess
 
 import pytest
+
+from harness.cluster import BINARY_PATH
 
 QUERY = "FROM wh.notes ORDER BY id"
 
@@ -69,3 +72,12 @@ def test_only_a_statement_on_local_files_skips_the_cluster(cluster, tmp_path, sq
     environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
     result = cluster.run_command(*arguments, cwd=tmp_path, env=environment, check=False)
     assert (result.returncode, "UNAUTHENTICATED" in result.stderr) == ((0, False) if is_local else (1, True))
+
+
+@pytest.mark.parametrize("arguments", [("sql", "--format", "csv", "-c", QUERY), ("files", "notes")])
+def test_output_to_a_file_is_complete_or_fails(cluster, tmp_path, arguments):
+    for path, expected_status in ((tmp_path / "output", 0), ("/dev/full", 1)):
+        with open(path, "w") as output:
+            status = subprocess.call([BINARY_PATH, *arguments], stdout=output, env=cluster.get_environment())
+        assert status == expected_status
+    assert (tmp_path / "output").read_text() == cluster.run_command(*arguments).stdout
