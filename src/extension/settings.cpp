@@ -27,13 +27,13 @@ void RejectNullValue(duckdb::ClientContext& context, duckdb::SetScope scope, duc
     }
 }
 
+}  // namespace
+
 duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name) {
     duckdb::Value value;
     context.TryGetCurrentSetting(name, value);
     return value;
 }
-
-}  // namespace
 
 void RegisterSettings(duckdb::DatabaseInstance& database) {
     auto& config = duckdb::DBConfig::GetConfig(database);

@@ -12,6 +12,9 @@ enum class UploadPolicy : uint8_t {
 
 void RegisterSettings(duckdb::DatabaseInstance& database);
 
+/// Returns NULL if DuckDB has no setting `name`.
+duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name);
+
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context);
 
 bool IsResultCacheEnabled(duckdb::ClientContext& context);

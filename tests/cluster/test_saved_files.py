@@ -27,6 +27,8 @@ CASES = {
     "spaces": (CLEAN.replace("\n1,", "\n 1 ,"), ""),
     "dotted_dates": (replace_dates("01.02.2024", "04.03.2024"), ""),
     "padded_title": ("Report,,,\n,,,\n" + CLEAN, "skip = 2"),
+    "line_of_spaces": (CLEAN.replace("\n2,", "\n  \n2,"), "null_padding = true, delim = ',', nullstr = ['', '  ']"),
+    "short_row": (CLEAN + "9,2024-01-01\n", "null_padding = true, delim = ','"),
     "decimal_commas": (CLEAN.replace(",", ";").replace(".", ","), "decimal_separator = ','"),
     "month_first": (replace_dates("02/01/2024", "03/04/2024"), "dateformat = '%m/%d/%Y'"),
     "two_digit_year": (replace_dates("01/02/24", "04/03/24"), "dateformat = '%d/%m/%y'"),

@@ -39,6 +39,19 @@ std::string DescribeTitle(const CsvCall& call, duckdb::Relation& sample) {
     return {};
 }
 
+/// If the field count varies between lines, DuckDB chooses a delimiter that does not occur in the file.
+std::string DescribeUnsplitHeader(const CsvCall& call, duckdb::Relation& sample) {
+    const std::string& header = sample.Columns().front().Name();
+    const size_t position = header.find_first_of(";\t|,");
+    if (sample.Columns().size() > 1 || position == std::string::npos) {
+        return {};
+    }
+    return std::format(
+        "\nHint: file '{}' was read as one column; if some lines have fewer fields, pass delim = '{}', null_padding = "
+        "true to read_csv, and add any line of only spaces to nullstr",
+        call.path, header[position]);
+}
+
 std::string DescribeTextColumns(const CsvCall& call, duckdb::Relation& sample) {
     std::vector<std::string> aggregates;
     std::vector<std::pair<std::string, std::string_view>> columns_and_remedies;
@@ -73,8 +86,8 @@ std::string DescribeFile(duckdb::ClientContext& context, const std::string& patt
         }
         duckdb::Connection connection(*context.db);
         const auto sample = call->BindRelation(connection)->Limit(kSampleRowCount);
-        const std::string title_hint = DescribeTitle(*call, *sample);
-        return title_hint.empty() ? DescribeTextColumns(*call, *sample) : title_hint;
+        const std::string header_hint = DescribeTitle(*call, *sample) + DescribeUnsplitHeader(*call, *sample);
+        return header_hint.empty() ? DescribeTextColumns(*call, *sample) : header_hint;
     } catch (const std::exception&) {
         return {};  // The statement's own error is reported instead.
     }

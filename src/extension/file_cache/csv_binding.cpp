@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
+#include "extension/settings.hpp"
 #include "planner/plan_codec.hpp"
 #include "rpc/channel.hpp"
 
@@ -21,12 +22,6 @@ namespace {
 constexpr auto kDirectorySetting = "splitplan_file_cache_directory";
 constexpr auto kCapacitySetting = "splitplan_file_cache_bytes";
 constexpr uint64_t kDefaultCapacityBytes = 8ULL << 30;
-
-duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name) {
-    duckdb::Value value;
-    context.TryGetCurrentSetting(name, value);
-    return value;
-}
 
 /// With these options, the rows depend on the selected columns, the virtual columns differ, or the scan writes tables.
 bool IsUncacheableOption(const duckdb::named_parameter_map_t::value_type& option) {
