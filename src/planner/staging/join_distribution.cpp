@@ -3,6 +3,7 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 
+#include <algorithm>
 #include <array>
 
 #include "planner/staging/broadcast_join.hpp"
@@ -21,8 +22,8 @@ using duckdb::LogicalOperator;
 constexpr double kShuffleAndJoinCost = 180;
 constexpr double kGatherCost = 100;
 constexpr double kProbeInOneTaskCost = 80;
-constexpr double kSingleKeyIndexCost = 60;
-constexpr double kCompositeKeyIndexCost = 20;
+constexpr double kIntegerIndexCost = 15;
+constexpr double kByteIndexCost = 60;
 
 struct SideEstimate {
     double row_count = 0;
@@ -39,14 +40,20 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
             .is_distributed = IsDistributed(side)};
 }
 
-double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, size_t key_count,
-                             uint32_t worker_count) {
+double GetIndexCost(LogicalOperator& join) {
+    const auto is_integer = [](const auto* key) {
+        return duckdb::TypeIsIntegral(key->left->return_type.InternalType());
+    };
+    return std::ranges::all_of(GetKeyConditions(join), is_integer) ? kIntegerIndexCost : kByteIndexCost;
+}
+
+/// `index_cost` is that of one row on all workers.
+double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost) {
     const double gather_cost = side.is_distributed ? side.row_count * kGatherCost : 0;
     if (!other_side.is_distributed) {
         return gather_cost + (other_side.row_count * kProbeInOneTaskCost);
     }
-    return gather_cost +
-           (side.row_count * worker_count * (key_count > 1 ? kCompositeKeyIndexCost : kSingleKeyIndexCost));
+    return gather_cost + (side.row_count * index_cost);
 }
 
 /// Returns nullopt if both sides should be shuffled.
@@ -71,7 +78,8 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     std::optional<size_t> cheapest_side;
     double lowest_cost = kShuffleAndJoinCost * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
     for (const size_t side : {kRightSide, kLeftSide}) {
-        const double cost = EstimateBroadcastCost(sides[side], sides[1 - side], key_count, options.worker_count);
+        const double cost =
+            EstimateBroadcastCost(sides[side], sides[1 - side], GetIndexCost(join) * options.worker_count);
         if (sides[side].fits_broadcast && cost < lowest_cost) {
             cheapest_side = side;
             lowest_cost = cost;
