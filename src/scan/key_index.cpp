@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "scan/column_encoder.hpp"
 #include "scan/value_bytes.hpp"
@@ -15,6 +16,7 @@ namespace {
 /// An integer column with a wider range has a digit index.
 constexpr uint64_t kMaxOffsetDigit = 1024;
 constexpr uint64_t kMaxTableElementsPerRow = 2;
+constexpr size_t kPrefetchRowCount = 64;
 
 /// The keys without NULLs of a chunk. Keys have equal bytes if and only if they are equal in SQL.
 struct KeyBytes {
@@ -140,19 +142,23 @@ std::optional<ValueRange> KeyIndex::ChooseDigits(const ColumnIndexSource& get_co
 
 void KeyIndex::BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler) {
     row_table_.assign(bounds.maximum + 1, kNoMatch);
+    row_table_.back() = 0;  // Rows with NULL keys overwrite this element, and must not count as a key.
     VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
         IntegerVector buffer;
         const IntegerVector& keys = ReadPackedKeys(selection, buffer);
+        uint32_t new_key_count = 0;
         for (size_t index = 0; index < selection.count; ++index) {
-            row_table_[GetTableIndex(keys, index, bounds.maximum)] = selection.rows[index];
+            const size_t later_index = std::min(index + kPrefetchRowCount, selection.count - 1);
+            hwy::Prefetch(&row_table_[GetTableIndex(keys, later_index, bounds.maximum)]);
+            uint32_t& row = row_table_[GetTableIndex(keys, index, bounds.maximum)];
+            new_key_count += std::exchange(row, selection.rows[index]) == kNoMatch ? 1 : 0;
         }
+        key_count_ += new_key_count;
         keyed_row_count_ += keys.has_null_flags
                                 ? std::ranges::count(std::span(keys.null_flags).first(selection.count), 0)
                                 : selection.count;
     });
     row_table_.back() = kNoMatch;
-    key_count_ = std::transform_reduce(row_table_.begin(), row_table_.end(), 0U, std::plus(),
-                                       [](uint32_t row) { return row == kNoMatch ? 0U : 1U; });
     key_id_count_ = GetRowCount();
 }
 

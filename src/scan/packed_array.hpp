@@ -53,36 +53,9 @@ public:
         pending_bit_count_ = (pending_bit_count_ + bit_width_) % 8;
     }
 
-    void AppendValues(std::span<const uint64_t> values) {
-        AppendGroups<8>(values);
-        AppendGroups<4>(values);
-        AppendGroups<3>(values);
-        AppendGroups<2>(values);
-        AppendGroups<1>(values);
-    }
+    void AppendValues(std::span<const uint64_t> values);
 
 private:
-    /// Consumes `kGroupSize` values per store, if that many fit in one.
-    template <size_t kGroupSize>
-    void AppendGroups(std::span<const uint64_t>& values) {
-        const uint32_t bit_width = bit_width_;
-        if (kGroupSize > 1 && kGroupSize * bit_width > 57) {
-            return;
-        }
-        BitPacker packer = *this;  // The output cannot alias a local copy, which therefore stays in registers.
-        packer.bit_width_ = kGroupSize * bit_width;
-        for (auto group = values; group.size() >= kGroupSize; group = group.subspan(kGroupSize)) {
-            uint64_t bits = 0;
-            for (size_t index = kGroupSize; index > 0; --index) {
-                bits = (bits << (bit_width % 64)) | group[index - 1];
-            }
-            packer.AppendValue(bits);
-        }
-        values = values.last(values.size() % kGroupSize);
-        *this = packer;
-        bit_width_ = bit_width;
-    }
-
     uint8_t* output_;
     uint32_t bit_width_;
     uint32_t pending_bit_count_ = 0;

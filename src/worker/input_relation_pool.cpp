@@ -67,11 +67,12 @@ void InputRelationPool::Entry::RemoveUser() {
     const std::scoped_lock lock(pool_.mutex_);
     --user_count_;
     pool_.used_bytes_ -= byte_count_;
-    if (const uint64_t actual_bytes = relation_->GetMemoryBytes(); actual_bytes > 0 || user_count_ == 0) {
-        byte_count_ = actual_bytes;
-    }
+    const uint64_t actual_bytes = relation_->GetMemoryBytes();
+    byte_count_ = actual_bytes > 0 ? actual_bytes : byte_count_;
     if (user_count_ > 0) {
         pool_.used_bytes_ += byte_count_;
+    } else if (actual_bytes == 0) {
+        relation_.reset();  // The decoding failed.
     } else {
         pool_.idle_bytes_ += byte_count_;
         idle_position_ = pool_.idle_entries_.insert(pool_.idle_entries_.end(), this);

@@ -138,6 +138,19 @@ TEST_P(ScanResultsTest, ReadsInputsOfSeveralVectors) {
     ExpectCorrectResult("SELECT f.id, b.v, b.code, b.nested, b.uuid FROM facts f FULL JOIN large b USING (id)");
 }
 
+TEST_P(ScanResultsTest, JoinsOnEveryFormOfCompositeKey) {
+    RunSql(reference, "CREATE TABLE large AS FROM generate_rows(1, 5000)");
+    RunSql(reference, "CREATE TABLE pairs AS SELECT DISTINCT ON (k, g) * FROM large ORDER BY id");
+    // A row table, a bitmap, a hash table, and keys that do not fit in one integer.
+    for (const auto* keys : {"sparse, g", "code, flag", "id, code, real_k", "id, token, amount",
+                             "id, token, amount, moment, deadline, uuid, sparse, special"}) {
+        for (const auto* join : {"JOIN large", "LEFT JOIN pairs"}) {
+            const auto sql = std::format("SELECT f.id, b.id FROM facts f {} b USING ({})", join, keys);
+            EXPECT_EQ(ExpectCorrectResult(sql).unfused_join_count, 0) << sql;
+        }
+    }
+}
+
 TEST_P(ScanResultsTest, SumsBeyond64Bits) {
     ExpectCorrectResult("SELECT g, sum(extreme), sum(sparse), count(v), min(v) FILTER (flag) FROM facts GROUP BY 1");
     ExpectCorrectResult("SELECT flag, sum(wide), sum(wide) FILTER (g = 1) FROM facts GROUP BY 1");
