@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kMessageHeaderBytes = 5;
 /// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
 constexpr uint32_t kMaxSentPlanCount = 8;
+/// A larger upload takes longer than the round trip that tells whether another session of the user has sent it.
+constexpr uint64_t kMaxIncludedUploadBytes = 1 << 20;
+constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
 
 }  // namespace
 
@@ -102,7 +105,7 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
         *start.mutable_snapshot()->mutable_pin() = pin_;
     }
     for (const auto& upload : start.uploads()) {
-        if (session_->RecordUpload(upload.digest())) {
+        if (session_->RecordUpload(upload.digest()) && upload.byte_count() <= kMaxIncludedUploadBytes) {
             start.add_included_digests(upload.digest());
         }
     }
@@ -128,10 +131,14 @@ void RemoteQuery::SendUploads(const google::protobuf::RepeatedPtrField<std::stri
         if (upload == uploads_.end()) {
             throw Error(ErrorCode::kInternal, "the coordinator requested the unknown upload {}", EncodeHex(digest));
         }
-        for (const auto& batch : upload->second->batches) {
+        const auto& batches = upload->second->batches;
+        for (auto batch = batches.begin(); batch != batches.end();) {
             proto::ExecuteRequest request;
             request.mutable_upload()->set_digest(digest);
-            request.mutable_upload()->add_batches(batch);
+            for (uint64_t byte_count = 0; batch != batches.end() && byte_count < kMinUploadMessageBytes; ++batch) {
+                request.mutable_upload()->add_batches(*batch);
+                byte_count += batch->size();
+            }
             if (!SendRequest(request)) {
                 return;
             }
