@@ -192,7 +192,7 @@ LARGE_INPUT_SQL = """
     SELECT nullif(hash(i) % 500 * 5, 10)::INTEGER AS site_id, (hash(i, 3) % 1000000)::INTEGER AS sparse_id,
            'label-' || nullif(hash(i, 4) % 20, 3) AS label, (hash(i, 5) % 100)::INTEGER AS quota
     FROM range(200000) r(i)"""
-EARLY_EVENTS = "(FROM wh.events WHERE amount < 3)"
+EARLY_EVENTS = "(FROM wh.events WHERE amount < 2)"
 JOIN = "wh.events e {} JOIN large l USING (site_id)"
 
 
@@ -249,7 +249,9 @@ JOIN = "wh.events e {} JOIN large l USING (site_id)"
 )
 def test_large_input_strategy(hybrid, reference, strategy, sql):
     reference.execute(LARGE_INPUT_SQL)
-    hybrid.execute(f"{LARGE_INPUT_SQL}; SET splitplan_large_upload_bytes = 100000")
+    # Sorted, the duplicate keys alone take under 2 KB.
+    large_upload_bytes = 500 if strategy == "distinct_keys" else 100000
+    hybrid.execute(f"{LARGE_INPUT_SQL}; SET splitplan_large_upload_bytes = {large_upload_bytes}")
     assert_results_equal(fetch_result(hybrid, sql), fetch_result(reference, sql), is_ordered="ORDER BY" in sql)
     statistics = get_last_query(hybrid)
     assert statistics["upload_strategy"] == strategy

@@ -120,10 +120,11 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
     uploads.reserve(children.size());
     for (size_t input_id = 0; input_id < children.size(); ++input_id) {
         const auto& columns = fragment_->uploads[input_id];
+        const auto sort_column = ChooseSortColumn(*fragment_, input_id);
         // Physical planning consumes the child's expressions.
-        auto cache_key = ComputeInputKey(context, *children[input_id], columns);
+        auto cache_key = ComputeInputKey(context, *children[input_id], columns, sort_column.has_value());
         uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]), columns,
-                                                              std::move(cache_key)));
+                                                              sort_column, std::move(cache_key)));
     }
     auto& download =
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));

@@ -6,17 +6,21 @@
 
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/input_cache.hpp"
+#include "planner/plan_builder.hpp"
+#include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
 
 struct UploadState final : duckdb::GlobalSinkState {
     UploadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
-        : batches(context, types, true) {}
+        : types(types), batches(context, types, true) {}
 
+    duckdb::vector<duckdb::LogicalType> types;
     std::mutex mutex;
+    ValueNumberings numberings;
     duckdb::BatchedDataCollection batches;
-    std::atomic<uint64_t> next_thread_index = 0;
+    uint64_t next_thread_index = 0;
     SharedInput input;
     SharedRows rows;  ///< Set instead of `input` if the rows must be encoded together with another input.
 };
@@ -28,15 +32,41 @@ struct UploadThreadState final : duckdb::LocalSinkState {
 
     duckdb::BatchedDataCollection batches;
     uint64_t thread_index;
+    std::optional<ChunkNumberer> numberer;
 };
+
+bool SharesIds(const std::vector<UploadColumn>& columns) {
+    return std::ranges::any_of(columns,
+                               [](const auto& column) { return column.id_space && column.id_space->spans_inputs; });
+}
 
 }  // namespace
 
+std::optional<size_t> ChooseSortColumn(const RemoteFragment& fragment, uint32_t input_id) {
+    using enum duckdb::LogicalOperatorType;
+    const auto is_input = [&](const OperatorPointer& node) {
+        const auto* input = dynamic_cast<const LogicalInput*>(node.get());
+        return input != nullptr && input->input_id == input_id;
+    };
+    const bool is_joined = ContainsOperator(*fragment.plan, [&](duckdb::LogicalOperator& node) {
+        return (node.type == LOGICAL_COMPARISON_JOIN || node.type == LOGICAL_DELIM_JOIN) &&
+               std::ranges::any_of(node.children, is_input);
+    });
+    const auto& columns = fragment.uploads[input_id];
+    const auto key = std::ranges::find_if(columns, [](const UploadColumn& column) {
+        const auto type = column.type.InternalType();
+        return column.exposure == ColumnExposure::kJoinKey &&
+               (type == duckdb::PhysicalType::INT32 || type == duckdb::PhysicalType::INT64);
+    });
+    return is_joined && key != columns.end() ? std::optional<size_t>(key - columns.begin()) : std::nullopt;
+}
+
 PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context,
                                            duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns,
-                                           std::optional<std::string> cache_key)
+                                           std::optional<size_t> sort_column, std::optional<std::string> cache_key)
     : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
       columns_(std::move(columns)),
+      sort_column_(sort_column),
       cache_key_(std::move(cache_key)),
       preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
       uses_batch_index_(preserves_order_ && duckdb::PhysicalPlanGenerator::UseBatchIndex(context, child)) {
@@ -59,7 +89,9 @@ std::vector<SharedInput> PhysicalBridgeUpload::CollectInputs(duckdb::ClientConte
         const auto& upload = child.Cast<PhysicalBridgeUpload>();
         inputs.push_back(upload.cached_input_ ? upload.cached_input_ : upload.sink_state->Cast<UploadState>().input);
         if (!inputs.back()) {
-            pending_inputs.push_back({.rows = upload.sink_state->Cast<UploadState>().rows, .columns = upload.columns_});
+            pending_inputs.push_back({.rows = upload.sink_state->Cast<UploadState>().rows,
+                                      .columns = upload.columns_,
+                                      .sort_column = upload.sort_column_});
         }
     }
     for (auto& input : EncodeInputs(context, pending_inputs)) {
@@ -80,19 +112,25 @@ duckdb::OperatorPartitionInfo PhysicalBridgeUpload::RequiredPartitionInfo() cons
 
 duckdb::unique_ptr<duckdb::GlobalSinkState> PhysicalBridgeUpload::GetGlobalSinkState(
     duckdb::ClientContext& context) const {
-    return duckdb::make_uniq<UploadState>(context, types);
+    return duckdb::make_uniq<UploadState>(context, SharesIds(columns_) ? types : ListRemoteTypes(columns_));
 }
 
 duckdb::unique_ptr<duckdb::LocalSinkState> PhysicalBridgeUpload::GetLocalSinkState(
     duckdb::ExecutionContext& context) const {
-    return duckdb::make_uniq<UploadThreadState>(context.client, types,
-                                                sink_state->Cast<UploadState>().next_thread_index++);
+    auto& state = sink_state->Cast<UploadState>();
+    const std::scoped_lock guard(state.mutex);
+    auto thread_state = duckdb::make_uniq<UploadThreadState>(context.client, state.types, state.next_thread_index++);
+    if (!SharesIds(columns_)) {
+        thread_state->numberer.emplace(columns_, state.numberings);
+    }
+    return thread_state;
 }
 
 duckdb::SinkResultType PhysicalBridgeUpload::Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                                   duckdb::OperatorSinkInput& input) const {
     auto& state = input.local_state.Cast<UploadThreadState>();
-    state.batches.Append(chunk, uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
+    state.batches.Append(state.numberer ? state.numberer->NumberChunk(chunk) : chunk,
+                         uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
     return duckdb::SinkResultType::NEED_MORE_INPUT;
 }
 
@@ -109,12 +147,13 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
                                                         duckdb::OperatorSinkFinalizeInput& input) const {
     auto& state = input.global_state.Cast<UploadState>();
     SharedRows rows = state.batches.FetchCollection();
-    if (std::ranges::any_of(columns_,
-                            [](const auto& column) { return column.id_space && column.id_space->spans_inputs; })) {
+    if (SharesIds(columns_)) {
         state.rows = std::move(rows);
         return duckdb::SinkFinalizeType::READY;
     }
-    state.input = EncodeInputs(context, {{.rows = std::move(rows), .columns = columns_}})[0];
+    state.input =
+        EncodeNumberedInputs(context, {{.rows = std::move(rows), .columns = columns_, .sort_column = sort_column_}},
+                             std::move(state.numberings))[0];
     if (cache_key_) {
         GetInputCache(context).InsertValue(*cache_key_, state.input);
     }

@@ -7,12 +7,16 @@
 
 namespace splitplan {
 
+/// Returns the first integer join key of an input whose row order no operator of `fragment` depends on.
+std::optional<size_t> ChooseSortColumn(const RemoteFragment& fragment, uint32_t input_id);
+
 /// Materializes its child in DuckDB's buffer pool, in order if DuckDB would preserve the order, and encodes it. The
 /// PhysicalBridgeDownload above it sends the rows.
 class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context, duckdb::PhysicalOperator& child,
-                         std::vector<UploadColumn> columns, std::optional<std::string> cache_key);
+                         std::vector<UploadColumn> columns, std::optional<size_t> sort_column,
+                         std::optional<std::string> cache_key);
 
     /// Makes `consumer` wait for the child, unless its encoded output is cached.
     void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
@@ -45,6 +49,7 @@ public:
 
 private:
     std::vector<UploadColumn> columns_;
+    std::optional<size_t> sort_column_;
     std::optional<std::string> cache_key_;
     SharedInput cached_input_;
     bool preserves_order_;

@@ -6,10 +6,10 @@ namespace splitplan {
 namespace {
 
 void SetConstantIds(const EncodedInput& input, const std::vector<UploadColumn>& columns) {
-    for (const auto& [column_index, column_ids] : input.ids) {
+    for (const auto& [column_index, dictionary] : input.dictionaries) {
         const auto& constants = columns[column_index].id_space->constants;
-        for (size_t row = 0; row < constants.size(); ++row) {
-            *constants[row].id = duckdb::Value::INTEGER(column_ids.dictionary->GetId(row));
+        for (size_t index = 0; index < constants.size(); ++index) {
+            *constants[index].id = duckdb::Value::INTEGER(dictionary->GetConstantId(index));
         }
     }
 }
@@ -53,7 +53,7 @@ duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, con
     chunk.SetCardinality(*plan_chunk);
     for (size_t index = 0; index < chunk.ColumnCount(); ++index) {
         if (const auto& source = fragment_.downloads[index].opaque_source) {
-            const auto& dictionary = *inputs_[source->input_id]->ids.at(source->column_index).dictionary;
+            const auto& dictionary = *inputs_[source->input_id]->dictionaries.at(source->column_index);
             dictionary.DecodeIds(plan_chunk->data[index], chunk.size(), chunk.data[index]);
         } else {
             chunk.data[index].Reference(plan_chunk->data[index]);

@@ -3,7 +3,9 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 
+#include "extension/bridge/upload_scan.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "planner/placement/input_reduction.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/plan_statement.hpp"
@@ -12,13 +14,16 @@ namespace splitplan {
 namespace {
 
 /// Replaces each LogicalInput in the subtree `node` of `plan` with a scan of its rows.
-void BindInputs(duckdb::LogicalOperator& plan, OperatorPointer& node, const std::map<uint32_t, SharedRows>& inputs,
-                TableIndexAllocator& indexes) {
+void BindInputs(duckdb::LogicalOperator& plan, OperatorPointer& node, const std::vector<SharedUpload>& uploads,
+                const SharedRows& downloaded_rows, TableIndexAllocator& indexes) {
     for (auto& child : node->children) {
-        BindInputs(plan, child, inputs, indexes);
+        BindInputs(plan, child, uploads, downloaded_rows, indexes);
     }
-    if (const auto* input = dynamic_cast<LogicalInput*>(node.get())) {
-        auto& rows = *inputs.at(input->input_id);
+    const auto* input = dynamic_cast<LogicalInput*>(node.get());
+    if (input != nullptr && input->input_id != kDownloadedInputId) {
+        node = MakeUploadScan(*input, uploads.at(input->input_id));
+    } else if (input != nullptr) {
+        auto& rows = *downloaded_rows;
         auto scan = duckdb::make_uniq<duckdb::LogicalColumnDataGet>(indexes.AllocateIndex(), input->column_types, rows);
         scan->SetEstimatedCardinality(rows.Count());
         VisitOperators(plan, [&](duckdb::LogicalOperator& consumer) {
@@ -68,9 +73,10 @@ SharedRows FragmentRunner::RunRemotePlan(duckdb::LogicalOperator& plan, const st
     return rows;
 }
 
-SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::map<uint32_t, SharedRows>& inputs) {
+SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<SharedUpload>& uploads,
+                                        const SharedRows& downloaded_rows) {
     TableIndexAllocator indexes(*plan);
-    BindInputs(*plan, plan, inputs, indexes);
+    BindInputs(*plan, plan, uploads, downloaded_rows, indexes);
     plan->ResolveOperatorTypes();
 
     duckdb::Connection connection(*context_.db);

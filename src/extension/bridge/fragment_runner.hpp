@@ -1,8 +1,6 @@
 // Runs the remote and local plans of one execution of a fragment.
 #pragma once
 
-#include <map>
-
 #include "extension/bridge/local_input.hpp"
 #include "extension/bridge/remote_result.hpp"
 #include "extension/connection_state.hpp"
@@ -24,8 +22,9 @@ public:
     RemoteResult& OpenRemoteResult(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads);
     /// Downloads an intermediate result, under a pin that lasts until the statement ends.
     SharedRows RunRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads);
-    /// Runs `plan` in the client's DuckDB instance. `inputs` holds the rows of its LogicalInput leaves, by input_id.
-    SharedRows RunLocalPlan(OperatorPointer plan, const std::map<uint32_t, SharedRows>& inputs);
+    /// Runs `plan` in the client's DuckDB instance. Its LogicalInput leaves read `uploads` or `downloaded_rows`.
+    SharedRows RunLocalPlan(OperatorPointer plan, const std::vector<SharedUpload>& uploads,
+                            const SharedRows& downloaded_rows);
 
     void RecordUploadRewrite(std::string name) { statistics_.upload_rewrite = std::move(name); }
     [[nodiscard]] QueryStatistics GetStatistics() const;

@@ -41,7 +41,7 @@ InputCache& GetInputCache(duckdb::ClientContext& context) {
 }
 
 std::optional<std::string> ComputeInputKey(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
-                                           const std::vector<UploadColumn>& columns) {
+                                           const std::vector<UploadColumn>& columns, bool is_sorted) {
     duckdb::MemoryStream stream;
     duckdb::BinarySerializer serializer(stream);
     const auto write_field = [&](const auto& value) {
@@ -62,6 +62,7 @@ std::optional<std::string> ComputeInputKey(duckdb::ClientContext& context, duckd
         return std::nullopt;
     }
     write_field(*scan_identity);
+    write_field(is_sorted);
     for (const auto& column : columns) {
         if (column.id_space && column.id_space->spans_inputs) {
             return std::nullopt;

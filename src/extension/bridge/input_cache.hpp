@@ -15,6 +15,6 @@ InputCache& GetInputCache(duckdb::ClientContext& context);
 /// resolved. Returns nullopt unless `plan` only filters and projects, with built-in functions, an entry of the file
 /// cache.
 std::optional<std::string> ComputeInputKey(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
-                                           const std::vector<UploadColumn>& columns);
+                                           const std::vector<UploadColumn>& columns, bool is_sorted);
 
 }  // namespace splitplan

@@ -1,48 +1,50 @@
 // A materialized local relation and its encoding for upload.
 #pragma once
 
-#include <duckdb/main/client_context.hpp>
-
-#include <map>
-#include <memory>
-
-#include "extension/bridge/id_dictionary.hpp"
-#include "extension/client/remote_query.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "extension/bridge/upload_encoder.hpp"
 
 namespace splitplan {
 
 using SharedRows = std::shared_ptr<duckdb::ColumnDataCollection>;
-
-/// A column's rows in a dictionary.
-struct ColumnIds {
-    std::shared_ptr<const IdDictionary> dictionary;
-    uint64_t first_row = 0;
-};
+using ValueNumberings = std::map<const IdSpace*, ValueNumbering>;
 
 struct InputRows {
     SharedRows rows;
     std::vector<UploadColumn> columns;
+    std::optional<size_t> sort_column;  ///< See EncodeUpload.
 };
 
 struct EncodedInput {
     SharedUpload upload;
-    std::map<size_t, ColumnIds> ids;  ///< By column index.
+    IdDictionaries dictionaries;
 
     [[nodiscard]] uint64_t GetByteCount() const;
 };
 
 using SharedInput = std::shared_ptr<const EncodedInput>;
 
-/// Replaces the opaque columns of `inputs` with ids and compresses the result on all threads. `inputs` must have every
-/// column of their id spaces. Equal sequences of chunks give equal digests.
-std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, const std::vector<InputRows>& inputs);
+duckdb::vector<duckdb::LogicalType> ListRemoteTypes(const std::vector<UploadColumn>& columns);
 
-/// Encodes `rows` as they are.
-SharedUpload EncodeRows(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows);
+/// Replaces the values of opaque columns with their numbers. Not thread-safe, but several can share `numberings`.
+class ChunkNumberer {
+public:
+    /// Adds the id spaces of `columns` to `numberings`. Both must outlive this object.
+    ChunkNumberer(const std::vector<UploadColumn>& columns, ValueNumberings& numberings);
 
-/// Returns the rows of `upload` as the cluster would read them.
-SharedRows DecodeUpload(duckdb::ClientContext& context, const EncodedUpload& upload,
-                        const duckdb::vector<duckdb::LogicalType>& types);
+    /// The result is valid until the next call or a change of `chunk`.
+    duckdb::DataChunk& NumberChunk(duckdb::DataChunk& chunk);
+
+private:
+    const std::vector<UploadColumn>& columns_;
+    std::map<size_t, std::pair<ValueNumbering*, ValueNumbering::ThreadCache>> numberings_;  ///< By column index.
+    duckdb::DataChunk numbered_chunk_;
+};
+
+/// Encodes `inputs`, which hold the output of ChunkNumberers and every column of their id spaces.
+std::vector<SharedInput> EncodeNumberedInputs(duckdb::ClientContext& context, const std::vector<InputRows>& inputs,
+                                              ValueNumberings numberings);
+
+/// Like EncodeNumberedInputs, for inputs that still hold their values.
+std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, std::vector<InputRows> inputs);
 
 }  // namespace splitplan

@@ -1,9 +1,11 @@
 #include "extension/bridge/upload_reducer.hpp"
 
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/settings.hpp"
@@ -66,22 +68,27 @@ private:
                !RemoteCatalog::Get(context_, fragment_.catalog_name).GetSession()->WasUploaded(description.digest());
     }
 
-    SharedRows RunLocalPlan(OperatorPointer plan, SharedRows downloaded_rows = nullptr) {
-        local_rows_[kDownloadedInputId] = std::move(downloaded_rows);
-        VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
-            const auto* input = dynamic_cast<LogicalInput*>(&node);
-            if (input != nullptr && !local_rows_.contains(input->input_id)) {
-                local_rows_[input->input_id] = DecodeUpload(context_, *uploads_[input->input_id], input->column_types);
-            }
-        });
-        return runner_.RunLocalPlan(std::move(plan), local_rows_);
+    SharedRows RunLocalPlan(OperatorPointer plan, const SharedRows& downloaded_rows = nullptr) {
+        return runner_.RunLocalPlan(std::move(plan), uploads_, downloaded_rows);
+    }
+
+    /// `plan` sorts the distinct keys of the input. Returns true if they are estimated at under half of its rows;
+    /// otherwise its hash table would cost far more time and memory than the upload.
+    bool RemovesMostRows(duckdb::LogicalOperator& plan) {
+        auto estimate = CopyPlan(context_, *plan.children[0]);
+        auto& aggregate = estimate->Cast<duckdb::LogicalAggregate>();
+        aggregate.grouping_sets.clear();
+        auto hash = BindScalarCall(context_, "hash", std::exchange(aggregate.groups, {}));
+        aggregate.expressions.push_back(
+            BindAggregateCall(context_, "approx_count_distinct", MakeExpressionList(std::move(hash))));
+        const auto key_count = RunLocalPlan(std::move(estimate))->GetRows().GetValue(0, 0).GetValue<uint64_t>();
+        return key_count <= uploads_[input_id_]->description.row_count() / 2;
     }
 
     void ReplaceUploadIfSmaller(const duckdb::ColumnDataCollection& rows, const std::string& rewrite_name) {
-        auto upload = EncodeRows(context_, rows);
+        auto upload = EncodeUpload(context_, rows);
         if (upload->description.byte_count() < GetUploadBytes()) {
             uploads_[input_id_] = std::move(upload);
-            local_rows_.erase(input_id_);
             runner_.RecordUploadRewrite(rewrite_name);
         }
     }
@@ -116,7 +123,7 @@ private:
     }
 
     void RemoveDuplicates() {
-        if (auto plan = PlanDeduplication(context_, *fragment_.plan, input_id_)) {
+        if (auto plan = PlanDeduplication(context_, *fragment_.plan, input_id_); plan && RemovesMostRows(*plan)) {
             ReplaceUploadIfSmaller(*RunLocalPlan(std::move(plan)), "distinct_keys");
         }
     }
@@ -144,6 +151,7 @@ private:
             return nullptr;
         }
         runner_.RecordUploadRewrite("local_join");
+        ProbeWithInput(*plans->result, input_id_);
         return RunLocalPlan(std::move(plans->result), remote_rows);
     }
 
@@ -158,12 +166,12 @@ private:
     SharedRows AggregateEagerly() {
         auto plans = PlanEagerAggregation(context_, *fragment_.plan, input_id_);
         const auto row_width = plans ? GetRowWidth(*plans->partial_aggregates) : std::nullopt;
-        if (!plans || !row_width) {
+        if (!plans || !row_width || !RemovesMostRows(*plans->distinct_keys)) {
             return nullptr;
         }
 
         auto uploads = uploads_;
-        uploads[input_id_] = EncodeRows(context_, *RunLocalPlan(std::move(plans->distinct_keys)));
+        uploads[input_id_] = EncodeUpload(context_, *RunLocalPlan(std::move(plans->distinct_keys)));
         // If the measurement rejects the rewrite, the keys were uploaded in vain.
         const uint64_t key_bytes = uploads[input_id_]->description.byte_count();
         if (key_bytes + std::max(key_bytes, GetLargeUploadBytes(context_)) >= GetUploadBytes()) {
@@ -187,7 +195,6 @@ private:
     FragmentRunner& runner_;
     std::vector<SharedUpload>& uploads_;
     uint32_t input_id_;
-    std::map<uint32_t, SharedRows> local_rows_;  ///< The inputs of local plans, by input_id.
 };
 
 }  // namespace

@@ -36,6 +36,28 @@ std::optional<InputJoin> FindInputJoin(duckdb::LogicalOperator& plan, uint32_t i
     return match;
 }
 
+void ProbeWithInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
+    using enum duckdb::JoinType;
+    using enum duckdb::LogicalOperatorType;
+    const auto match = FindInputJoin(plan, input_id);
+    if (!match || match->input_side == staging::kLeftSide) {
+        return;
+    }
+    auto& join = *match->join;
+    // Other operators depend on the order of their child's columns, or pass it on.
+    const bool has_named_columns = ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
+        return (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) &&
+               node.children[0].get() == &join;
+    });
+    const auto type = join.join_type;
+    if (has_named_columns && staging::IsEquiJoin(join) &&
+        (type == INNER || type == LEFT || type == RIGHT || type == OUTER || type == SEMI || type == ANTI)) {
+        staging::MirrorJoin(join);
+        std::swap(join.children[0], join.children[1]);
+        std::swap(join.left_projection_map, join.right_projection_map);
+    }
+}
+
 OperatorPointer MakeDistinct(TableIndexAllocator& indexes, ExpressionList keys, OperatorPointer child) {
     const auto group_index = indexes.AllocateIndex();
     auto grouping = MakeGrouping(group_index, indexes.AllocateIndex(), std::move(keys));

@@ -23,6 +23,10 @@ struct InputJoin {
 /// Returns nullopt unless the input `input_id` is a child of a comparison join in `plan`.
 std::optional<InputJoin> FindInputJoin(duckdb::LogicalOperator& plan, uint32_t input_id);
 
+/// Makes the input `input_id` the probe side of its equi-join, if the operator above allows that, so that DuckDB does
+/// not hold it in a hash table.
+void ProbeWithInput(duckdb::LogicalOperator& plan, uint32_t input_id);
+
 /// Returns a plan that yields the distinct values of `keys`, which read the output of `child`.
 OperatorPointer MakeDistinct(TableIndexAllocator& indexes, ExpressionList keys, OperatorPointer child);
 

@@ -1,0 +1,225 @@
+#include "extension/bridge/upload_encoder.hpp"
+
+#include <hwy/contrib/sort/vqsort.h>
+#include <duckdb/common/types/column/column_data_collection_segment.hpp>
+#include <duckdb/common/types/hyperloglog.hpp>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/parallel/task_executor.hpp>
+
+#include <numeric>
+
+#include "base/digest.hpp"
+#include "bridge/batch_codec.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kRangeRowCount = 1 << 18;
+/// A range ends with the chunk that reaches kRangeRowCount.
+constexpr int kRowIndexBits = std::bit_width(kRangeRowCount + STANDARD_VECTOR_SIZE);
+
+using ChunkConsumer = std::function<void(duckdb::DataChunk& chunk)>;
+
+/// Consecutive chunks of a collection that one task encodes.
+struct ChunkRange {
+    uint64_t first_chunk = 0;
+    uint64_t chunk_count = 0;
+    uint64_t row_count = 0;
+    std::vector<std::string> batches;
+    std::map<size_t, duckdb::HyperLogLog> distinct_values;  ///< By column index.
+};
+
+class FunctionTask final : public duckdb::BaseExecutorTask {
+public:
+    FunctionTask(duckdb::TaskExecutor& executor, std::function<void()> function)
+        : BaseExecutorTask(executor), function_(std::move(function)) {}
+
+    void ExecuteTask() override { function_(); }
+
+private:
+    std::function<void()> function_;
+};
+
+std::vector<ChunkRange> DivideIntoRanges(const duckdb::ColumnDataCollection& rows) {
+    constexpr uint64_t kRangeValueCount = 1 << 21;
+    const uint64_t max_row_count = std::min(kRangeRowCount, kRangeValueCount / rows.ColumnCount());
+    std::vector<ChunkRange> ranges;
+    uint64_t chunk_index = 0;
+    for (const auto& segment : rows.GetSegments()) {
+        for (const auto& chunk : segment->chunk_data) {
+            if (ranges.empty() || ranges.back().row_count >= max_row_count) {
+                ranges.push_back({.first_chunk = chunk_index});
+            }
+            ++ranges.back().chunk_count;
+            ++chunk_index;
+            ranges.back().row_count += chunk.count;
+        }
+    }
+    return ranges;
+}
+
+/// Passes the chunks of `range`, with ids, to `consume` and sketches them.
+void ReadRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries, ChunkRange& range,
+               const ChunkConsumer& consume) {
+    duckdb::DataChunk chunk;
+    rows.InitializeScanChunk(chunk);
+    for (uint64_t chunk_offset = 0; chunk_offset < range.chunk_count; ++chunk_offset) {
+        chunk.Reset();
+        rows.FetchChunk(range.first_chunk + chunk_offset, chunk);
+        for (const auto& [index, dictionary] : dictionaries) {
+            duckdb::Vector ids(kOpaqueIdType);
+            dictionary->ConvertNumbers(chunk.data[index], chunk.size(), ids);
+            chunk.data[index].Reference(ids);
+        }
+        for (auto& [index, sketch] : range.distinct_values) {
+            duckdb::Vector hashes(duckdb::LogicalTypeId::UBIGINT);
+            duckdb::VectorOperations::Hash(chunk.data[index], hashes, chunk.size());
+            sketch.Update(chunk.data[index], hashes, chunk.size());
+        }
+        consume(chunk);
+    }
+}
+
+/// Returns the row indexes in stable order of the flat vector `keys`, with NULLs last. Returns none if a key and an
+/// index do not fit in 64 bits together.
+template <typename Integer>
+std::vector<uint64_t> SortRows(duckdb::Vector& keys, uint64_t row_count) {
+    constexpr uint64_t kNullOffset = UINT64_MAX >> kRowIndexBits;
+    const auto* values = duckdb::FlatVector::GetData<Integer>(keys);
+    const auto& validity = duckdb::FlatVector::Validity(keys);
+    int64_t minimum = INT64_MAX;
+    for (uint64_t row = 0; row < row_count; ++row) {
+        minimum = validity.RowIsValid(row) ? std::min<int64_t>(minimum, values[row]) : minimum;
+    }
+    std::vector<uint64_t> entries(row_count);
+    for (uint64_t row = 0; row < row_count; ++row) {
+        const uint64_t offset = validity.RowIsValid(row) ? static_cast<uint64_t>(values[row]) - minimum : kNullOffset;
+        if (offset > kNullOffset) {
+            return {};
+        }
+        entries[row] = (offset << kRowIndexBits) | row;
+    }
+    hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
+    for (uint64_t& entry : entries) {
+        entry %= uint64_t{1} << kRowIndexBits;
+    }
+    return entries;
+}
+
+void ReadSortedChunks(duckdb::DataChunk& rows, size_t sort_column, const ChunkConsumer& consume) {
+    duckdb::Vector& keys = rows.data[sort_column];
+    const auto order = keys.GetType().InternalType() == duckdb::PhysicalType::INT32
+                           ? SortRows<int32_t>(keys, rows.size())
+                           : SortRows<int64_t>(keys, rows.size());
+    for (uint64_t first_row = 0; first_row < rows.size(); first_row += STANDARD_VECTOR_SIZE) {
+        const uint64_t row_count = std::min<uint64_t>(STANDARD_VECTOR_SIZE, rows.size() - first_row);
+        duckdb::SelectionVector selection(row_count);
+        for (uint64_t index = 0; index < row_count; ++index) {
+            selection.set_index(index, order.empty() ? first_row + index : order[first_row + index]);
+        }
+        duckdb::DataChunk chunk;
+        chunk.InitializeEmpty(rows.GetTypes());
+        chunk.Slice(rows, selection, row_count);
+        consume(chunk);
+    }
+}
+
+std::vector<std::string> EncodeRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries,
+                                     ChunkRange& range, std::optional<size_t> sort_column) {
+    std::vector<std::string> batches;
+    BatchEncoder encoder(rows.Types(), BatchCompression::kCompact);
+    uint64_t remaining_row_count = range.row_count;
+    const auto encode_chunk = [&](duckdb::DataChunk& chunk) {
+        encoder.AppendChunk(chunk);
+        remaining_row_count -= chunk.size();
+        if (encoder.IsFull() || remaining_row_count == 0) {
+            batches.emplace_back(encoder.FinishBatch()).shrink_to_fit();
+        }
+    };
+    if (sort_column) {
+        duckdb::DataChunk range_rows;
+        range_rows.Initialize(duckdb::Allocator::DefaultAllocator(), rows.Types(), range.row_count);
+        ReadRange(rows, dictionaries, range, [&](duckdb::DataChunk& chunk) { range_rows.Append(chunk); });
+        ReadSortedChunks(range_rows, *sort_column, encode_chunk);
+    } else {
+        ReadRange(rows, dictionaries, range, encode_chunk);
+    }
+    return batches;
+}
+
+double CountBytes(const std::vector<std::string>& batches) {
+    return static_cast<double>(
+        std::transform_reduce(batches.begin(), batches.end(), size_t{0}, std::plus(), std::ranges::size));
+}
+
+/// Encodes `range` in the better of both orders. Returns true if that is the sorted one, which is not the case if
+/// other columns ascend or the keys repeat periodically.
+bool EncodeInBetterOrder(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries,
+                         ChunkRange& range, size_t sort_column) {
+    constexpr double kMaxSortedFraction = 0.9;
+    range.batches = EncodeRange(rows, dictionaries, range, std::nullopt);
+    auto sorted_batches = EncodeRange(rows, dictionaries, range, sort_column);
+    if (CountBytes(sorted_batches) > kMaxSortedFraction * CountBytes(range.batches)) {
+        return false;
+    }
+    range.batches = std::move(sorted_batches);
+    return true;
+}
+
+uint64_t EstimateDistinctCount(const std::vector<ChunkRange>& ranges, size_t column_index, uint64_t row_count) {
+    if (ranges.size() <= 1) {
+        return row_count;
+    }
+    duckdb::HyperLogLog merged;
+    for (const auto& range : ranges) {
+        merged.Merge(range.distinct_values.at(column_index));
+    }
+    return merged.Count();
+}
+
+}  // namespace
+
+SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
+                          const IdDictionaries& dictionaries, std::optional<size_t> sort_column) {
+    auto ranges = DivideIntoRanges(rows);
+    duckdb::TaskExecutor executor(context);
+    for (auto& range : ranges) {
+        for (size_t index = 0; ranges.size() > 1 && index < rows.ColumnCount(); ++index) {
+            if (!dictionaries.contains(index)) {
+                range.distinct_values.try_emplace(index);
+            }
+        }
+        if (sort_column && &range == &ranges.front()) {
+            sort_column = EncodeInBetterOrder(rows, dictionaries, range, *sort_column) ? sort_column : std::nullopt;
+            continue;
+        }
+        executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
+            CheckInterrupt(context.interrupted);
+            range.batches = EncodeRange(rows, dictionaries, range, sort_column);
+        }));
+    }
+    executor.WorkOnTasks();
+
+    auto upload = std::make_shared<EncodedUpload>();
+    DigestBuilder digest;
+    auto& description = upload->description;
+    for (auto& range : ranges) {
+        for (auto& batch : range.batches) {
+            digest.AddBytes(batch);
+            description.set_byte_count(description.byte_count() + batch.size());
+            upload->batches.push_back(std::move(batch));
+        }
+    }
+
+    for (size_t index = 0; index < rows.ColumnCount(); ++index) {
+        description.add_distinct_counts(dictionaries.contains(index)
+                                            ? std::min(dictionaries.at(index)->GetIdCount(), rows.Count())
+                                            : EstimateDistinctCount(ranges, index, rows.Count()));
+    }
+    description.set_digest(digest.FinishDigest());
+    description.set_row_count(rows.Count());
+    description.set_batch_count(upload->batches.size());
+    return upload;
+}
+
+}  // namespace splitplan
