@@ -1,13 +1,17 @@
-"""Compares uploading the 2 GB daily plan with the rewrites that avoid it, over a slow uplink."""
+"""Compares the time and client memory of uploading the 2 GB daily plan and of the rewrites that avoid it."""
 
 import argparse
+import multiprocessing
 import os
+import re
+import shutil
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
-from harness.cluster import BUILD_DIRECTORY, LocalCluster, connect_warehouse, get_last_query, quote_literal, run_cluster
+from harness.cluster import BUILD_DIRECTORY, connect_warehouse, get_last_query, quote_literal, run_cluster
 from harness.proxy import CountingProxy
 from harness.results import QueryResult, assert_results_equal, fetch_result
 
@@ -23,26 +27,27 @@ QUERIES = {
     "small remote side": """
         SELECT s.carrier_id, sum(p.planned_kg) FROM wh.shipments s JOIN daily_plan p USING (route_id)
         WHERE s.status = 'lost' GROUP BY ALL ORDER BY ALL""",
+    "every column": """
+        SELECT p.*, s.charge_usd
+        FROM wh.shipments s JOIN daily_plan p ON s.route_id = p.route_id AND s.shipped_at::DATE = p.plan_date
+        ORDER BY s.charge_usd DESC, s.shipment_id LIMIT 10""",
 }
 
 
-def time_query(cluster: LocalCluster, proxy: CountingProxy, plan_path: Path, name: str, rewrites: bool) -> QueryResult:
-    """Uses a new session, which sends every upload again."""
-    with connect_warehouse(proxy.endpoint, cluster.token, threads=4) as connection:
-        connection.execute(f"CREATE VIEW daily_plan AS FROM {quote_literal(plan_path)}")
-        if not rewrites:
-            connection.execute(f"SET splitplan_large_upload_bytes = {1 << 60}")
-        proxy.reset_counters()
+def run_client(endpoint: str, token: str, thread_count: int, setup_sql: str, sql: str) -> tuple[QueryResult, str]:
+    """Runs in a new process, which sends every upload again. Returns the result and its measurements."""
+    with connect_warehouse(endpoint, token, threads=thread_count) as connection:
+        connection.execute(setup_sql)
         start_time = time.monotonic()
-        result = fetch_result(connection, QUERIES[name])
+        result = fetch_result(connection, sql)
         seconds = time.monotonic() - start_time
         statistics = get_last_query(connection)
-    print(
-        f"{name:18} {statistics['upload_strategy']:18} seconds={seconds:.1f} bytes_up={proxy.bytes_uploaded} "
-        f"bytes_down={proxy.bytes_downloaded} worker_cpu_ms={statistics['cpu_microseconds'] // 1000}",
-        flush=True,
+    # Unlike getrusage, this excludes the parent process's peak.
+    (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
+    return result, (
+        f"{statistics['upload_strategy']:18} seconds={seconds:.1f} client_cpu_seconds={time.process_time():.1f} "
+        f"client_peak_mib={int(peak_kib) // 1024} worker_cpu_ms={statistics['cpu_microseconds'] // 1000}"
     )
-    return result
 
 
 def main() -> None:
@@ -51,6 +56,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=5)
     parser.add_argument("--query", nargs="+", choices=QUERIES, default=list(QUERIES))
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--client-threads", type=int, default=4)
     parser.add_argument("--uplink-mbit", type=float, default=20)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
     options = parser.parse_args()
@@ -60,12 +66,28 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=dataset.directory) as directory,
         run_cluster(Path(directory, "cluster"), "--workers", 2, "--worker-threads", 4) as cluster,
         CountingProxy(cluster.endpoint, upload_bits_per_second=options.uplink_mbit * 1e6) as proxy,
+        ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as clients,
     ):
         os.environ["XDG_CACHE_HOME"] = str(Path(directory, "cache"))
         dataset.load_tables(cluster)
+        view_sql = f"CREATE VIEW daily_plan AS FROM {quote_literal(plan_path)}"
+        variants = {
+            "first parse": view_sql,
+            "cached file": view_sql,
+            "no rewrites": f"{view_sql}; SET splitplan_large_upload_bytes = {1 << 60}",
+        }
         for name in options.query * options.repeat_count:
-            relation, rewritten = (time_query(cluster, proxy, plan_path, name, rewrites) for rewrites in (False, True))
-            assert_results_equal(rewritten, relation)
+            shutil.rmtree(os.environ["XDG_CACHE_HOME"], ignore_errors=True)
+            results = []
+            for variant, setup_sql in variants.items():
+                proxy.reset_counters()
+                token = cluster.create_token(f"user-{time.monotonic_ns()}")  # Caches are per user.
+                arguments = (proxy.endpoint, token, options.client_threads, setup_sql, QUERIES[name])
+                result, measurements = clients.submit(run_client, *arguments).result()
+                traffic = f"bytes_up={proxy.bytes_uploaded} bytes_down={proxy.bytes_downloaded}"
+                print(f"{name:18} {variant:12} {measurements} {traffic}", flush=True)
+                results.append(result)
+                assert_results_equal(result, results[0])
 
 
 if __name__ == "__main__":

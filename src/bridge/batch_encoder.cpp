@@ -1,6 +1,7 @@
 // A batch is its row count followed by its columns. A column is one validity byte per row followed by the content of
 // its non-NULL rows: fixed-width values or 32-bit lengths, then string bytes, then child columns.
 
+#include <algorithm>
 #include <numeric>
 #include <span>
 
@@ -90,6 +91,12 @@ private:
         validity_.append(rows.size(), 1);
         if (format.validity.AllValid() && !format.sel->IsSet()) {
             return rows;
+        }
+        if (format.validity.AllValid()) {
+            valid_indexes_.resize(rows.size());
+            std::ranges::transform(rows, valid_indexes_.begin(),
+                                   [selection = format.sel->data()](uint32_t row) { return selection[row]; });
+            return valid_indexes_;
         }
         valid_indexes_.clear();
         for (size_t position = 0; position < rows.size(); ++position) {

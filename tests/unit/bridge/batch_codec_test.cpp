@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <duckdb.hpp>
 
+#include <map>
 #include <random>
 
 #include "base/error.hpp"
@@ -85,6 +86,25 @@ TEST(BatchCodecTest, OmitsUnusedHighBytes) {
         EncodeQuery("SELECT hash(i) % 1000000 FROM range(50000) source(i)", BatchCompression::kCompact);
     ASSERT_EQ(encoded.batches.size(), 1);
     EXPECT_LT(encoded.batches[0].size(), 50000 * 21 / 8);
+}
+
+TEST(BatchCodecTest, TransformsNumbersExactly) {
+    const std::map<std::string, size_t> max_bit_counts = {
+        {"i * 1000003 + (hash(i) % 4)::INTEGER", 8},
+        {"(hash(i) % 200)::INTEGER - 100", 9},
+        {"if(i < 2500, -9223372036854775808, 9223372036854775807)::BIGINT", 1},
+        {"((hash(i) % 1000)::INTEGER - 500) / 1000", 11},
+        {"nullif(i % 7, 3) * 0.25::DOUBLE", 1},
+        {"if(i = 4000, '-0.0'::DOUBLE, i / 10)", 64},
+        {"if(i = 4000, 'nan'::DOUBLE, i / 10)", 64},
+        {"if(i = 4000, 1e300, i / 10)", 64},
+        {"i / 7", 64}};
+    for (const auto& [expression, max_bit_count] : max_bit_counts) {
+        const auto encoded =
+            EncodeQuery("SELECT " + expression + " FROM range(5000) source(i)", BatchCompression::kCompact);
+        EXPECT_EQ(DecodeValues(encoded), encoded.values) << expression;
+        EXPECT_LT(encoded.batches[0].size(), 5000 * max_bit_count / 8) << expression;
+    }
 }
 
 TEST(BatchCodecTest, MutatedBatchDecodesOrIsRejected) {
