@@ -74,6 +74,11 @@ void CheckStatus(const grpc::Status& status, std::string_view peer) {
                     "host name from its cluster file: {}",
                     peer, status.error_message());
     }
+    // gRPC reports a message that protobuf cannot parse in this way.
+    if (status.error_code() == grpc::StatusCode::INTERNAL && status.error_message().empty()) {
+        throw Error(ErrorCode::kInvalidArgument, "{} cannot parse the request; every argument must be valid UTF-8",
+                    peer);
+    }
     throw Error(ClassifyTransportFailure(status), "call to {} failed: {}", peer, status.error_message());
 }
 

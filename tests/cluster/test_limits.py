@@ -1,5 +1,6 @@
 """Tries the limits of docs/limits.md from both sides, with a cap on each process's memory and each command's time."""
 
+import os
 import resource
 
 import pytest
@@ -124,6 +125,11 @@ def test_too_many_partitions_are_refused_before_any_is_stored(cluster, tmp_path)
     load_arguments = ("SELECT range AS n FROM range(10001)", "partitions", "--partition-by", "n")
     assert "LIMIT_EXCEEDED" in load_rows(cluster, tmp_path / "input.parquet", *load_arguments)
     assert set(Bucket(cluster).list_keys(".parquet")) <= segment_keys
+
+
+def test_argument_that_is_not_utf8_is_not_retried(cluster, tmp_path):
+    load_arguments = ("SELECT 1 AS n", "batches", "--batch-id", os.fsdecode("café".encode("latin-1")))
+    assert "INVALID_ARGUMENT" in load_rows(cluster, tmp_path / "input.parquet", *load_arguments)
 
 
 def test_csv_row_limit(cluster, tmp_path):
