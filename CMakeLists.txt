@@ -49,7 +49,7 @@ include(cmake/module.cmake)
 add_subdirectory(proto)
 
 # A module can depend only on modules that precede it in this list.
-foreach(module base rpc object_store catalog storage bridge scan planner ingest worker coordinator extension cli)
+foreach(module base rpc object_store catalog storage dispatch bridge scan planner ingest worker coordinator extension cli)
     add_subdirectory(src/${module})
 endforeach()
 

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kNodeLeaseTtl = 6s;
 constexpr auto kPollInterval = 200ms;
+/// Bounds the load that one directory puts on the catalog.
+constexpr auto kMinRefreshIntervalPerNode = 2ms;
 
 std::string GetKeyPrefix(NodeRole role) { return role == NodeRole::kWorker ? "workers/" : "coordinators/"; }
 
@@ -56,6 +58,10 @@ struct NodeDirectory::State {
         : client(config, channels), role(node_role) {}
 
     void RefreshNodes() {
+        const auto now = std::chrono::steady_clock::now();
+        if (now < next_refresh_time) {
+            return;
+        }
         auto new_nodes = std::make_shared<std::vector<NodeDescription>>();
         client.ScanRange(MakePrefixRange(GetKeyPrefix(role)), [&](const etcdserverpb::KeyValue& entry) {
             if (proto::NodeRecord record; record.ParseFromString(entry.value())) {
@@ -64,12 +70,16 @@ struct NodeDirectory::State {
             }
             return true;
         });
+        next_refresh_time = now + (kMinRefreshIntervalPerNode * std::ssize(*new_nodes));
         const std::scoped_lock lock(mutex);
-        nodes = std::move(new_nodes);
+        if (*nodes != *new_nodes) {
+            nodes = std::move(new_nodes);
+        }
     }
 
     EtcdClient client;
     NodeRole role;
+    std::chrono::steady_clock::time_point next_refresh_time;
     std::mutex mutex;
     std::shared_ptr<const std::vector<NodeDescription>> nodes = std::make_shared<std::vector<NodeDescription>>();
     PeriodicTask task{"node directory refresh", kPollInterval, [this] { RefreshNodes(); }};

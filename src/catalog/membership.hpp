@@ -17,6 +17,8 @@ struct NodeDescription {
     std::string address;
     uint32_t thread_count = 0;
     uint64_t memory_limit_bytes = 0;
+
+    bool operator==(const NodeDescription&) const = default;
 };
 
 /// Keeps a node registered for this object's lifetime, and registers it again if its lease expires.
@@ -37,7 +39,7 @@ public:
     NodeDirectory(const proto::CatalogConfig& config, ChannelPool& channels, NodeRole role = NodeRole::kWorker);
     ~NodeDirectory();
 
-    /// Returns the nodes sorted by name, without I/O.
+    /// Returns the nodes sorted by name, without I/O. The pointer changes only when the nodes do.
     [[nodiscard]] std::shared_ptr<const std::vector<NodeDescription>> ListNodes() const;
 
 private:

@@ -1,1 +1,1 @@
-add_module(coordinator MODULES ingest planner storage)
+add_module(coordinator MODULES dispatch ingest planner storage)

@@ -105,6 +105,15 @@ bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression) {
            GetMergeRule(expression.Cast<duckdb::BoundAggregateExpression>()) != MergeRule::kNone;
 }
 
+std::string GetMergeFunctionName(const duckdb::Expression& expression) {
+    const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
+    const MergeRule rule = GetMergeRule(aggregate);
+    if (rule == MergeRule::kSum || rule == MergeRule::kCount) {
+        return "sum";
+    }
+    return rule == MergeRule::kSameFunction ? aggregate.function.name : "";
+}
+
 ExpressionPointer AggregateDecomposer::DecomposeAggregate(const duckdb::Expression& expression) {
     return BoundCastExpression::AddCastToType(context_, BuildResult(expression.Cast<Aggregate>()),
                                               expression.return_type);

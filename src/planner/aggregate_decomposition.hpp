@@ -12,6 +12,10 @@ bool IsDecomposable(const duckdb::Expression& expression);
 /// Like IsDecomposable, for a division in which no value of a DISTINCT aggregate's argument occurs in two subsets.
 bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression);
 
+/// Returns the aggregate function that merges partial results of the aggregate `expression` into another partial result
+/// without any further column, or an empty string.
+std::string GetMergeFunctionName(const duckdb::Expression& expression);
+
 /// Accumulates the expressions of a partial and a merging aggregate operator. Equal aggregates are computed once.
 /// Results are bit-exact, except for the summation order of floating-point arguments. A partial row that a join repeats
 /// counts once per repetition, and an all-NULL partial row counts as an empty subset.

@@ -19,6 +19,8 @@ struct StagePlannerOptions {
     /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
     uint32_t worker_count = 1;
+    /// With more workers than this, the plan uses relays and merge stages.
+    uint32_t max_fan_out = 48;
     /// A join shuffles both sides if neither is estimated to fit in this size.
     uint64_t max_broadcast_bytes = 256 << 20;
     /// An operator that can be partitioned runs in one task if its input is estimated at no more rows than this.

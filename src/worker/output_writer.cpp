@@ -10,7 +10,8 @@ namespace {
 constexpr uint64_t kMaxPendingRowCount = 512 << 10;
 
 /// DuckDB's hash tables take their bucket, radix partition and salt from the bits of the same hash. Mixing it first
-/// keeps all those bits uniform within one partition.
+/// keeps all those bits uniform within one partition. Multiplying `partition_count` by k divides each partition into k
+/// consecutive ones, which a two-hop shuffle relies on.
 uint64_t GetPartitionIndex(duckdb::hash_t hash, uint64_t partition_count) {
     constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
     return (((hash * kGoldenRatio) >> 32) * partition_count) >> 32;
@@ -18,17 +19,19 @@ uint64_t GetPartitionIndex(duckdb::hash_t hash, uint64_t partition_count) {
 
 }  // namespace
 
-OutputWriter::OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& request, const proto::Task& task)
-    : request_(request),
+OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
+    : stage_(stage),
+      request_(stage.request),
       partition_count_(
-          request.stage().partition_column_indexes().empty() ? 1 : std::max(request.output_partition_count(), 1U)),
-      partition_column_indexes_(request.stage().partition_column_indexes().begin(),
-                                request.stage().partition_column_indexes().end()),
-      output_(std::make_shared<TaskOutput>(storage, partition_count_)),
+          request_.stage().partition_column_indexes().empty() ? 1 : std::max(request_.output_partition_count(), 1U)),
+      partition_column_indexes_(request_.stage().partition_column_indexes().begin(),
+                                request_.stage().partition_column_indexes().end()),
+      output_(std::make_shared<TaskOutput>(stage.worker.batch_storage, partition_count_)),
+      encoders_(partition_count_),
       row_indexes_(partition_count_) {
     for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
         proto::Unit& unit = *units_.Add();
-        unit.mutable_unit_id()->set_stage_id(request.stage().stage_id());
+        unit.mutable_unit_id()->set_stage_id(request_.stage().stage_id());
         unit.mutable_unit_id()->set_task_index(task.task_index());
         unit.mutable_unit_id()->set_partition_index(partition_index);
         unit.set_attempt_id(task.attempt_id());
@@ -36,10 +39,6 @@ OutputWriter::OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& 
 }
 
 void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
-    while (encoders_.size() < partition_count_) {
-        encoders_.emplace_back(chunk.GetTypes(),
-                               request_.is_client_output() ? BatchCompression::kCompact : BatchCompression::kFast);
-    }
     if (partition_count_ == 1) {
         AppendToPartition(0, chunk);
     } else {
@@ -52,6 +51,8 @@ google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryO
     for (uint32_t partition_index = 0; partition_index < encoders_.size(); ++partition_index) {
         FlushPartition(partition_index);
     }
+    google::protobuf::erase_if(
+        units_, [](const proto::Unit& unit) { return unit.row_count() == 0 && unit.unit_id().partition_index() > 0; });
     const uint64_t byte_count = output_->batches.GetByteCount();
     if (byte_count > kMaxInlineBytes || (request_.has_max_inline_bytes() && byte_count > request_.max_inline_bytes())) {
         for (proto::Unit& unit : units_) {
@@ -89,7 +90,11 @@ void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
 }
 
 void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk) {
-    BatchEncoder& encoder = encoders_[partition_index];
+    if (!encoders_[partition_index]) {
+        encoders_[partition_index] = std::make_unique<BatchEncoder>(
+            chunk.GetTypes(), request_.is_client_output() ? BatchCompression::kCompact : BatchCompression::kFast);
+    }
+    BatchEncoder& encoder = *encoders_[partition_index];
     encoder.AppendChunk(chunk);
     if (encoder.IsFull() || encoder.GetRowCount() >= kMaxPendingRowCount / partition_count_) {
         FlushPartition(partition_index);
@@ -97,10 +102,10 @@ void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk
 }
 
 void OutputWriter::FlushPartition(uint32_t partition_index) {
-    BatchEncoder& encoder = encoders_[partition_index];
-    if (encoder.GetRowCount() == 0) {
+    if (!encoders_[partition_index] || encoders_[partition_index]->GetRowCount() == 0) {
         return;
     }
+    BatchEncoder& encoder = *encoders_[partition_index];
     proto::Unit& unit = units_[static_cast<int>(partition_index)];
     unit.set_row_count(unit.row_count() + encoder.GetRowCount());
     std::string batch = encoder.FinishBatch();
@@ -112,6 +117,20 @@ void OutputWriter::FlushPartition(uint32_t partition_index) {
     }
     output_->batch_indexes[partition_index].push_back(output_->batches.GetBatchCount());
     output_->batches.AppendBatch(std::move(batch));
+    CheckDiskCapacity();
+}
+
+void OutputWriter::CheckDiskCapacity() const {
+    const uint64_t capacity_bytes = stage_.worker.config.worker().exchange_disk_bytes();
+    const uint64_t byte_count = output_->batches.GetByteCount();
+    if (byte_count <= kMaxInlineBytes || stage_.worker.batch_storage.GetSpilledBytes() <= capacity_bytes) {
+        return;
+    }
+    const uint64_t query_bytes = stage_.outputs->GetByteCount() + byte_count;
+    throw Error(query_bytes > capacity_bytes / 2 ? ErrorCode::kLimitExceeded : ErrorCode::kOverloaded,
+                "task outputs exceed a worker's exchange_disk_bytes={}, of which this query holds byte_count={}; "
+                "select fewer rows or columns, or raise that limit",
+                capacity_bytes, query_bytes);
 }
 
 }  // namespace splitplan

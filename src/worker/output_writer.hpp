@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bridge/batch_codec.hpp"
-#include "worker/unit_store.hpp"
+#include "worker/stage_context.hpp"
 
 namespace splitplan {
 
@@ -13,7 +13,7 @@ public:
     /// A task whose whole output is at most this size returns it inline.
     static constexpr uint64_t kMaxInlineBytes = 256 << 10;
 
-    OutputWriter(BatchStorage& storage, const proto::RunTasksRequest& request, const proto::Task& task);
+    OutputWriter(const StageContext& stage, const proto::Task& task);
 
     void AppendChunk(duckdb::DataChunk& chunk);
     /// Returns the units. Unless they are inline, they name `worker_address` and their content is added to `outputs`.
@@ -24,13 +24,15 @@ private:
     void ScatterChunk(duckdb::DataChunk& chunk);
     void AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk);
     void FlushPartition(uint32_t partition_index);
+    void CheckDiskCapacity() const;
 
+    const StageContext& stage_;
     const proto::RunTasksRequest& request_;
     uint32_t partition_count_;
     duckdb::vector<duckdb::idx_t> partition_column_indexes_;
     std::shared_ptr<TaskOutput> output_;
     google::protobuf::RepeatedPtrField<proto::Unit> units_;
-    std::vector<BatchEncoder> encoders_;                   ///< Created from the types of the first chunk.
+    std::vector<std::unique_ptr<BatchEncoder>> encoders_;  ///< Null for a partition without rows.
     std::vector<std::vector<duckdb::sel_t>> row_indexes_;  ///< For each partition, its rows in the current chunk.
 };
 

@@ -69,7 +69,7 @@ public:
 
 private:
     void ProduceUnits(SpillMode spill_mode) {
-        OutputWriter output(stage_.worker.batch_storage, stage_.request, task_);
+        OutputWriter output(stage_, task_);
         executor_->ExecutePlan(stage_.request.settings(),
                                {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
                                 .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &output),

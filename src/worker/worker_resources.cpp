@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint64_t kMinQueryMemoryBytes = 128 << 20;
 constexpr uint64_t kDefaultDiskCacheBytes = 64ULL << 30;
+constexpr uint64_t kDefaultExchangeDiskBytes = 32ULL << 30;
 
 // Shares of the memory that the column cache does not take. The remainder covers DuckDB instances, RPC buffers and
 // fragmentation.
@@ -27,6 +28,7 @@ proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
     worker.set_thread_count(CountAvailableCores(file_system));
     worker.set_memory_limit_bytes(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 4 * 3);
     worker.set_disk_cache_bytes(kDefaultDiskCacheBytes);
+    worker.set_exchange_disk_bytes(kDefaultExchangeDiskBytes);
     worker.set_upload_ttl_seconds(std::chrono::seconds(kDefaultUploadTtl).count());
     worker.set_large_query_delay_factor(SchedulerOptions().large_query_delay_factor);
     worker.MergeFrom(config.worker());

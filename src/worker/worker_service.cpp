@@ -1,17 +1,18 @@
 #include "worker/worker_service.hpp"
 
 #include "bridge/batch_stream.hpp"
+#include "dispatch/task_calls.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
+#include "worker/input_fetch.hpp"
 #include "worker/task_runner.hpp"
 
 namespace splitplan {
 namespace {
 
-/// gRPC's synchronous API does not notify a handler of cancellation.
-constexpr std::chrono::milliseconds kCancellationPollInterval{250};
 /// Results that finish within this time share one socket write. The last result of a call is never delayed.
 constexpr std::chrono::milliseconds kResultBatchingDelay{3};
+constexpr uint64_t kMaxForwardedInlineBytes = 16 << 10;
 
 /// One RunTasks call. Tasks refer to it, so RunTasks returns only after each has queued its result.
 class RunTasksCall {
@@ -22,7 +23,7 @@ public:
                  .stop_token = stop_source_.get_token(),
                  .outputs = worker.units.OpenQuery(request.query_id())} {}
 
-    void RunTasks(const grpc::ServerContext& context, grpc::ServerWriter<proto::TaskResult>& writer) {
+    void RunTasks(grpc::ServerWriter<proto::TaskResult>& writer) {
         if (const auto failure = LoadCompleteInputs(stage_)) {
             for (const proto::Task& task : stage_.request.tasks()) {
                 QueueResult(task, *failure);
@@ -32,19 +33,16 @@ public:
         }
         for (int unsent_count = stage_.request.tasks_size(); unsent_count > 0;) {
             const auto results = WaitForResults();
-            bool is_cancelled = results.empty() && context.IsCancelled();
-            for (const proto::TaskResult& result : results) {
-                if (--unsent_count == 0) {
-                    writer.WriteLast(result, {});
-                } else if (&result == &results.back()) {
-                    is_cancelled = !writer.Write(result);
-                } else {
-                    writer.Write(result, grpc::WriteOptions().set_buffer_hint());
-                }
+            unsent_count -= static_cast<int>(results.size());
+            if (!WriteTaskResults(results, unsent_count == 0, writer)) {
+                CancelTasks();
             }
-            if (is_cancelled && stop_source_.request_stop()) {
-                stage_.worker.scheduler.PromoteCancelledTasks();
-            }
+        }
+    }
+
+    void CancelTasks() {
+        if (stop_source_.request_stop()) {
+            stage_.worker.scheduler.PromoteCancelledTasks();
         }
     }
 
@@ -77,9 +75,8 @@ private:
 
     std::vector<proto::TaskResult> WaitForResults() {
         std::unique_lock lock(mutex_);
-        if (result_queued_.wait_for(lock, kCancellationPollInterval, [this] { return !results_.empty(); })) {
-            result_queued_.wait_for(lock, kResultBatchingDelay, [this] { return AreAllTasksFinished(); });
-        }
+        result_queued_.wait(lock, [this] { return !results_.empty(); });
+        result_queued_.wait_for(lock, kResultBatchingDelay, [this] { return AreAllTasksFinished(); });
         return std::exchange(results_, {});
     }
 
@@ -93,13 +90,87 @@ private:
     int finished_count_ = 0;
 };
 
+/// Makes the recipients of `input` fetch it from `relay_address`, which must hold it.
+void RedirectInput(const std::string& relay_address, proto::TaskInput& input) {
+    if (input.has_upload()) {
+        const std::string origin_address = *input.upload_addresses().rbegin();
+        input.clear_upload_addresses();
+        input.add_upload_addresses(relay_address);
+        input.add_upload_addresses(origin_address);
+    }
+    for (proto::Unit& unit : *input.mutable_units()) {
+        unit.clear_inline_batches();
+        unit.set_worker_address(relay_address);
+        unit.set_is_relayed(true);
+    }
+}
+
+bool IsSmallAndInline(const proto::TaskInput& input) {
+    return !input.has_upload() && input.ByteSizeLong() <= kMaxForwardedInlineBytes &&
+           std::ranges::all_of(input.units(), [](const proto::Unit& unit) { return unit.worker_address().empty(); });
+}
+
+/// Caches the complete inputs of `request` on this worker, for as long as the result is held, and redirects them to it.
+std::vector<std::shared_ptr<const BatchBuffer>> CacheRelayedInputs(WorkerResources& worker,
+                                                                   const std::stop_token& stop_token,
+                                                                   proto::RunTasksRequest& request) {
+    const StageContext stage{.worker = worker, .request = request, .stop_token = stop_token};
+    std::vector<std::shared_ptr<const BatchBuffer>> inputs;
+    for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
+        if (IsSmallAndInline(input)) {
+            continue;
+        }
+        try {
+            proto::TaskResult failure;
+            inputs.push_back(worker.inputs.LoadBatches(request.user(), input,
+                                                       [&] { return FetchCompleteInput(stage, input, failure); }));
+        } catch (const Error&) {
+            break;  // The tasks fetch the input from its origin, and report which units are lost.
+        }
+        RedirectInput(worker.config.internal_address(), input);
+    }
+    return inputs;
+}
+
+void WriteCompleteInput(InputCache& inputs, const proto::FetchBatchesRequest& request, BatchStreamWriter& stream) {
+    const auto batches = inputs.GetBatches(request);
+    for (uint64_t batch_index = 0; batch_index < batches->GetBatchCount(); ++batch_index) {
+        stream.WriteBatch(batches->ReadBatch(batch_index));
+    }
+}
+
+void WriteUnits(UnitStore& units, const proto::FetchBatchesRequest& request, BatchStreamWriter& stream) {
+    for (const proto::Unit& unit : request.units()) {
+        const auto output = units.GetOutput(request.query_id(), request.user(), unit);
+        for (const uint64_t batch_index : output->batch_indexes[unit.unit_id().partition_index()]) {
+            stream.WriteBatch(output->batches.ReadBatch(batch_index));
+        }
+    }
+}
+
 }  // namespace
 
 grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
                                      grpc::ServerWriter<proto::TaskResult>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
-        RunTasksCall(worker_, *request).RunTasks(*context, *writer);
+        RunTasksCall call(worker_, *request);
+        const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
+                                                             [&] { call.CancelTasks(); });
+        call.RunTasks(*writer);
+    });
+}
+
+grpc::Status WorkerService::RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                                       grpc::ServerWriter<proto::TaskResult>* writer) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, worker_.config.security());
+        std::stop_source stop_source;
+        const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
+                                                             [&] { stop_source.request_stop(); });
+        proto::RunTasksRequest forwarded_request = *request;
+        const auto inputs = CacheRelayedInputs(worker_, stop_source.get_token(), forwarded_request);
+        relay_.RelayTasks(std::move(forwarded_request), *context, *writer);
     });
 }
 
@@ -110,6 +181,7 @@ grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const p
         for (const std::string& query_id : request->query_ids()) {
             worker_.units.ReleaseQuery(query_id);
         }
+        relay_.ForwardRelease(*request);
     });
 }
 
@@ -117,6 +189,10 @@ grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto:
                                       proto::WarmCacheResponse* response) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
+        if (!request->forward_address().empty()) {
+            relay_.ForwardWarmCache(*request);
+            return;
+        }
         const std::scoped_lock lock(warming_mutex_);
         for (const proto::Split& split : request->splits()) {
             for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
@@ -137,17 +213,10 @@ grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
         BatchStreamWriter stream(*writer);
-        if (request->has_upload()) {
-            const auto batches = worker_.inputs.GetBatches(*request);
-            for (uint64_t batch_index = 0; batch_index < batches->GetBatchCount(); ++batch_index) {
-                stream.WriteBatch(batches->ReadBatch(batch_index));
-            }
-        }
-        for (const proto::Unit& unit : request->units()) {
-            const auto output = worker_.units.GetOutput(request->query_id(), request->user(), unit);
-            for (const uint64_t batch_index : output->batch_indexes[unit.unit_id().partition_index()]) {
-                stream.WriteBatch(output->batches.ReadBatch(batch_index));
-            }
+        if (request->has_upload() || (!request->units().empty() && request->units(0).is_relayed())) {
+            WriteCompleteInput(worker_.inputs, *request, stream);
+        } else {
+            WriteUnits(worker_.units, *request, stream);
         }
         stream.FinishStream();
     });

@@ -1,7 +1,9 @@
 // The gRPC services that a worker offers to other cluster nodes.
 #pragma once
 
+#include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
+#include "worker/cancellation_monitor.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {
@@ -9,10 +11,13 @@ namespace splitplan {
 /// Runs tasks for coordinators. Cancelling a RunTasks call cancels its tasks. Thread-safe.
 class WorkerService final : public proto::WorkerService::Service {
 public:
-    explicit WorkerService(WorkerResources& worker) : worker_(worker) {}
+    explicit WorkerService(WorkerResources& worker)
+        : worker_(worker), relay_(worker.channels, worker.config.internal_address()) {}
 
     grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
+    grpc::Status RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                            grpc::ServerWriter<proto::TaskResult>* writer) override;
     grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                 proto::ReleaseQueriesResponse* response) override;
     grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
@@ -20,6 +25,8 @@ public:
 
 private:
     WorkerResources& worker_;
+    TaskRelay relay_;
+    CancellationMonitor cancellation_monitor_;
     std::mutex warming_mutex_;  ///< Limits cache warming to one core.
 };
 

@@ -132,9 +132,10 @@ def generate_cluster_arguments(generator, directory):
     names = ("max_broadcast_bytes", "max_gather_rows", "max_in_memory_median_rows")
     settings = {name: generator.choice([0, 1, 2000]) for name in names}
     settings["row_cost_factor"] = generator.choice([0, 1000, 100_000])
+    settings["max_fan_out"] = generator.choice([0, 1])
     settings_path = directory / "settings.json"
     settings_path.write_text(json.dumps({"coordinator": settings}))
-    return "--workers", generator.randint(1, 5), "--worker-threads", 2, "--settings", settings_path
+    return "--workers", generator.randint(1, 6), "--worker-threads", 2, "--settings", settings_path
 
 
 @contextmanager

@@ -22,6 +22,7 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.planner_options.max_broadcast_bytes, config.max_broadcast_bytes());
     override_limit(limits.planner_options.max_gather_rows, config.max_gather_rows());
     override_limit(limits.planner_options.max_in_memory_median_rows, config.max_in_memory_median_rows());
+    override_limit(limits.planner_options.max_fan_out, config.max_fan_out());
     return limits;
 }
 

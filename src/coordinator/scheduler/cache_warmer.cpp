@@ -33,20 +33,25 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
     next_sample_time_ = now + kSampleInterval;
     // A lost worker is unresponsive for seconds before it leaves the membership, which is time to warm the next
     // choices.
-    const WorkerList workers = SelectUsableWorkers(*worker_pool_.ListRegisteredWorkers());
+    const auto registered_workers = worker_pool_.ListRegisteredWorkers();
+    const WorkerList workers = SelectUsableWorkers(*registered_workers);
+    if (workers.size() < 2) {
+        return;
+    }
+    const QueryRoutes routes(query, worker_pool_.GetGrid(registered_workers));
     const std::vector<uint64_t> previous_hashes = std::exchange(worker_hashes_, ListNameHashes(workers));
     if (now >= next_reset_time_ || worker_hashes_ != previous_hashes) {
         next_reset_time_ = now + kResetInterval;
         sample_counts_.clear();
     }
     for (const proto::Stage& stage : query.plan.stages()) {
-        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers);
+        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers, routes);
     }
 }
 
 void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
-                              const WorkerList& workers) {
-    if (workers.size() < 2 || segments.size() > kMaxSampledSegmentCount) {
+                              const WorkerList& workers, const QueryRoutes& routes) {
+    if (segments.size() > kMaxSampledSegmentCount) {
         return;
     }
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
@@ -62,7 +67,12 @@ void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<pr
         }
     }
     for (const auto& [worker_index, row_groups] : row_groups_by_worker) {
-        workers[worker_index]->WarmCache(BuildWarmRequest(scan, row_groups));
+        proto::WarmCacheRequest request = BuildWarmRequest(scan, row_groups);
+        const auto relay = routes.SelectRelay(workers[worker_index]);
+        if (relay != workers[worker_index]) {
+            request.set_forward_address(workers[worker_index]->GetDescription().address);
+        }
+        relay->WarmCache(std::move(request));
     }
 }
 

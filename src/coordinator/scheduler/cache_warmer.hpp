@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "coordinator/scheduler/executable_query.hpp"
-#include "coordinator/scheduler/worker_client.hpp"
+#include "coordinator/scheduler/worker_pool.hpp"
 
 namespace splitplan {
 
@@ -22,7 +22,7 @@ public:
 
 private:
     void CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
-                     const WorkerList& workers);
+                     const WorkerList& workers, const QueryRoutes& routes);
 
     WorkerPool& worker_pool_;
     std::mutex mutex_;

@@ -40,6 +40,16 @@ TaskState RestoreTask(const CachedTask& cached_task, std::map<RowGroupId, RowGro
     return task;
 }
 
+/// Moves the row groups of each merged task to the task that holds its output.
+void CombineMergedTasks(std::vector<TaskState>& tasks) {
+    for (TaskState& task : tasks) {
+        if (const uint32_t index = task.merged_task_index.value_or(task.task_index); index != task.task_index) {
+            std::ranges::copy(task.row_groups, std::back_inserter(tasks[index].row_groups));
+            task.output.clear();
+        }
+    }
+}
+
 CachedTask ExtractTask(TaskState& task) {
     CachedTask cached_task{.row_group_ids = std::vector<RowGroupId>(task.row_groups.size())};
     std::ranges::transform(task.row_groups, cached_task.row_group_ids.begin(), GetRowGroupId);
@@ -91,6 +101,7 @@ std::vector<TaskState> CachedStages::TakeCachedTasks(const StageState& stage,
 void CachedStages::StoreOutputs(TaskGraph& graph) const {
     for (const auto& [stage_id, key] : missed_keys_) {
         std::vector<CachedTask> cached_tasks;
+        CombineMergedTasks(graph.GetStages()[stage_id].tasks);
         for (TaskState& task : graph.GetStages()[stage_id].tasks) {
             if (!task.output.empty() && std::ranges::none_of(task.output, &AttemptPart::has_retained_units)) {
                 cached_tasks.push_back(ExtractTask(task));

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kMaxFailureCount = 9;
 constexpr std::chrono::milliseconds kBackoffUnit{50};
 constexpr uint32_t kMaxCrashCount = 2;
+/// When many workers of a large cluster fail together, some tasks meet several of them by chance.
+constexpr size_t kWorkersPerFurtherCrash = 64;
 constexpr std::chrono::seconds kUnrelatedCrashInterval{10};
 
 constexpr size_t kMaxConcurrentAttempts = 3;
@@ -25,11 +27,9 @@ bool IsStraggler(const StageState& stage, const TaskState& task, SchedulerClock:
 
 bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time_point now) {
     return std::ranges::any_of(attempt.parts, [&](const AttemptPart& part) {
-        if (part.is_finished) {
-            return false;
-        }
-        part.worker->StartProbe(now);
-        return !part.worker->IsResponsive(now);
+        // A relay probes the workers that it calls, and reports those that stall.
+        return !part.is_finished &&
+               (part.relay->IsCallStalled(attempt.start_time, now) || !part.worker->IsResponsive(now));
     });
 }
 
@@ -42,20 +42,23 @@ bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task) {
 
 }  // namespace
 
-void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost) {
+void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost,
+                       size_t worker_count) {
     // An internal error invalidates the worker's DuckDB instance, so it counts as a crash.
     const bool is_internal = error.GetCode() == ErrorCode::kInternal;
     if (is_connection_lost && IsPreviousCrashUnrelated(stage, task)) {
         task.crash_count = 0;
     }
-    if ((is_internal || is_connection_lost) && ++task.crash_count >= kMaxCrashCount) {
+    const size_t max_crash_count = kMaxCrashCount + (is_internal ? 0 : worker_count / kWorkersPerFurtherCrash);
+    if ((is_internal || is_connection_lost) &&
+        ++task.crash_count >= std::min<size_t>(max_crash_count, kMaxFailureCount)) {
         if (is_internal) {
             throw Error(error);
         }
         throw Error(ErrorCode::kWorkersCrashed,
                     "{} workers failed in turn while running task_index={}, so the query may be the cause; check the "
                     "worker logs before running it again. The last failure: {}",
-                    kMaxCrashCount, task.task_index, error.GetMessage());
+                    task.crash_count, task.task_index, error.GetMessage());
     }
     // A worker reports CANCELLED for the tasks that it ends when it shuts down.
     const bool can_retry = is_internal || error.IsRetryable() || error.GetCode() == ErrorCode::kCancelled;
@@ -68,8 +71,10 @@ void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& er
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers) {
     for (const Attempt& attempt : task.running_attempts) {
         // A divided attempt can occupy every worker. Its stalled parts are on unresponsive ones, which `workers` omits.
-        if (attempt.parts.size() == 1) {
-            std::erase(workers, attempt.parts.front().worker);
+        const AttemptPart& part = attempt.parts.front();
+        const bool has_stalled_relay = part.relay != part.worker && !part.relay->IsResponsive(SchedulerClock::now());
+        if (attempt.parts.size() == 1 && !has_stalled_relay) {
+            std::erase(workers, part.worker);
         }
     }
     const auto has_failed = [&](const auto& worker) { return std::ranges::count(task.failed_workers, worker) > 0; };
@@ -86,7 +91,10 @@ bool ShouldHedgeTask(const StageState& stage, const TaskState& task, SchedulerCl
 }
 
 bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now) {
-    part.worker->StartProbe(now);
+    // The loss of any other worker is reported by the tasks that read its output.
+    if (part.worker == part.relay || !part.worker->IsResponsive(now)) {
+        part.worker->StartProbe(now);
+    }
     return part.worker->GetUnresponsiveDuration(now) > stage.max_task_duration;
 }
 

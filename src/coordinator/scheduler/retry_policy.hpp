@@ -7,7 +7,8 @@
 namespace splitplan {
 
 /// Counts a failure of `task` and sets its backoff. Throws if the query must fail instead of retrying.
-void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost);
+void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost,
+                       size_t worker_count);
 
 /// Returns the members of `workers` on which a new attempt of `task` can run. It is empty only for a running task.
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers);

@@ -14,22 +14,33 @@ constexpr uint64_t kRowGroupOpenWeight = 20'000;
 constexpr uint64_t kRelativeMarginDivisor = 16;
 constexpr uint64_t kAbsoluteMargin = 1'000'000;
 
+/// Omits the column ranges, which are most of the cost of copying and parsing a segment.
+void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
+    destination.set_object_key(source.object_key());
+    destination.set_row_count(source.row_count());
+    destination.set_byte_count(source.byte_count());
+    *destination.mutable_block_checksums() = source.block_checksums();
+    *destination.mutable_row_group_row_counts() = source.row_group_row_counts();
+    *destination.mutable_column_ids() = source.column_ids();
+    destination.set_segment_id(source.segment_id());
+}
+
+}  // namespace
+
 // The SplitMix64 finalizer. Every coordinator must compute the same score, which rules out a per-process seed.
-uint64_t ComputeScore(uint64_t placement_hash, uint64_t worker_hash) {
+uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash) {
     uint64_t score = placement_hash ^ worker_hash;
     score = (score ^ (score >> 30U)) * 0xbf58476d1ce4e5b9ULL;
     score = (score ^ (score >> 27U)) * 0x94d049bb133111ebULL;
     return score ^ (score >> 31U);
 }
 
-}  // namespace
-
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes) {
     WorkerChoices choices;
     uint64_t first_score = 0;
     uint64_t second_score = 0;
     for (size_t index = 0; index < worker_hashes.size(); ++index) {
-        const uint64_t score = ComputeScore(row_group.placement_hash, worker_hashes[index]);
+        const uint64_t score = ComputeRendezvousScore(row_group.placement_hash, worker_hashes[index]);
         if (score > first_score) {
             second_score = std::exchange(first_score, score);
             choices.second = std::exchange(choices.first, index);
@@ -71,7 +82,7 @@ void AddSplits(std::span<const RowGroupReference> row_groups,
             row_group.row_group_index != split->first_row_group() + split->row_group_count()) {
             segment = row_group.segment;
             split = splits.Add();
-            *split->mutable_segment() = *segment;
+            CopyScannedFields(*segment, *split->mutable_segment());
             split->set_first_row_group(row_group.row_group_index);
         }
         split->set_row_group_count(split->row_group_count() + 1);

@@ -26,6 +26,8 @@ uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups);
 /// Appends `row_groups` to `splits`, merging adjacent ones.
 void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits);
 
+uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash);
+
 struct WorkerChoices {
     size_t first = 0;
     size_t second = 0;

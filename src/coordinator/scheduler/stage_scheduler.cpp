@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "bridge/unit_reader.hpp"
+#include "coordinator/scheduler/merge_stages.hpp"
 #include "coordinator/scheduler/retry_policy.hpp"
 #include "coordinator/scheduler/task_creation.hpp"
 #include "coordinator/scheduler/task_requests.hpp"
@@ -15,24 +16,12 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval{25};
-/// The interval grows with a query's age: on a saturated cluster, waking queued queries otherwise takes much of the
-/// CPU.
-constexpr std::chrono::milliseconds kMaxCheckInterval{250};
-constexpr int kAgePerCheckInterval = 4;
 constexpr std::chrono::seconds kWorkerRegistrationTimeout{10};
 constexpr size_t kRunningTasksPerThread = 4;
 /// Each running stage occupies a gRPC thread on its workers, and a UNION ALL can have over 1,000 independent stages.
 constexpr size_t kMaxRunningStageCount = 32;
+constexpr uint32_t kMaxRelayedFailureCount = 2;
 constexpr size_t kRowLimitGrowthFactor = 3;
-
-void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum) {
-    const auto* descriptor = proto::ExecutionStatistics::GetDescriptor();
-    const auto* reflection = proto::ExecutionStatistics::GetReflection();
-    for (int index = 0; index < descriptor->field_count(); ++index) {
-        const auto* field = descriptor->field(index);
-        reflection->SetUInt64(&sum, field, reflection->GetUInt64(sum, field) + reflection->GetUInt64(addend, field));
-    }
-}
 
 }  // namespace
 
@@ -42,9 +31,11 @@ StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_
       worker_pool_(worker_pool),
       result_storage_(result_storage),
       listener_(listener),
-      calls_(query.request_prototype.query_id()),
-      graph_(query.plan, ChoosePartitionCounts(query, CountThreads(*WaitForWorkers())),
-             {.abandon_attempt = [this](uint32_t attempt_id) { calls_.AbandonAttempt(attempt_id); },
+      routes_(query, worker_pool.GetGrid(WaitForWorkers())),
+      graph_(query.plan,
+             DividePartitionCounts(query.plan, routes_.GetGrid(),
+                                   ChoosePartitionCounts(query, CountThreads(*WaitForWorkers()))),
+             {.abandon_attempt = [this](uint32_t attempt_id) { dispatcher_.AbandonAttempt(attempt_id); },
               .restart_result =
                   [this] {
                       delivered_task_count_ = 0;
@@ -58,8 +49,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
         const auto now = SchedulerClock::now();
         const bool is_check_due = now >= next_check_time;
         if (is_check_due) {
-            next_check_time = now + std::clamp<SchedulerClock::duration>((now - start_time_) / kAgePerCheckInterval,
-                                                                         kCheckInterval, kMaxCheckInterval);
+            next_check_time = now + GetCheckInterval(now - start_time_);
             progress_ = GetProgress();
             listener_.ReportProgress(progress_);
             graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
@@ -67,8 +57,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
             });
         }
         StartRunnableTasks(is_check_due);
-        for (TaskOutcome& outcome :
-             calls_.WaitForOutcomes(std::chrono::ceil<std::chrono::milliseconds>(next_check_time - now))) {
+        for (TaskOutcome& outcome : dispatcher_.WaitForOutcomes(next_check_time - SchedulerClock::now())) {
             HandleOutcome(outcome);
         }
         DeliverResults();
@@ -113,28 +102,33 @@ void StageScheduler::StartRunnableTasks(bool should_hedge) {
         if (!is_running(*stage) && ++running_stage_count > kMaxRunningStageCount) {
             continue;
         }
-        const auto now = SchedulerClock::now();
-        const auto registered_workers = WaitForWorkers();
-        const WorkerList workers = SelectUsableWorkers(*registered_workers);
-        if (stage->tasks.empty()) {
-            // Task boundaries depend only on the membership, so that another coordinator can reproduce them.
-            TaskGraph::SetTasks(*stage,
-                                CreateTasks(query_, graph_, *stage->stage, *registered_workers, cached_stages_));
-            if (stage->IsComplete()) {
-                StartRunnableTasks(should_hedge);  // All its tasks are cached, so its consumers can be runnable.
-                return;
-            }
+        if (stage->tasks.empty() && !PrepareStage(*stage)) {
+            StartRunnableTasks(should_hedge);  // The stage's consumers can be runnable now.
+            return;
         }
-        std::vector<TaskState*> tasks = SelectPendingTasks(*stage, workers);
+        const auto now = SchedulerClock::now();
+        std::vector<TaskState*> tasks;
         for (const uint32_t task_index : stage->running_task_indexes) {
             if (should_hedge && ShouldHedgeTask(*stage, stage->tasks[task_index], now)) {
                 tasks.push_back(&stage->tasks[task_index]);
             }
         }
-        if (!tasks.empty()) {
+        if (!tasks.empty() || !stage->pending_task_indexes.empty()) {
+            const WorkerList workers = SelectUsableWorkers(*WaitForWorkers());
+            std::ranges::copy(SelectPendingTasks(*stage, workers), std::back_inserter(tasks));
             StartAttempts(*stage, tasks, workers);
         }
     }
+}
+
+bool StageScheduler::PrepareStage(StageState& stage) {
+    stage.is_skipped = CanSkipStage(query_, graph_, routes_, *stage.stage);
+    if (stage.is_skipped) {
+        return false;
+    }
+    // Task boundaries depend only on the membership, so that another coordinator can reproduce them.
+    TaskGraph::SetTasks(stage, CreateTasks(query_, graph_, *stage.stage, *WaitForWorkers(), routes_, cached_stages_));
+    return !stage.IsComplete();
 }
 
 std::vector<TaskState*> StageScheduler::SelectPendingTasks(StageState& stage, const WorkerList& workers) {
@@ -163,7 +157,7 @@ std::vector<TaskState*> StageScheduler::SelectPendingTasks(StageState& stage, co
 }
 
 void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskState*>& tasks, const WorkerList& workers) {
-    std::map<std::shared_ptr<WorkerClient>, google::protobuf::RepeatedPtrField<proto::Task>> messages_by_worker;
+    std::vector<TaskDispatch> dispatches;
     proto::ExecutionStatistics& statistics = *summary_.mutable_statistics();
     for (TaskState* task : tasks) {
         const WorkerList candidates = task->has_started ? ListCandidateWorkers(*task, workers) : WorkerList();
@@ -173,44 +167,58 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         Attempt attempt{.start_time = SchedulerClock::now()};
         for (const auto& [worker, row_groups] : AssignAttempt(*task, task->has_started ? candidates : workers)) {
             const uint32_t attempt_id = next_attempt_id_++;
-            attempt.parts.push_back({.attempt_id = attempt_id, .worker = worker});
-            messages_by_worker[worker].Add(BuildTask(graph_, *stage.stage, *task, attempt_id, row_groups));
+            // Repeated failures can be caused by the relay.
+            const auto relay = task->failure_count < kMaxRelayedFailureCount ? routes_.SelectRelay(worker) : worker;
+            attempt.parts.push_back({.attempt_id = attempt_id, .worker = worker, .relay = relay});
+            dispatches.push_back({.task = BuildTask(graph_, *stage.stage, *task, attempt_id, row_groups),
+                                  .worker = worker,
+                                  .relay = relay,
+                                  .is_mergeable = !task->has_started && worker == task->preferred_worker});
         }
         statistics.set_retry_count(statistics.retry_count() + (task->has_started ? 1 : 0));
         TaskGraph::AddAttempt(stage, *task, std::move(attempt));
     }
-    if (messages_by_worker.empty()) {
+    if (dispatches.empty()) {
         return;
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
     request.set_query_age_milliseconds((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1));
     request.set_query_service_microseconds(statistics.cpu_microseconds() / CountThreads(workers));
-    WorkerList called_workers;
-    for (auto& [worker, messages] : messages_by_worker) {
-        *request.mutable_tasks() = std::move(messages);
-        SetUploadAddresses(query_, called_workers, request);
-        calls_.StartCall(worker, request);
-        called_workers.push_back(worker);
-    }
+    dispatcher_.StartTasks(std::move(request), std::move(dispatches));
 }
 
 void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
-    AddStatistics(outcome.result.statistics(), *summary_.mutable_statistics());
+    proto::TaskResult& result = outcome.result;
+    AddStatistics(result.statistics(), *summary_.mutable_statistics());
     StageState& stage = graph_.GetStages()[outcome.stage_id];
-    TaskState& task = stage.tasks.at(outcome.result.task_index());
-    if (!TaskGraph::IsAttemptRunning(task, outcome.result.attempt_id())) {
+    if (!result.merged_attempts().empty()) {
+        graph_.FinishMergedAttempts(stage, std::move(result));
+        return;
+    }
+    TaskState& task = stage.tasks.at(result.task_index());
+    const AttemptPart* part = TaskGraph::FindRunningPart(task, result.attempt_id());
+    if (part == nullptr) {
         return;  // An earlier outcome of the same batch abandoned the attempt.
     }
-    if (outcome.error) {
-        HandleFailure(stage, task, outcome, *outcome.error);
-    } else {
-        graph_.FinishPart(stage, task, std::move(outcome.result));
+    if (result.worker_state() != proto::TaskResult::RESPONSIVE && !outcome.is_call_failure) {
+        part->worker->MarkUnresponsive();
+    }
+    if (!result.error().empty()) {
+        HandleFailure(stage, task, *part, outcome);
+    } else if (result.worker_state() != proto::TaskResult::STALLED) {
+        graph_.FinishPart(stage, task, std::move(result));
     }
 }
 
-void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const TaskOutcome& outcome, const Error& error) {
-    const NodeDescription& worker = outcome.worker->GetDescription();
-    RecordTaskFailure(stage, task, error, outcome.is_connection_lost);
+void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const AttemptPart& part,
+                                   const TaskOutcome& outcome) {
+    const auto failed_worker = outcome.is_call_failure ? part.relay : part.worker;
+    const NodeDescription& worker = failed_worker->GetDescription();
+    const std::string& text = outcome.result.error();
+    const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));
+    const bool is_connection_lost = outcome.result.worker_state() == proto::TaskResult::DISCONNECTED;
+    RecordTaskFailure(stage, task, error, is_connection_lost && failed_worker == part.worker,
+                      worker_pool_.ListRegisteredWorkers()->size());
     spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
                  query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,
                  error.GetCodeName());
@@ -222,9 +230,9 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Tas
         lost_addresses.insert(unit.worker_address());
     }
     if (lost_addresses.empty()) {
-        task.failed_workers.push_back(outcome.worker);
+        task.failed_workers.push_back(failed_worker);
     }
-    if (outcome.is_connection_lost) {
+    if (is_connection_lost) {
         lost_addresses.insert(worker.address);
     }
     DiscardOutputOfWorkers(lost_addresses);
@@ -295,7 +303,7 @@ bool StageScheduler::TryFetchOutput(const StageState& stage, TaskState& task, Ba
         if (error.GetCode() != ErrorCode::kUnitLost) {
             throw;
         }
-        RecordTaskFailure(stage, task, error, /*is_connection_lost=*/false);
+        RecordTaskFailure(stage, task, error, /*is_connection_lost=*/false, /*worker_count=*/0);
     }
     DiscardOutputOfWorkers(addresses);
     return false;

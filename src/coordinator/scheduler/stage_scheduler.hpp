@@ -1,9 +1,10 @@
 // Runs the stages of one query on the workers and recovers from their failures.
 #pragma once
 
+#include "base/error.hpp"
 #include "bridge/batch_buffer.hpp"
 #include "coordinator/scheduler/cached_stages.hpp"
-#include "coordinator/scheduler/task_calls.hpp"
+#include "coordinator/scheduler/task_dispatcher.hpp"
 #include "coordinator/scheduler/task_graph.hpp"
 
 namespace splitplan {
@@ -44,11 +45,13 @@ private:
     [[nodiscard]] QueryProgress GetProgress() const;
 
     void StartRunnableTasks(bool should_hedge);
+    /// Creates the tasks of `stage`. Returns false if it has none to run, because it is skipped or cached.
+    bool PrepareStage(StageState& stage);
     std::vector<TaskState*> SelectPendingTasks(StageState& stage, const WorkerList& workers);
     void StartAttempts(StageState& stage, const std::vector<TaskState*>& tasks, const WorkerList& workers);
 
     void HandleOutcome(TaskOutcome& outcome);
-    void HandleFailure(StageState& stage, TaskState& task, const TaskOutcome& outcome, const Error& error);
+    void HandleFailure(StageState& stage, TaskState& task, const AttemptPart& part, const TaskOutcome& outcome);
     void DiscardOutputOfWorkers(const std::set<std::string>& addresses);
 
     void DeliverResults();
@@ -65,7 +68,8 @@ private:
     /// Result tasks are delivered in index order, so that a repeated query can reproduce an interrupted result.
     size_t delivered_task_count_ = 0;
     CachedStages cached_stages_{query_, *summary_.mutable_statistics()};
-    TaskCalls calls_;
+    QueryRoutes routes_;
+    TaskDispatcher dispatcher_{query_, routes_};
     TaskGraph graph_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/digest.hpp"
+#include "coordinator/scheduler/merge_stages.hpp"
 
 namespace splitplan {
 namespace {
@@ -70,23 +71,89 @@ std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const Tas
     return row_counts;
 }
 
+/// Creates tasks for each group that produced input. Those for one partition range are in one column.
+std::vector<TaskState> CreateMergeTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
+                                        const QueryRoutes& routes) {
+    std::set<uint32_t> group_indexes;
+    for (const TaskState& task : graph.GetProducer(stage.inputs(0)).tasks) {
+        group_indexes.insert(task.group_index);
+    }
+    // The inputs of a join keep one task per partition, so that equal partitions are in the same column.
+    const bool is_copartitioned = IsCopartitioned(query.plan, stage);
+    std::vector<uint64_t> row_counts = CountPartitionRows(query, graph, stage);
+    for (uint64_t& row_count : row_counts) {
+        row_count = is_copartitioned ? UINT32_MAX : row_count / group_indexes.size();
+    }
+    std::vector<TaskState> tasks;
+    for (const PartitionRange& range : CoalescePartitions(row_counts, 0, query.row_cost_factor)) {
+        for (const uint32_t group_index : group_indexes) {
+            tasks.push_back({.partitions = range,
+                             .preferred_worker = routes.SelectWorker(group_index, range.begin),
+                             .group_index = group_index});
+        }
+    }
+    return tasks;
+}
+
+/// Maps the first input partition of each column that holds any to the column's offset from the relays.
+std::map<uint32_t, uint32_t> LocateInputPartitions(const TaskGraph& graph, const proto::Stage& stage) {
+    std::map<uint32_t, uint32_t> column_offsets{{0, 0}};
+    const auto input = std::ranges::find_if(stage.inputs(), &proto::StageInput::is_partitioned);
+    if (input == stage.inputs().end() || !graph.GetProducer(*input).stage->is_merge()) {
+        return column_offsets;
+    }
+    const StageState& merge = graph.GetProducer(*input);
+    const uint32_t division_count =
+        merge.output_partition_count / graph.GetProducer(merge.stage->inputs(0)).output_partition_count;
+    for (const TaskState& task : merge.tasks) {
+        column_offsets[task.partitions.begin * division_count] = task.partitions.begin;
+    }
+    return column_offsets;
+}
+
+/// A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
+std::vector<TaskState> CreatePartitionTasks(const ExecutableQuery& query, const TaskGraph& graph,
+                                            const proto::Stage& stage, const WorkerList& workers,
+                                            const QueryRoutes& routes) {
+    const std::vector<uint64_t> row_counts = CountPartitionRows(query, graph, stage);
+    const auto column_offsets = LocateInputPartitions(graph, stage);
+    uint64_t worker_index = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
+    std::vector<TaskState> tasks;
+    for (auto column = column_offsets.begin(); column != column_offsets.end();) {
+        const auto [begin, column_offset] = *column++;
+        const size_t end = column == column_offsets.end() ? row_counts.size() : column->first;
+        for (const PartitionRange& range :
+             CoalescePartitions(std::span(row_counts).subspan(begin, end - begin),
+                                CountBroadcastRows(query, graph, stage), query.row_cost_factor)) {
+            tasks.push_back({.partitions = {.begin = begin + range.begin, .end = begin + range.end},
+                             .preferred_worker = routes.GetGrid() != nullptr
+                                                     ? routes.SelectWorker(worker_index, column_offset)
+                                                     : workers[worker_index % workers.size()]});
+            ++worker_index;
+        }
+    }
+    return tasks;
+}
+
 }  // namespace
 
 std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
-                                   const WorkerList& workers, CachedStages& cached_stages) {
+                                   const WorkerList& workers, const QueryRoutes& routes, CachedStages& cached_stages) {
+    if (stage.is_merge()) {
+        return CreateMergeTasks(query, graph, stage, routes);
+    }
     const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
     std::ranges::move(CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers),
                       std::back_inserter(tasks));
-    if (!tasks.empty()) {
-        return tasks;
+    if (tasks.empty()) {
+        tasks = CreatePartitionTasks(query, graph, stage, workers, routes);
     }
-    // A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
-    uint64_t worker_index = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
-    for (const PartitionRange& range :
-         CoalescePartitions(CountPartitionRows(query, graph, stage), broadcast_row_count, query.row_cost_factor)) {
-        tasks.push_back({.partitions = range, .preferred_worker = workers[worker_index++ % workers.size()]});
+    if (const WorkerGrid* grid = routes.GetGrid()) {
+        for (TaskState& task : tasks) {
+            task.group_index = task.preferred_worker ? grid->GetGroupIndex(*task.preferred_worker) : 0;
+        }
     }
     return tasks;
 }

@@ -7,7 +7,7 @@ namespace splitplan {
 
 /// Returns at least one task. The inputs of `stage` must be complete and `workers` must not be empty.
 std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
-                                   const WorkerList& workers, CachedStages& cached_stages);
+                                   const WorkerList& workers, const QueryRoutes& routes, CachedStages& cached_stages);
 
 struct PartAssignment {
     std::shared_ptr<WorkerClient> worker;

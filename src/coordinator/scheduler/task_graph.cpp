@@ -8,11 +8,6 @@
 namespace splitplan {
 namespace {
 
-auto ListProducerIds(const proto::Stage& stage) {
-    return stage.inputs() | std::views::filter(&proto::StageInput::has_producer_stage_id) |
-           std::views::transform(&proto::StageInput::producer_stage_id);
-}
-
 uint64_t CountRows(const std::vector<AttemptPart>& parts) {
     uint64_t row_count = 0;
     for (const AttemptPart& part : parts) {
@@ -48,7 +43,8 @@ TaskGraph::TaskGraph(const proto::StagePlan& plan, const std::vector<uint32_t>& 
 }
 
 const StageState& TaskGraph::GetProducer(const proto::StageInput& input) const {
-    return stages_[input.producer_stage_id()];
+    const uint32_t stage_id = input.producer_stage_id();
+    return stages_[stages_[stage_id].is_skipped ? stage_id - 1 : stage_id];
 }
 
 std::vector<StageState*> TaskGraph::FindRunnableStages() {
@@ -90,18 +86,49 @@ void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) 
     stage.running_task_indexes.insert(task.task_index);
 }
 
-bool TaskGraph::IsAttemptRunning(TaskState& task, uint32_t attempt_id) {
-    return FindAttempt(task, attempt_id) != task.running_attempts.end();
+AttemptPart* TaskGraph::FindRunningPart(TaskState& task, uint32_t attempt_id) {
+    const auto attempt = FindAttempt(task, attempt_id);
+    return attempt == task.running_attempts.end()
+               ? nullptr
+               : &*std::ranges::find(attempt->parts, attempt_id, &AttemptPart::attempt_id);
+}
+
+void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result) {
+    const auto attempts = std::move(*result.mutable_merged_attempts());
+    const auto find_part = [&](const proto::AttemptReference& attempt) {
+        return FindRunningPart(stage.tasks.at(attempt.task_index()), attempt.attempt_id());
+    };
+    if (!std::ranges::all_of(attempts, find_part)) {
+        for (const proto::AttemptReference& attempt : attempts | std::views::filter(find_part)) {
+            FailAttempt(stage, stage.tasks[attempt.task_index()], attempt.attempt_id());
+        }
+        return;
+    }
+    const uint32_t merged_task_index = result.task_index();
+    const bool is_retained = !result.units(0).worker_address().empty();
+    for (const proto::AttemptReference& attempt : attempts) {
+        TaskState& task = stage.tasks[attempt.task_index()];
+        proto::TaskResult task_result;
+        task_result.set_attempt_id(attempt.attempt_id());
+        if (task.task_index == merged_task_index) {
+            task_result.mutable_units()->Swap(result.mutable_units());
+        }
+        FinishPart(stage, task, std::move(task_result));
+        task.merged_task_index = merged_task_index;
+        AttemptPart& part = task.output.front();
+        part.worker = part.relay;
+        part.has_retained_units = is_retained;
+    }
 }
 
 void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult result) {
-    if (!std::ranges::equal(result.units(), std::views::iota(0U, stage.output_partition_count), {},
-                            [](const proto::Unit& unit) { return unit.unit_id().partition_index(); })) {
-        throw Error(ErrorCode::kInternal, "the units of stage_id={} task_index={} do not cover partition_count={}",
+    if (!result.units().empty() &&
+        result.units().rbegin()->unit_id().partition_index() >= stage.output_partition_count) {
+        throw Error(ErrorCode::kInternal, "the units of stage_id={} task_index={} exceed partition_count={}",
                     stage.stage->stage_id(), task.task_index, stage.output_partition_count);
     }
     const auto attempt = FindAttempt(task, result.attempt_id());
-    AttemptPart& part = *std::ranges::find(attempt->parts, result.attempt_id(), &AttemptPart::attempt_id);
+    AttemptPart& part = *FindRunningPart(task, result.attempt_id());
     part.is_finished = true;
     part.units = std::move(*result.mutable_units());
     part.has_retained_units =
@@ -137,8 +164,18 @@ void TaskGraph::DiscardLostOutput(
         if (std::ranges::any_of(ListProducerIds(*stage.stage), [&](uint32_t id) -> bool { return has_changed[id]; })) {
             ResetRunningTasks(stage);
         }
+        // `is_lost` can change at any time, and tasks with a merged output must be withdrawn together.
+        std::set<const WorkerClient*> lost_workers;
+        for (const AttemptPart& part : stage.tasks | std::views::transform(&TaskState::output) | std::views::join) {
+            if (part.has_retained_units && is_lost(stage, part)) {
+                lost_workers.insert(part.worker.get());
+            }
+        }
+        if (lost_workers.empty()) {
+            continue;
+        }
         const auto is_part_lost = [&](const AttemptPart& part) {
-            return part.has_retained_units && is_lost(stage, part);
+            return part.has_retained_units && lost_workers.contains(part.worker.get());
         };
         for (TaskState& task : stage.tasks) {
             if (std::ranges::any_of(task.output, is_part_lost)) {
@@ -148,6 +185,16 @@ void TaskGraph::DiscardLostOutput(
             }
         }
     }
+}
+
+std::vector<uint32_t> TaskGraph::ListProducerIds(const proto::Stage& stage) const {
+    std::vector<uint32_t> stage_ids;
+    for (const proto::StageInput& input : stage.inputs()) {
+        if (input.has_producer_stage_id()) {
+            stage_ids.push_back(GetProducer(input).stage->stage_id());
+        }
+    }
+    return stage_ids;
 }
 
 std::vector<bool> TaskGraph::FindRequiredStages() const {
@@ -175,6 +222,7 @@ void TaskGraph::AbandonAttempts(TaskState& task) const {
 
 void TaskGraph::ResetTask(StageState& stage, TaskState& task) {
     AbandonAttempts(task);
+    task.merged_task_index.reset();
     stage.committed_row_count -= CountRows(std::exchange(task.output, {}));
     stage.running_task_indexes.erase(task.task_index);
     stage.pending_task_indexes.insert(task.task_index);

@@ -5,16 +5,17 @@
 #include <set>
 
 #include "coordinator/scheduler/task_sizing.hpp"
-#include "coordinator/scheduler/worker_client.hpp"
+#include "coordinator/scheduler/worker_pool.hpp"
 
 namespace splitplan {
 
 /// The share of an attempt that runs on one worker.
 struct AttemptPart {
     uint32_t attempt_id = 0;
-    std::shared_ptr<WorkerClient> worker;
+    std::shared_ptr<WorkerClient> worker;  ///< Becomes the relay if that merges the output.
+    std::shared_ptr<WorkerClient> relay;   ///< The worker that the coordinator calls, which can be `worker`.
     bool is_finished = false;
-    google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< By partition_index.
+    google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< As in TaskResult. Empty if merged into another part.
     bool has_retained_units = false;
 };
 
@@ -30,10 +31,13 @@ struct TaskState {
     std::vector<RowGroupReference> row_groups;
     PartitionRange partitions;
     std::shared_ptr<WorkerClient> preferred_worker;
+    uint32_t group_index = 0;  ///< A task of a merge stage reads only the tasks of its own group.
 
     std::vector<Attempt> running_attempts;
     /// The parts of the committed attempt. Empty before the commit, and after delivery to the client.
     std::vector<AttemptPart> output;
+    /// The task whose `output` includes the rows of this one, if a relay merged them.
+    std::optional<uint32_t> merged_task_index;
 
     bool has_started = false;
     WorkerList failed_workers;
@@ -54,6 +58,7 @@ struct StageState {
     uint64_t committed_row_count = 0;
     SchedulerClock::duration max_task_duration{};
     bool has_lost_output = false;
+    bool is_skipped = false;  ///< For a merge stage: its consumers read its producer instead.
 
     [[nodiscard]] size_t CountCommittedTasks() const;
     /// Counts the committed tasks that ran for this query.
@@ -84,9 +89,12 @@ public:
     /// A task that already has its `output` is committed.
     static void SetTasks(StageState& stage, std::vector<TaskState> tasks);
     static void AddAttempt(StageState& stage, TaskState& task, Attempt attempt);
-    [[nodiscard]] static bool IsAttemptRunning(TaskState& task, uint32_t attempt_id);
+    /// Returns nullptr if the attempt has ended or was abandoned.
+    [[nodiscard]] static AttemptPart* FindRunningPart(TaskState& task, uint32_t attempt_id);
     /// Records the output of a running part. The last part of an attempt commits it and abandons the task's others.
     void FinishPart(StageState& stage, TaskState& task, proto::TaskResult result);
+    /// Commits all attempts that `result` covers. If one of them is no longer running, abandons the others instead.
+    void FinishMergedAttempts(StageState& stage, proto::TaskResult result);
     /// Abandons the running attempt that contains `attempt_id`.
     void FailAttempt(StageState& stage, TaskState& task, uint32_t attempt_id);
 
@@ -95,6 +103,7 @@ public:
     void DiscardLostOutput(const std::function<bool(const StageState& stage, const AttemptPart& part)>& is_lost);
 
 private:
+    [[nodiscard]] std::vector<uint32_t> ListProducerIds(const proto::Stage& stage) const;
     [[nodiscard]] std::vector<bool> FindRequiredStages() const;
     [[nodiscard]] bool AreInputsComplete(const StageState& stage) const;
     void AbandonAttempts(TaskState& task) const;

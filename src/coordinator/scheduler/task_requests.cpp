@@ -8,27 +8,51 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kMaxInlineBytesPerStage = 16 << 20;
+/// The coordinator sends an inline broadcast to every relay, even to one that has it cached.
+constexpr uint64_t kMaxRelayedBroadcastInlineBytes = 64 << 10;
 constexpr size_t kUploadTreeDegree = 32;
+constexpr size_t kLargeUploadTreeDegree = 6;
+constexpr uint64_t kLargeUploadBytes = 1 << 20;
 
-/// Lists the non-empty committed units of `producer` in `partitions`.
-void AddUnits(const StageState& producer, PartitionRange partitions, proto::TaskInput& input) {
-    std::vector<std::pair<uint64_t, const AttemptPart*>> ranked_parts;
+/// Lists the non-empty committed units of `producer` in `partitions`, from one group or from all.
+void AddUnits(const StageState& producer, PartitionRange partitions, std::optional<uint32_t> group_index,
+              proto::TaskInput& input) {
+    const auto get_partition_index = [](const proto::Unit& unit) { return unit.unit_id().partition_index(); };
+    std::vector<std::pair<uint64_t, const proto::Unit*>> ranked_units;
     for (const TaskState& task : producer.tasks) {
-        for (const AttemptPart& part : task.output) {
-            // A reader makes one call per run of units on one worker. The seed spreads concurrent readers over workers.
-            const uint64_t rank =
-                part.has_retained_units ? ComputeChecksum(part.worker->GetDescription().name, partitions.begin) : 0;
-            ranked_parts.emplace_back(rank, &part);
+        if (group_index && task.group_index != *group_index) {
+            continue;
         }
-    }
-    std::ranges::stable_sort(ranked_parts, {}, [](const auto& entry) { return entry.first; });
-    for (const auto& [rank, part] : ranked_parts) {
-        for (uint32_t index = partitions.begin; index < partitions.end; ++index) {
-            if (const proto::Unit& unit = part->units[static_cast<int>(index)]; unit.row_count() > 0) {
-                *input.add_units() = unit;
+        for (const AttemptPart& part : task.output) {
+            for (auto unit = std::ranges::lower_bound(part.units, partitions.begin, {}, get_partition_index);
+                 unit != part.units.end() && get_partition_index(*unit) < partitions.end; ++unit) {
+                // A reader makes one call per run of units on one worker. The seed spreads concurrent readers.
+                ranked_units.emplace_back(
+                    part.has_retained_units ? ComputeRendezvousScore(partitions.begin, part.worker->GetNameHash()) : 0,
+                    &*unit);
             }
         }
     }
+    std::ranges::stable_sort(ranked_units, {}, [](const auto& entry) { return entry.first; });
+    for (const auto& [rank, unit] : ranked_units) {
+        if (unit->row_count() > 0) {
+            *input.add_units() = *unit;
+        }
+    }
+}
+
+/// Returns true if every task of a parallel stage receives all the output of `producer`.
+bool IsBroadcast(const TaskGraph& graph, const proto::Stage& producer) {
+    return std::ranges::any_of(graph.GetStages(), [&](const StageState& consumer) {
+        return std::ranges::any_of(consumer.stage->inputs(), [&](const proto::StageInput& input) {
+            if (!input.has_producer_stage_id() || input.producer_stage_id() != producer.stage_id()) {
+                return false;
+            }
+            return consumer.stage->is_merge()
+                       ? IsBroadcast(graph, *consumer.stage)
+                       : !input.is_partitioned() && consumer.stage->parallelism() != proto::Stage::SINGLE;
+        });
+    });
 }
 
 }  // namespace
@@ -38,7 +62,9 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
     proto::RunTasksRequest request = query.request_prototype;
     *request.mutable_stage() = *stage.stage;
     request.set_output_partition_count(stage.output_partition_count);
-    request.set_max_inline_bytes(kMaxInlineBytesPerStage / stage.tasks.size());
+    const bool is_relayed_broadcast = query.plan.uses_relays() && IsBroadcast(graph, *stage.stage);
+    request.set_max_inline_bytes((is_relayed_broadcast ? kMaxRelayedBroadcastInlineBytes : kMaxInlineBytesPerStage) /
+                                 stage.tasks.size());
     request.set_is_client_output(stage.stage == &*query.plan.stages().rbegin());
     for (const proto::StageInput& stage_input : stage.stage->inputs()) {
         if (stage_input.is_partitioned()) {
@@ -50,7 +76,7 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
             *input.mutable_upload() = query.uploads_by_digest.at(stage_input.upload_digest());
         } else {
             const StageState& producer = graph.GetProducer(stage_input);
-            AddUnits(producer, {.begin = 0, .end = producer.output_partition_count}, input);
+            AddUnits(producer, {.begin = 0, .end = producer.output_partition_count}, std::nullopt, input);
         }
     }
     return request;
@@ -58,11 +84,13 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
 
 void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& preceding_workers,
                         proto::RunTasksRequest& request) {
-    const size_t parent_number = preceding_workers.size() / kUploadTreeDegree;  // 0 is the coordinator.
     for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
         if (!input.has_upload()) {
             continue;
         }
+        const size_t degree =
+            input.upload().byte_count() > kLargeUploadBytes ? kLargeUploadTreeDegree : kUploadTreeDegree;
+        const size_t parent_number = preceding_workers.size() / degree;  // 0 is the coordinator.
         input.clear_upload_addresses();
         if (parent_number > 0) {
             input.add_upload_addresses(preceding_workers[parent_number - 1]->GetDescription().address);
@@ -81,7 +109,8 @@ proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const T
         if (stage_input.is_partitioned()) {
             proto::TaskInput& input = *message.add_partitioned_inputs();
             input.set_input_id(stage_input.input_id());
-            AddUnits(graph.GetProducer(stage_input), task.partitions, input);
+            AddUnits(graph.GetProducer(stage_input), task.partitions,
+                     stage.is_merge() ? std::optional(task.group_index) : std::nullopt, input);
         }
     }
     return message;

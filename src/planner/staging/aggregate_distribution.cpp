@@ -10,6 +10,7 @@
 #include "planner/determinism.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/operator_distribution.hpp"
+#include "planner/staging/partial_aggregate_merger.hpp"
 #include "planner/staging/weighted_median.hpp"
 
 namespace splitplan::staging {
@@ -152,6 +153,7 @@ Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragm
 Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count) {
     const bool groups_by_arguments = steps.partial->groups.size() > steps.merge->groups.size();
     const bool has_same_groups = steps.partial->groups.size() == steps.merge->groups.size();
+    const auto merger = MakePartialAggregateMerger(builder, *steps.partial);
     rows = ApplyAggregate(builder, std::move(steps.partial), std::move(rows));
     if (!groups_by_arguments) {
         rows.row_count = group_count;
@@ -162,14 +164,14 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
         // Partitioning by the argument as well balances the tasks even if there is only one group.
         auto keys = GetPartitionKeys(*steps.merge);
         keys.push_back(&distinct_argument);
-        rows = builder.ShuffleRows(std::move(rows), keys);
+        rows = builder.ShuffleRows(std::move(rows), keys, merger);
         rows = ApplySteps(builder, SplitAggregate(builder, *steps.merge, IsDecomposableOverDisjointValues),
                           std::move(rows), group_count);
     } else if (is_large && has_same_groups && CanExpandGroupingSets(*steps.merge)) {
         rows = ApplySteps(builder, ExpandGroupingSets(builder, SplitAggregate(builder, *steps.merge, IsDecomposable)),
                           std::move(rows), group_count);
     } else {
-        rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge));
+        rows = builder.ColocateRows(std::move(rows), GetPartitionKeys(*steps.merge), merger);
         if (!steps.window->expressions.empty()) {
             rows = ApplyRunningTotals(builder, std::move(steps.window), std::move(rows));
         }

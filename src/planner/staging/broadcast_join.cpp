@@ -11,6 +11,7 @@
 #include "planner/determinism.hpp"
 #include "planner/staging/join_properties.hpp"
 #include "planner/staging/key_semi_join.hpp"
+#include "planner/staging/partial_aggregate_merger.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -63,7 +64,7 @@ void DropUnmatchedKeys(StageBuilder& builder, BroadcastJoin& join) {
     }
 }
 
-/// Reduces the distributed rows of a comparison join to each task's distinct operands.
+/// Reduces the distributed rows of a comparison join to each task's distinct operands, and gathers them.
 void DeduplicateOperands(StageBuilder& builder, BroadcastJoin& join) {
     const auto group_index = builder.AllocateTableIndex();
     ExpressionList keys;
@@ -73,9 +74,11 @@ void DeduplicateOperands(StageBuilder& builder, BroadcastJoin& join) {
     }
     auto grouping = MakeGrouping(group_index, builder.AllocateTableIndex(), std::move(keys));
     const auto columns = grouping->GetColumnBindings();
+    const auto merger = MakePartialAggregateMerger(builder, grouping->Cast<duckdb::LogicalAggregate>());
     join.distributed_rows =
         ApplyOperator(builder.GetContext(), std::move(grouping), std::move(join.distributed_rows), columns);
     join.distributed_rows.row_count = join.broadcast_rows.row_count;
+    join.distributed_rows = builder.GatherRows(std::move(join.distributed_rows), std::nullopt, merger);
 }
 
 /// Appends a unique BIGINT column to complete `rows` and broadcasts them.

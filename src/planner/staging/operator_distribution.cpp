@@ -82,13 +82,15 @@ std::optional<uint64_t> GetInputRowLimit(LogicalOperator& node) {
                                                             : std::nullopt;
 }
 
-/// Returns an operator that discards those of one task's rows which cannot affect the result of `node`, or null.
+bool HasPartialOperator(LogicalOperator& node) {
+    return GetInputRowLimit(node) ||
+           ((node.type == LOGICAL_TOP_N || node.type == LOGICAL_DISTINCT) && !HasVolatileExpression(node));
+}
+
+/// Returns an operator that discards those of one task's rows which cannot affect the result of `node`.
 OperatorPointer MakePartialOperator(duckdb::ClientContext& context, LogicalOperator& node) {
     if (const auto row_limit = GetInputRowLimit(node)) {
         return MakeLimit(*row_limit);
-    }
-    if ((node.type != LOGICAL_TOP_N && node.type != LOGICAL_DISTINCT) || HasVolatileExpression(node)) {
-        return nullptr;
     }
     auto partial = CopyPlan(context, node);
     if (auto* top_n = dynamic_cast<duckdb::LogicalTopN*>(partial.get())) {
@@ -107,13 +109,18 @@ Fragment RunAfterExchange(StageBuilder& builder, OperatorPointer node, const Bin
     node->children.clear();
     const auto keys = GetPartitionKeys(*node);
     if (!IsColocated(input, keys)) {
-        if (auto partial = MakePartialOperator(builder.GetContext(), *node)) {
-            const auto columns = input.columns;
-            input = ApplyOperator(builder.GetContext(), std::move(partial), std::move(input), columns);
+        PartialMerger apply_partial;
+        if (HasPartialOperator(*node)) {
+            apply_partial = [&](Fragment rows) {
+                const auto columns = rows.columns;
+                return ApplyOperator(builder.GetContext(), MakePartialOperator(builder.GetContext(), *node),
+                                     std::move(rows), columns);
+            };
+            input = apply_partial(std::move(input));
             input.row_count = row_count;
         }
-        input = keys.empty() ? builder.GatherRows(std::move(input), GetInputRowLimit(*node))
-                             : builder.ColocateRows(std::move(input), keys);
+        input = keys.empty() ? builder.GatherRows(std::move(input), GetInputRowLimit(*node), apply_partial)
+                             : builder.ColocateRows(std::move(input), keys, apply_partial);
     }
     return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
 }

@@ -68,6 +68,7 @@ bool ReadsInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
 StageBuilder::StageBuilder(duckdb::ClientContext& context, const StagePlannerOptions& options,
                            duckdb::LogicalOperator& plan)
     : context_(context), options_(options), table_indexes_(plan) {
+    stage_plan_.set_uses_relays(options.worker_count > options.max_fan_out);
     for (const auto& upload : options.uploads) {
         auto& input = inputs_[upload.input_id()];
         input.description.set_input_id(upload.input_id());
@@ -252,6 +253,22 @@ proto::Stage& StageBuilder::CutBranch(const Fragment& fragment, Branch& branch, 
     return stage;
 }
 
+proto::Stage& StageBuilder::AddExchange(const Fragment& fragment, Branch& branch, const BindingList& partition_columns,
+                                        const PartialMerger& merger) {
+    auto& stage = CutBranch(fragment, branch, partition_columns);
+    if (!stage_plan_.uses_relays() || (stage.parallelism() == proto::Stage::SINGLE && partition_columns.empty())) {
+        return stage;
+    }
+    auto& leaf = dynamic_cast<LogicalInput&>(*branch.plan);
+    leaf.is_partitioned = true;
+    inputs_.at(leaf.input_id).description.set_is_partitioned(true);
+    if (merger) {
+        branch = std::move(AlignColumns(merger(MakeFragment(std::move(branch.plan), fragment.row_count))).branches[0]);
+    }
+    CutBranch(fragment, branch, partition_columns).set_is_merge(true);
+    return stage;
+}
+
 Fragment StageBuilder::MergeBranches(Fragment fragment) {
     auto& branches = fragment.branches;
     const auto column_count = branches[0].plan->GetColumnBindings().size();
@@ -270,7 +287,7 @@ Fragment StageBuilder::MergeBranches(Fragment fragment) {
     return fragment;
 }
 
-Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row_limit) {
+Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row_limit, const PartialMerger& merger) {
     if (fragment.IsComplete()) {
         return fragment;
     }
@@ -278,7 +295,7 @@ Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row
     fragment.partition_columns.clear();
     for (auto& branch : fragment.branches) {
         if (IsDistributed(*branch.plan)) {
-            auto& stage = CutBranch(fragment, branch, {});
+            auto& stage = AddExchange(fragment, branch, {}, merger);
             if (row_limit) {
                 stage.set_row_limit(*row_limit);
             }
@@ -296,7 +313,7 @@ Fragment StageBuilder::BroadcastRows(Fragment fragment) {
     return fragment;
 }
 
-Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys) {
+Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger) {
     fragment = MaterializeKeys(std::move(fragment), keys);
     BindingList partition_columns;
     for (const auto* key : keys) {
@@ -308,19 +325,19 @@ Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys) {
     fragment = AlignColumns(std::move(fragment));
     fragment.partition_columns = partition_columns;
     for (auto& branch : fragment.branches) {
-        CutBranch(fragment, branch, partition_columns);
+        AddExchange(fragment, branch, partition_columns, merger);
     }
     return MergeBranches(std::move(fragment));
 }
 
-Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys) {
+Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger) {
     if (IsColocated(fragment, keys)) {
         return fragment;
     }
     if (keys.empty() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows) {
-        return GatherRows(std::move(fragment));
+        return GatherRows(std::move(fragment), std::nullopt, merger);
     }
-    return ShuffleRows(std::move(fragment), keys);
+    return ShuffleRows(std::move(fragment), keys, merger);
 }
 
 OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
@@ -330,7 +347,7 @@ OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
     // Several branches take two iterations, because an input has one producer.
     while (fragment.branches.size() > 1 || !IsInput(fragment.branches[0])) {
         for (auto& branch : fragment.branches) {
-            CutBranch(fragment, branch, partition_columns);
+            AddExchange(fragment, branch, partition_columns);
         }
         fragment = MergeBranches(std::move(fragment));
     }

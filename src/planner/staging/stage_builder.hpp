@@ -11,6 +11,10 @@
 
 namespace splitplan::staging {
 
+/// Reduces a subset of the partial results that enter an exchange, such as partial aggregates, to fewer rows with the
+/// same columns that stand for them.
+using PartialMerger = std::function<Fragment(Fragment partial_results)>;
+
 /// The state of one PlanStages call. Not thread-safe.
 class StageBuilder {
 public:
@@ -38,17 +42,18 @@ public:
     Fragment MergeBranches(Fragment fragment);
 
     /// Returns a complete fragment. With `row_limit`, it can omit all but that many rows of each branch.
-    Fragment GatherRows(Fragment fragment, std::optional<uint64_t> row_limit = std::nullopt);
+    Fragment GatherRows(Fragment fragment, std::optional<uint64_t> row_limit = std::nullopt,
+                        const PartialMerger& merger = {});
 
     /// Returns a complete fragment whose plan is one LogicalInput with the fragment's own bindings. Every copy of it
     /// yields the same rows.
     Fragment BroadcastRows(Fragment fragment);
 
     /// Returns a fragment that is hash-partitioned by `keys`, which are materialized first.
-    Fragment ShuffleRows(Fragment fragment, const KeyList& keys);
+    Fragment ShuffleRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 
     /// Returns a fragment in which rows with equal `keys` are in one task, by the cheapest exchange, if any.
-    Fragment ColocateRows(Fragment fragment, const KeyList& keys);
+    Fragment ColocateRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 
     /// Returns an input with exactly the fragment's columns that several consumers can read. It is partitioned if
     /// large.
@@ -72,6 +77,9 @@ private:
     proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
     /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.
     proto::Stage& CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns);
+    /// Like CutBranch, but a merge stage follows the returned one if the plan uses relays.
+    proto::Stage& AddExchange(const Fragment& fragment, Branch& branch, const BindingList& partition_columns,
+                              const PartialMerger& merger = {});
 
     duckdb::ClientContext& context_;
     const StagePlannerOptions& options_;

@@ -42,7 +42,7 @@ private:
     MockWorker& worker_;
 };
 
-MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task)
+MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task, std::chrono::milliseconds probe_timeout)
     : channels_(channels), before_task_(std::move(before_task)), exchange_(std::make_unique<Exchange>(*this)) {
     int port = 0;
     server_ = grpc::ServerBuilder()
@@ -53,6 +53,7 @@ MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task)
                   .BuildAndStart();
     const std::scoped_lock lock(mutex_);
     address_ = std::format("127.0.0.1:{}", port);
+    relay_ = std::make_unique<TaskRelay>(channels, address_, probe_timeout);
 }
 
 MockWorker::~MockWorker() { server_->Shutdown(std::chrono::system_clock::now()); }
@@ -89,10 +90,20 @@ grpc::Status MockWorker::RunTasks(grpc::ServerContext* context, const proto::Run
     return grpc::Status::OK;
 }
 
+grpc::Status MockWorker::RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                                    grpc::ServerWriter<proto::TaskResult>* writer) {
+    if (!WaitUntilRunnable(*context)) {
+        return MakeBrokenConnectionStatus();
+    }
+    relay_->RelayTasks(*request, *context, *writer);
+    return grpc::Status::OK;
+}
+
 grpc::Status MockWorker::ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                         proto::ReleaseQueriesResponse* /*response*/) {
     if (!request->query_ids().empty()) {
         DiscardUnits();
+        relay_->ForwardRelease(*request);
     }
     return WaitUntilRunnable(*context) ? grpc::Status::OK : MakeBrokenConnectionStatus();
 }
@@ -112,12 +123,13 @@ void MockWorker::RunTask(const grpc::ServerContext& context, const proto::RunTas
             rows.push_back(std::format("{}:{}", split.segment().object_key(), split.first_row_group() + offset));
         }
     }
+    const bool is_inline = inlines_scan_output && !task.splits().empty();
     const std::scoped_lock lock(mutex_);
     for (uint32_t partition_index = 0; partition_index < request.output_partition_count(); ++partition_index) {
         proto::Unit& unit = *result.add_units();
         unit.mutable_unit_id()->set_partition_index(partition_index);
         unit.set_attempt_id(task.attempt_id());
-        unit.set_worker_address(address_);
+        unit.set_worker_address(is_inline ? "" : address_);
     }
     const uint64_t seed = request.stage().is_deterministic() ? 0 : task.attempt_id() + 1;
     for (const std::string& row : rows) {
@@ -125,7 +137,11 @@ void MockWorker::RunTask(const grpc::ServerContext& context, const proto::RunTas
         proto::Unit& unit = *result.mutable_units(partition_index);
         unit.set_row_count(unit.row_count() + kRowsPerBatch);
         AddBatchToChecksum(unit, row);
-        units_[{task.attempt_id(), partition_index}].push_back(row);
+        if (is_inline) {
+            unit.add_inline_batches(row);
+        } else {
+            units_[{task.attempt_id(), partition_index}].push_back(row);
+        }
     }
 }
 

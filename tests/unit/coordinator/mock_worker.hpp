@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
 #include "rpc/channel.hpp"
 
@@ -23,7 +24,8 @@ public:
     /// Runs before each task. If it throws, the task fails with that error.
     using TaskHook = std::function<void(MockWorker& worker, const proto::RunTasksRequest& request)>;
 
-    MockWorker(ChannelPool& channels, TaskHook before_task);
+    MockWorker(ChannelPool& channels, TaskHook before_task,
+               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
     ~MockWorker() override;
 
     [[nodiscard]] const std::string& GetAddress() const { return address_; }
@@ -32,11 +34,14 @@ public:
 
     grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
+    grpc::Status RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
+                            grpc::ServerWriter<proto::TaskResult>* writer) override;
     grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                 proto::ReleaseQueriesResponse* response) override;
 
     std::atomic<bool> is_paused = false;   ///< Calls block until they are cancelled.
     std::atomic<bool> is_crashed = false;  ///< Calls end with the status of a broken connection.
+    std::atomic<bool> inlines_scan_output = false;
     std::atomic<int> call_count = 0;
     std::atomic<int> task_count = 0;
 
@@ -55,6 +60,7 @@ private:
     std::string address_;
     std::mutex mutex_;
     std::map<std::pair<uint32_t, uint32_t>, std::vector<std::string>> units_;  ///< By attempt_id and partition_index.
+    std::unique_ptr<TaskRelay> relay_;
     std::unique_ptr<grpc::Service> exchange_;
     std::unique_ptr<grpc::Server> server_;
 };

@@ -36,7 +36,7 @@ public:
     void StartWorkers(const MockWorker::TaskHook& before_task = [](auto&, const auto&) {}, int count = kWorkerCount) {
         auto descriptions = std::make_shared<std::vector<NodeDescription>>();
         for (int index = 0; index < count; ++index) {
-            workers.push_back(std::make_unique<MockWorker>(channels, before_task));
+            workers.push_back(std::make_unique<MockWorker>(channels, before_task, probe_timeout));
             descriptions->push_back(
                 {.name = std::format("worker-{}", index), .address = workers.back()->GetAddress(), .thread_count = 2});
         }
@@ -76,6 +76,14 @@ public:
                 producer->add_partition_column_indexes(0);
             }
         }
+        return stage;
+    }
+
+    /// `producer` must be the last stage.
+    proto::Stage& AddMergeStage(proto::Stage& producer) {
+        query.plan.set_uses_relays(true);
+        proto::Stage& stage = AddConsumer(proto::Stage::PARTITIONS, {&producer});
+        stage.set_is_merge(true);
         return stage;
     }
 
@@ -233,28 +241,75 @@ TEST_F(StageSchedulerTest, CancellationReleasesRetainedUnits) {
     }
 }
 
-class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInterface<int> {};
-
-// One worker crashes, pauses or loses its units when a random task starts.
-TEST_P(SeededFaultTest, DeliversEachRowExactlyOnce) {
-    probe_timeout = kDefaultProbeTimeout;
-    std::mt19937 generator(GetParam());
-    proto::Stage& join = AddConsumer(proto::Stage::PARTITIONS, {&AddScan(6), &AddScan(12)});
-    AddConsumer(generator() % 2 == 0 ? proto::Stage::SINGLE : proto::Stage::PARTITIONS, {&join});
-    for (proto::Stage& stage : *query.plan.mutable_stages()) {
-        stage.set_is_deterministic(generator() % 2 == 0);
+TEST_F(StageSchedulerTest, RelaysMergeSmallOutputsAndTheMergeStageIsSkipped) {
+    StartWorkers(
+        [&](auto&, const proto::RunTasksRequest& request) { event_count += request.stage().is_merge() ? 1 : 0; });
+    for (const auto& worker : workers) {
+        worker->inlines_scan_output = true;
     }
-    const auto fault_task_number = static_cast<int>(15 + (generator() % 25));
-    const size_t worker_index = generator() % kWorkerCount;
-    StartWorkers([=, this](auto&, const auto&) {
-        if (++event_count == fault_task_number) {
-            workers[worker_index]->is_crashed = GetParam() % 3 == 0;
-            workers[worker_index]->is_paused = GetParam() % 3 == 1;
-            workers[worker_index]->DiscardUnits();
+    AddConsumer(proto::Stage::SINGLE, {&AddMergeStage(AddScan(10))});
+    const uint64_t scheduled_task_count = RunQuery().statistics().task_count();
+    EXPECT_EQ(rows, expected_rows);
+    EXPECT_GT(event_count, 0);
+    EXPECT_GE(CountTasks(), scheduled_task_count + event_count);
+}
+
+TEST_F(StageSchedulerTest, RelayReturnsTheInputsOfAFailedMerge) {
+    StartWorkers([&](MockWorker& worker, const proto::RunTasksRequest& request) {
+        worker.inlines_scan_output = true;
+        if (request.stage().is_merge()) {
+            ++event_count;
+            throw Error(ErrorCode::kLimitExceeded, "out of memory");
         }
     });
-    EXPECT_EQ(RunQuery().row_count(), expected_rows.size() * MockWorker::kRowsPerBatch);
+    AddConsumer(proto::Stage::SINGLE, {&AddMergeStage(AddScan(10))});
+    RunQuery();
     EXPECT_EQ(rows, expected_rows);
+    EXPECT_GT(event_count, 0);
+}
+
+class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInterface<int> {
+public:
+    /// One worker crashes, pauses or loses its units when task number `fault_task_number` starts.
+    void ExpectExactResultAfterFault(uint64_t fault_task_number, int worker_count) {
+        probe_timeout = kDefaultProbeTimeout;
+        const size_t worker_index = generator() % worker_count;
+        StartWorkers(
+            [=, this](MockWorker& worker, const auto&) {
+                worker.inlines_scan_output = query.plan.uses_relays() && GetParam() % 4 > 0;
+                if (std::cmp_equal(++event_count, fault_task_number)) {
+                    workers[worker_index]->is_crashed = GetParam() % 3 == 0;
+                    workers[worker_index]->is_paused = GetParam() % 3 == 1;
+                    workers[worker_index]->DiscardUnits();
+                }
+            },
+            worker_count);
+        EXPECT_EQ(RunQuery().row_count(), expected_rows.size() * MockWorker::kRowsPerBatch);
+        EXPECT_EQ(rows, expected_rows);
+    }
+
+    void AddLastStage(proto::Stage& producer) {
+        AddConsumer(generator() % 2 == 0 ? proto::Stage::SINGLE : proto::Stage::PARTITIONS, {&producer});
+        for (proto::Stage& stage : *query.plan.mutable_stages()) {
+            stage.set_is_deterministic(generator() % 2 == 0);
+        }
+    }
+
+    std::mt19937 generator{static_cast<uint32_t>(GetParam())};
+};
+
+TEST_P(SeededFaultTest, DeliversEachRowExactlyOnce) {
+    AddLastStage(AddConsumer(proto::Stage::PARTITIONS, {&AddScan(6), &AddScan(12)}));
+    ExpectExactResultAfterFault(15 + (generator() % 25), kWorkerCount);
+}
+
+TEST_P(SeededFaultTest, DeliversEachRowExactlyOnceThroughRelays) {
+    std::vector<proto::Stage*> producers{&AddMergeStage(AddScan(6))};
+    if (generator() % 3 == 0) {
+        producers.push_back(&AddMergeStage(AddScan(12)));
+    }
+    AddLastStage(AddMergeStage(AddConsumer(proto::Stage::PARTITIONS, producers)));
+    ExpectExactResultAfterFault(1 + (generator() % (20 * producers.size())), /*worker_count=*/6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededFaultTest, testing::Range(0, 36));

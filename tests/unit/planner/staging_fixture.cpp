@@ -221,6 +221,7 @@ void StagingFixture::ExpectCorrectResults(const std::vector<std::string>& querie
         ForceShuffles();
         ExpectCorrectResult(sql);
         options.max_broadcast_bytes = default_options.max_broadcast_bytes;
+        options.max_fan_out = 1;
         ExpectCorrectResult(sql);
         options = default_options;
     }

@@ -1,4 +1,4 @@
-// A coordinator's connections to the workers, and its estimate of which ones respond.
+// A connection to a worker, and an estimate of whether it responds.
 #pragma once
 
 #include <atomic>
@@ -18,8 +18,8 @@ using SchedulerClock = std::chrono::steady_clock;
 /// A probe is overdue after this delay.
 inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
 
-/// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until a probe
-/// succeeds. The estimate affects only placement and hedging, never a result. Thread-safe.
+/// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until it
+/// responds. The estimate affects only placement and hedging, never a result. Thread-safe.
 class WorkerClient : public std::enable_shared_from_this<WorkerClient> {
 public:
     WorkerClient(NodeDescription description, ChannelPool& channels, std::chrono::milliseconds probe_timeout);
@@ -34,15 +34,22 @@ public:
     [[nodiscard]] bool IsResponsive(SchedulerClock::time_point now) const { return now < unresponsive_since_.load(); }
     void MarkUnresponsive();
 
-    /// Starts a probe unless one is in flight or started recently. Does not block.
+    /// Records a task result that arrived `latency` after its call started.
+    void RecordResponse(SchedulerClock::duration latency);
+
+    /// Starts a probe unless one is in flight or the worker responded recently. Does not block.
     void StartProbe(SchedulerClock::time_point now);
-    /// Asks the worker to discard the units of `query_id`. Does not block.
-    void ReleaseQuery(const std::string& query_id);
+    /// Returns true if a call that started at `start_time` waits for an unresponsive worker. Probes the worker once the
+    /// call has taken longer than usual.
+    bool IsCallStalled(SchedulerClock::time_point start_time, SchedulerClock::time_point now);
+    /// Does not block. After a failure, the units expire on the worker.
+    void ReleaseQueries(proto::ReleaseQueriesRequest request);
     /// Does not block.
     void WarmCache(proto::WarmCacheRequest request);
 
 private:
-    void SetUnresponsiveNoLaterThan(SchedulerClock::time_point time);
+    [[nodiscard]] SchedulerClock::duration GetProbeInterval() const;
+    [[nodiscard]] SchedulerClock::duration GetProbeTimeout() const;
     /// Keeps this object alive until `on_done` returns.
     template <typename AsyncStub, typename Request, typename Response>
     void StartCall(
@@ -54,35 +61,12 @@ private:
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
+    std::mutex mutex_;  ///< Serializes updates of the following members.
+    /// Follows the latency of tasks by bounded steps. Probes of a busy worker are rarer, and have longer timeouts.
+    std::atomic<SchedulerClock::duration> typical_latency_{std::chrono::milliseconds(10)};
     std::atomic<SchedulerClock::time_point> unresponsive_since_ = SchedulerClock::time_point::max();
+    /// The maximum while a probe is in flight.
     std::atomic<SchedulerClock::time_point> next_probe_time_ = SchedulerClock::time_point::min();
-};
-
-using WorkerList = std::vector<std::shared_ptr<WorkerClient>>;
-
-uint32_t CountThreads(const WorkerList& workers);
-std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
-/// Returns the responsive workers, or all of them if none is responsive. Probes the others.
-WorkerList SelectUsableWorkers(const WorkerList& workers);
-
-/// Maintains one WorkerClient per registered worker. Thread-safe.
-class WorkerPool {
-public:
-    using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
-
-    WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
-               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
-
-    std::shared_ptr<const WorkerList> ListRegisteredWorkers();
-    [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
-
-private:
-    std::function<Membership()> get_membership_;
-    ChannelPool& channels_;
-    std::chrono::milliseconds probe_timeout_;
-    std::mutex mutex_;
-    Membership membership_;
-    std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();
 };
 
 }  // namespace splitplan

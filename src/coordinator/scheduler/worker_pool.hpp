@@ -1,0 +1,37 @@
+// A coordinator's clients for the registered workers.
+#pragma once
+
+#include "coordinator/scheduler/worker_grid.hpp"
+
+namespace splitplan {
+
+uint32_t CountThreads(const WorkerList& workers);
+std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
+/// Returns the responsive workers, or all of them if none is responsive. Probes the others.
+WorkerList SelectUsableWorkers(const WorkerList& workers);
+
+/// Maintains one WorkerClient per registered worker. Thread-safe.
+class WorkerPool {
+public:
+    using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
+
+    WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
+               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
+
+    std::shared_ptr<const WorkerList> ListRegisteredWorkers();
+    /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
+    std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
+    [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
+
+private:
+    std::function<Membership()> get_membership_;
+    ChannelPool& channels_;
+    std::chrono::milliseconds probe_timeout_;
+    std::mutex mutex_;
+    Membership membership_;
+    std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();
+    std::shared_ptr<const WorkerList> grid_workers_;
+    std::shared_ptr<const WorkerGrid> grid_;
+};
+
+}  // namespace splitplan

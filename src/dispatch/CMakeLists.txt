@@ -1,0 +1,1 @@
+add_module(dispatch MODULES catalog)

@@ -1,0 +1,60 @@
+// Concurrent RunTasks and RelayTasks calls, driven by one thread of a coordinator or relay.
+#pragma once
+
+#include <grpcpp/completion_queue.h>
+
+#include <unordered_map>
+
+#include "dispatch/worker_client.hpp"
+
+namespace splitplan {
+
+/// How one attempt of a task ended, or that it is stalled.
+struct TaskOutcome {
+    uint32_t stage_id = 0;
+    std::shared_ptr<WorkerClient> callee;
+    proto::TaskResult result;
+    bool is_call_failure = false;  ///< `result` describes `callee`, which can be a relay, and not the task's worker.
+};
+
+/// Yields one final TaskOutcome that covers each attempt that is started and not abandoned. Not thread-safe.
+class TaskCalls {
+public:
+    TaskCalls();
+    TaskCalls(const TaskCalls&) = delete;
+    TaskCalls& operator=(const TaskCalls&) = delete;
+    /// Cancels the remaining calls.
+    ~TaskCalls();
+
+    /// Calls RelayTasks if the tasks have a `worker_address`. Each `attempt_id` must be unique among the unfinished.
+    void StartCall(const std::shared_ptr<WorkerClient>& callee, const proto::RunTasksRequest& request);
+    /// Discards the outcome of `attempt_id`, and cancels its call if the call has no other unfinished task.
+    void AbandonAttempt(uint32_t attempt_id);
+    /// Waits up to `timeout` for an outcome, and returns all that are available.
+    std::vector<TaskOutcome> WaitForOutcomes(SchedulerClock::duration timeout);
+    [[nodiscard]] bool HasUnfinishedAttempts() const { return !calls_by_attempt_id_.empty(); }
+
+private:
+    struct Call;
+
+    /// Starts the operation that follows the completed one, or destroys a finished call.
+    void AdvanceCall(Call& call, bool is_ok);
+    void AcceptResult(Call& call, std::vector<TaskOutcome>& outcomes);
+    void FailUnfinishedTasks(Call& call, std::vector<TaskOutcome>& outcomes);
+
+    grpc::CompletionQueue completion_queue_;
+    std::unordered_map<Call*, std::unique_ptr<Call>> calls_;
+    std::unordered_map<uint32_t, Call*> calls_by_attempt_id_;
+};
+
+/// Returns how long a caller that has waited for `elapsed` can wait before it next checks for stalls and cancellation.
+/// The interval grows because waking the queued queries of a saturated cluster otherwise takes much of the CPU.
+SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed);
+
+/// Sends `results` in one socket write, with the call's status if `is_last`. Returns false if the caller is gone.
+bool WriteTaskResults(const std::vector<proto::TaskResult>& results, bool is_last,
+                      grpc::ServerWriter<proto::TaskResult>& writer);
+
+void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum);
+
+}  // namespace splitplan

@@ -1,0 +1,111 @@
+#include "dispatch/worker_client.hpp"
+
+#include <algorithm>
+
+#include "base/digest.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr SchedulerClock::duration kMinProbeInterval = std::chrono::milliseconds(50);
+constexpr SchedulerClock::duration kMinLatency = std::chrono::milliseconds(5);
+/// Also the probe timeout without a connection, which must allow for a TLS handshake with a busy worker.
+constexpr SchedulerClock::duration kMaxLatency = std::chrono::seconds(2);
+constexpr auto kNever = SchedulerClock::time_point::max();
+// Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
+constexpr std::chrono::minutes kCallTimeout{5};
+
+using CallbackStub = proto::WorkerService::StubInterface::async_interface;
+
+}  // namespace
+
+WorkerClient::WorkerClient(NodeDescription description, ChannelPool& channels, std::chrono::milliseconds probe_timeout)
+    : description_(std::move(description)),
+      probe_timeout_(probe_timeout),
+      name_hash_(ComputeChecksum(description_.name)),
+      channel_(channels.GetChannel(description_.address)),
+      stub_(proto::WorkerService::NewStub(channel_)) {
+    description_.thread_count = std::max(description_.thread_count, 1U);
+}
+
+template <typename AsyncStub, typename Request, typename Response>
+void WorkerClient::StartCall(void (AsyncStub::*method)(grpc::ClientContext*, const Request*, Response*,
+                                                       std::function<void(grpc::Status)>),
+                             Request request, std::function<void(bool is_ok)> on_done) {
+    struct Call {
+        grpc::ClientContext context;
+        Request request;
+        Response response;
+    };
+    const auto call = std::make_shared<Call>();
+    call->request = std::move(request);
+    call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
+    (stub_->async()->*method)(&call->context, &call->request, &call->response,
+                              [call, self = shared_from_this(),
+                               on_done = std::move(on_done)](const grpc::Status& status) { on_done(status.ok()); });
+}
+
+bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
+
+SchedulerClock::duration WorkerClient::GetUnresponsiveDuration(SchedulerClock::time_point now) const {
+    return now - std::min(now, unresponsive_since_.load());
+}
+
+void WorkerClient::MarkUnresponsive() {
+    const std::scoped_lock lock(mutex_);
+    unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now());
+}
+
+void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
+    const std::scoped_lock lock(mutex_);
+    const auto previous = typical_latency_.load();
+    typical_latency_ = std::clamp(std::clamp(latency, previous * 2 / 3, previous * 3 / 2), kMinLatency, kMaxLatency);
+    if (next_probe_time_.load() == kNever) {
+        unresponsive_since_ = SchedulerClock::now() + GetProbeTimeout();
+    } else {
+        unresponsive_since_ = kNever;
+        next_probe_time_ = SchedulerClock::now() + GetProbeInterval();
+    }
+}
+
+void WorkerClient::StartProbe(SchedulerClock::time_point now) {
+    {
+        const std::scoped_lock lock(mutex_);
+        if (now < next_probe_time_.load()) {
+            return;
+        }
+        next_probe_time_ = kNever;
+        unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now() + GetProbeTimeout());
+    }
+    // A release of no queries needs no CPU slot, so a busy worker answers it at once.
+    StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this](bool is_ok) {
+        const std::scoped_lock lock(mutex_);
+        unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
+        next_probe_time_ = SchedulerClock::now() + (is_ok ? GetProbeInterval() : kMinProbeInterval);
+    });
+}
+
+bool WorkerClient::IsCallStalled(SchedulerClock::time_point start_time, SchedulerClock::time_point now) {
+    if (now - start_time >= 2 * typical_latency_.load() || !IsResponsive(now)) {
+        StartProbe(now);
+    }
+    return !IsResponsive(now);
+}
+
+void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request) {
+    StartCall(&CallbackStub::ReleaseQueries, std::move(request));
+}
+
+void WorkerClient::WarmCache(proto::WarmCacheRequest request) {
+    StartCall(&CallbackStub::WarmCache, std::move(request));
+}
+
+SchedulerClock::duration WorkerClient::GetProbeInterval() const {
+    return std::max(kMinProbeInterval, 2 * typical_latency_.load());
+}
+
+SchedulerClock::duration WorkerClient::GetProbeTimeout() const {
+    return std::max<SchedulerClock::duration>(probe_timeout_, IsConnected() ? typical_latency_.load() : kMaxLatency);
+}
+
+}  // namespace splitplan
