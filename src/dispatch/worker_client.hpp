@@ -36,6 +36,9 @@ public:
 
     /// Records a task result that arrived `latency` after its call started.
     void RecordResponse(SchedulerClock::duration latency);
+    /// Records that the worker finished a task, whether it was called directly or by a relay.
+    void RecordFinishedTask() { last_task_time_ = SchedulerClock::now(); }
+    [[nodiscard]] SchedulerClock::time_point GetLastTaskTime() const { return last_task_time_; }
 
     /// Starts a probe unless one is in flight or the worker responded recently. Does not block.
     void StartProbe(SchedulerClock::time_point now);
@@ -61,6 +64,7 @@ private:
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
+    std::atomic<SchedulerClock::time_point> last_task_time_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
     /// Follows the latency of tasks by bounded steps. Probes of a busy worker are rarer, and have longer timeouts.
     std::atomic<SchedulerClock::duration> typical_latency_{std::chrono::milliseconds(10)};

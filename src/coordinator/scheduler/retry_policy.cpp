@@ -17,12 +17,18 @@ constexpr size_t kMaxConcurrentAttempts = 3;
 constexpr std::chrono::seconds kStragglerDelay{1};
 constexpr int kStragglerDurationFactor = 4;
 
-// Only scans qualify: their tasks have similar sizes, whereas a slow partition is usually just large.
+// Only scans qualify: their tasks have similar sizes, whereas a slow partition is usually just large. A task on a
+// worker that finishes other tasks is only queued, and a hedge would add load where the cluster is already saturated.
 bool IsStraggler(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
+    const auto threshold_time = now - kStragglerDelay - (kStragglerDurationFactor * stage.max_task_duration);
+    const Attempt& attempt = task.running_attempts.front();
     return !task.row_groups.empty() && task.running_attempts.size() == 1 &&
-           stage.CountExecutedTasks() >= stage.running_task_indexes.size() &&
-           now - task.running_attempts.front().start_time >
-               kStragglerDelay + (kStragglerDurationFactor * stage.max_task_duration);
+           stage.CountExecutedTasks() >= stage.running_task_indexes.size() && attempt.start_time < threshold_time &&
+           std::ranges::any_of(
+               attempt.parts,
+               [&](const AttemptPart& part) {
+                   return !part.is_finished && part.worker->GetLastTaskTime() < threshold_time;
+               });
 }
 
 bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time_point now) {
@@ -84,10 +90,12 @@ WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers) {
     return workers;
 }
 
-bool ShouldHedgeTask(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
+bool ShouldHedgeTask(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
+                     SchedulerClock::time_point now) {
     const auto is_stalled = [&](const Attempt& attempt) { return IsWaitingForUnresponsiveWorker(attempt, now); };
     return task.running_attempts.size() < kMaxConcurrentAttempts &&
-           (std::ranges::all_of(task.running_attempts, is_stalled) || IsStraggler(stage, task, now));
+           (std::ranges::all_of(task.running_attempts, is_stalled) ||
+            (IsStraggler(stage, task, now) && worker_pool.TryReserveHedge(now)));
 }
 
 bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now) {

@@ -109,7 +109,7 @@ void StageScheduler::StartRunnableTasks(bool should_hedge) {
         const auto now = SchedulerClock::now();
         std::vector<TaskState*> tasks;
         for (const uint32_t task_index : stage->running_task_indexes) {
-            if (should_hedge && ShouldHedgeTask(*stage, stage->tasks[task_index], now)) {
+            if (should_hedge && ShouldHedgeTask(*stage, stage->tasks[task_index], worker_pool_, now)) {
                 tasks.push_back(&stage->tasks[task_index]);
             }
         }

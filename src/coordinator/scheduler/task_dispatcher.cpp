@@ -58,23 +58,26 @@ void TaskDispatcher::StartTasks(proto::RunTasksRequest request, std::vector<Task
 std::vector<TaskOutcome> TaskDispatcher::WaitForOutcomes(SchedulerClock::duration timeout) {
     auto outcomes = calls_->WaitForOutcomes(timeout);
     for (const TaskOutcome& outcome : outcomes) {
-        RecordRetention(outcome);
+        RecordOutcome(outcome);
     }
     return outcomes;
 }
 
-void TaskDispatcher::RecordRetention(const TaskOutcome& outcome) {
+void TaskDispatcher::RecordOutcome(const TaskOutcome& outcome) {
     const proto::TaskResult& result = outcome.result;
     if (result.units().empty()) {
         return;
     }
-    for (const proto::AttemptReference& attempt : result.merged_attempts()) {
-        retaining_workers_.erase(attempt.attempt_id());
-    }
-    if (result.units(0).worker_address().empty()) {
-        retaining_workers_.erase(result.attempt_id());
-    } else if (!result.merged_attempts().empty()) {
-        retaining_workers_[result.attempt_id()] = outcome.callee;
+    const auto finish_attempt = [&](uint32_t attempt_id) {
+        auto worker = std::move(retaining_workers_.at(attempt_id));
+        retaining_workers_.erase(attempt_id);
+        worker->RecordFinishedTask();
+        return worker;
+    };
+    std::ranges::for_each(result.merged_attempts(), finish_attempt, &proto::AttemptReference::attempt_id);
+    const auto worker = result.merged_attempts().empty() ? finish_attempt(result.attempt_id()) : outcome.callee;
+    if (!result.units(0).worker_address().empty()) {
+        retaining_workers_[result.attempt_id()] = worker;
     }
 }
 

@@ -28,7 +28,7 @@ public:
     std::vector<TaskOutcome> WaitForOutcomes(SchedulerClock::duration timeout);
 
 private:
-    void RecordRetention(const TaskOutcome& outcome);
+    void RecordOutcome(const TaskOutcome& outcome);
 
     const ExecutableQuery& query_;
     const QueryRoutes& routes_;

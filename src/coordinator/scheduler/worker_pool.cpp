@@ -6,6 +6,9 @@
 namespace splitplan {
 namespace {
 
+constexpr std::chrono::seconds kHedgeInterval{1};
+constexpr int kHedgeBurstCount = 16;
+
 bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
 }
@@ -71,6 +74,15 @@ std::shared_ptr<const WorkerGrid> WorkerPool::GetGrid(const std::shared_ptr<cons
         grid_ = std::make_shared<WorkerGrid>(*workers);
     }
     return grid_;
+}
+
+bool WorkerPool::TryReserveHedge(SchedulerClock::time_point now) {
+    const std::scoped_lock lock(mutex_);
+    if (hedge_refill_time_ >= now + (kHedgeBurstCount * kHedgeInterval)) {
+        return false;
+    }
+    hedge_refill_time_ = std::max(hedge_refill_time_, now) + kHedgeInterval;
+    return true;
 }
 
 }  // namespace splitplan

@@ -21,6 +21,8 @@ public:
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
     std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
+    /// Limits the rate at which all queries together hedge tasks of responsive workers.
+    bool TryReserveHedge(SchedulerClock::time_point now);
     [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
 
 private:
@@ -32,6 +34,7 @@ private:
     std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();
     std::shared_ptr<const WorkerList> grid_workers_;
     std::shared_ptr<const WorkerGrid> grid_;
+    SchedulerClock::time_point hedge_refill_time_;  ///< When the budget of hedges is full again.
 };
 
 }  // namespace splitplan

@@ -123,6 +123,10 @@ private:
             } else if (!input.is_partitioned()) {
                 rows = ConcatenatePartitions(input.producer_stage_id());
                 execution_.max_gathered_row_count = std::max(execution_.max_gathered_row_count, rows.size());
+            } else if (stage.is_merge()) {
+                rows = ConcatenatePartitions(input.producer_stage_id());
+                size_t row_index = 0;
+                std::erase_if(rows, [&](const auto&) { return row_index++ % task_count_ != task_index; });
             } else if (stage.parallelism() == proto::Stage::PARTITIONS && !stage.has_scan()) {
                 rows = outputs_.at(input.producer_stage_id()).at(task_index);
             } else {
