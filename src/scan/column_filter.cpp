@@ -1,5 +1,6 @@
 #include "scan/column_filter.hpp"
 
+#include <hwy/cache_control.h>
 #include <duckdb/common/error_data.hpp>
 
 #include <algorithm>
@@ -102,18 +103,30 @@ public:
         if (!IsRunIndexCheaper(column, key_count_)) {
             return false;
         }
+        constexpr size_t kPrefetchKeyCount = 64;
         const FrameOfReference frame = column.GetFrame();
-        uint32_t rank = first_rank_;
+        const auto keys = index_.GetIntegerKeys().GetSortedKeys().subspan(first_rank_, key_count_);
         size_t run_count = runs.size();
-        runs.resize(run_count + key_count_);
-        for (const int64_t key : index_.GetIntegerKeys().GetSortedKeys().subspan(first_rank_, key_count_)) {
-            const uint64_t distance = GetDistance(frame, key);
-            const uint64_t code = frame.step == 1 ? distance : distance / frame.step;
-            const RowRun run{.begin = column.FindFirstRow(code),
-                             .end = column.FindFirstRow(code + 1),
-                             .key_id = index_.GetKeyId(rank++)};
-            runs[run_count] = run;
-            run_count += static_cast<size_t>(run.begin < run.end) & static_cast<size_t>(code * frame.step == distance);
+        runs.resize(run_count + keys.size());
+        const auto append_runs = [&, output = runs.data(), first_rank = first_rank_](const auto& find_run) {
+            for (size_t index = 0; index < keys.size(); ++index) {
+                const auto [begin, end] = find_run(index, GetDistance(frame, keys[index]));
+                output[run_count] = {.begin = begin, .end = end, .key_id = index_.GetKeyId(first_rank + index)};
+                run_count += static_cast<size_t>(begin < end);
+            }
+        };
+        if (column.HasExactRunIndex() && frame.step == 1) {
+            append_runs([&, first_rows = column.GetRunIndex()](size_t index, uint64_t code) {
+                const int64_t later_key = keys[std::min(index + kPrefetchKeyCount, keys.size() - 1)];
+                hwy::Prefetch(first_rows.GetAddress(GetDistance(frame, later_key)));
+                return std::pair<uint32_t, uint32_t>(first_rows.GetValue(code), first_rows.GetValue(code + 1));
+            });
+        } else {
+            append_runs([&](size_t /*index*/, uint64_t distance) {
+                const uint64_t code = distance / frame.step;
+                const uint32_t begin = column.FindFirstRow(code);
+                return std::pair(begin, code * frame.step == distance ? column.FindFirstRow(code + 1) : begin);
+            });
         }
         runs.resize(run_count);
         return true;

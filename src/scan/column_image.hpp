@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "scan/huge_page_allocator.hpp"
 #include "scan/kernels.hpp"
 
 namespace splitplan {
@@ -39,6 +40,6 @@ struct ImageHeader {
     uint64_t heap_offset = 0;
 };
 
-using ColumnImage = std::string;
+using ColumnImage = std::basic_string<char, std::char_traits<char>, HugePageAllocator<char>>;
 
 }  // namespace splitplan

@@ -47,6 +47,8 @@ public:
     [[nodiscard]] bool HasRunIndex() const { return header_.bucket_starts.value_count > 0; }
     /// Returns true if FindFirstRow is one array access instead of a binary search within a bucket.
     [[nodiscard]] bool HasExactRunIndex() const { return HasRunIndex() && header_.bucket_shift == 0; }
+    /// See ImageHeader::bucket_starts.
+    [[nodiscard]] PackedArray GetRunIndex() const { return GetSection(header_.bucket_starts); }
     /// Returns the number of rows with a code below `code`, which is at most `null_code`. Requires a run index.
     [[nodiscard]] uint32_t FindFirstRow(uint64_t code) const {
         return header_.bucket_shift == 0 ? GetSection(header_.bucket_starts).GetValue(code) : SearchBucket(code);

@@ -18,66 +18,148 @@ namespace simd = hwy::HWY_NAMESPACE;
 constexpr simd::CappedTag<uint32_t, 16> kLanes;
 constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
 constexpr size_t kGatherPrefetchRows = 128;
+constexpr size_t kGatherPrefetchLines = 48;
+/// Such a code lies within the 4 bytes from its first.
+constexpr uint32_t kMaxOneWordBitWidth = 25;
 constexpr size_t kScatterPrefetchRows = 32;
 constexpr size_t kSequentialPrefetchBytes = 4096;
 
-void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
+using Lanes = simd::Vec<decltype(kLanes)>;
+
+/// Writes one vector that starts with the lanes of `mask`. Returns their count.
+HWY_INLINE size_t StoreSelected(Lanes values, simd::Mask<decltype(kLanes)> mask, uint32_t* output) {
+    simd::StoreU(simd::Compress(values, mask), kLanes, output);
+    return simd::CountTrue(kLanes, mask);
+}
+
+/// Returns the 32 bits at each of `bit_offsets` from `bytes`. The offsets must be below the bit count of a vector.
+HWY_INLINE Lanes ExtractWords(const uint8_t* bytes, Lanes bit_offsets) {
     const simd::Repartition<uint8_t, decltype(kLanes)> byte_lanes;
+    const auto maximum_shift = simd::Set(kLanes, 31);
+    const auto word_indexes = simd::IndicesFromVec(kLanes, simd::ShiftRight<5>(bit_offsets));
+    const auto shifts = simd::And(bit_offsets, maximum_shift);
+    const auto low = simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes)), word_indexes);
+    const auto high = simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes + 4)), word_indexes);
+    return simd::Or(simd::Shr(low, shifts), simd::Shl(simd::ShiftLeft<1>(high), simd::Sub(maximum_shift, shifts)));
+}
+
+void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
     const auto lane_offsets = simd::Mul(simd::Iota(kLanes, 0), simd::Set(kLanes, array.bit_width));
     const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
-    const auto maximum_shift = simd::Set(kLanes, 31);
     for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
         const uint64_t first_bit = (first_row + index) * array.bit_width;
         const uint8_t* bytes = array.bytes + (first_bit / 8);
         hwy::Prefetch(bytes + kSequentialPrefetchBytes);
-        const auto bit_offsets = simd::Add(lane_offsets, simd::Set(kLanes, first_bit % 8));
-        const auto word_indexes = simd::IndicesFromVec(kLanes, simd::ShiftRight<5>(bit_offsets));
-        const auto shifts = simd::And(bit_offsets, maximum_shift);
-        // A code spans at most two consecutive 32-bit words.
-        const auto low = simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes)), word_indexes);
-        const auto high =
-            simd::TableLookupLanes(simd::BitCast(kLanes, simd::LoadU(byte_lanes, bytes + 4)), word_indexes);
-        const auto high_bits = simd::Shl(simd::ShiftLeft<1>(high), simd::Sub(maximum_shift, shifts));
-        simd::StoreU(simd::And(simd::Or(simd::Shr(low, shifts), high_bits), mask), kLanes, codes + index);
+        const auto words = ExtractWords(bytes, simd::Add(lane_offsets, simd::Set(kLanes, first_bit % 8)));
+        simd::StoreU(simd::And(words, mask), kLanes, codes + index);
     }
 }
 
-/// Loads the `Word` that starts in the first byte of each selected code. The loop that waits for memory has few
-/// instructions per row and prefetches, so that many cache misses overlap.
-template <typename Word>
-HWY_INLINE void GatherWords(PackedArray array, RowSelection selection, Word* HWY_RESTRICT words) {
-    alignas(64) std::array<uint32_t, kVectorSize + kGatherPrefetchRows> offsets;
-    for (size_t index = 0; index < selection.count; ++index) {
-        const uint32_t row = selection.rows[index];
-        offsets[index] = (row / 8 * array.bit_width) + (row % 8 * array.bit_width / 8);
+/// The addresses of a selection's codes. Prefetches run a fixed number of distinct cache lines ahead, so that equally
+/// many cache misses overlap for short and for long runs of rows.
+class CodeAddresses {
+public:
+    CodeAddresses(PackedArray array, RowSelection selection) : bytes_(array.bytes) {
+        const auto bit_width = simd::Set(kLanes, array.bit_width);
+        const auto line_mask = simd::Set(kLanes, ~(kCacheLineBytes - 1));
+        const auto last_byte = simd::Set(kLanes, array.bit_width > kMaxOneWordBitWidth ? 7 : 3);
+        uint32_t previous_line = UINT32_MAX;
+        size_t line_count = 0;
+        for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
+            const auto rows = LoadRows(selection, index);
+            // `rows * bit_width` can exceed 32 bits.
+            const auto offsets =
+                simd::Add(simd::Mul(simd::ShiftRight<3>(rows), bit_width),
+                          simd::ShiftRight<3>(simd::Mul(simd::And(rows, simd::Set(kLanes, 7)), bit_width)));
+            simd::Store(offsets, kLanes, byte_offsets_.data() + index);
+            const auto first_lines = simd::And(offsets, line_mask);
+            const auto last_lines = simd::And(simd::Add(offsets, last_byte), line_mask);
+            const auto previous_lines = simd::IfThenElse(simd::FirstN(kLanes, 1), simd::Set(kLanes, previous_line),
+                                                         simd::Slide1Up(kLanes, last_lines));
+            line_count += StoreSelected(first_lines, simd::Ne(first_lines, previous_lines), &line_offsets_[line_count]);
+            line_count += StoreSelected(last_lines, simd::Ne(last_lines, first_lines), &line_offsets_[line_count]);
+            line_counts_[index / simd::Lanes(kLanes)] = line_count;
+            previous_line = simd::ExtractLane(last_lines, simd::Lanes(kLanes) - 1);
+        }
+        std::fill_n(line_offsets_.data() + line_count, kGatherPrefetchLines + kPrefetchStride, previous_line);
     }
-    std::fill_n(offsets.data() + selection.count, kGatherPrefetchRows, 0);
-    HWY_UNROLL(4)
-    for (size_t index = 0; index < selection.count; ++index) {
-        hwy::Prefetch(array.bytes + offsets[index + kGatherPrefetchRows]);
-        std::memcpy(words + index, array.bytes + offsets[index], sizeof(Word));
+
+    /// Lanes beyond the end of `selection` repeat the row at `index`.
+    static HWY_INLINE Lanes LoadRows(RowSelection selection, size_t index) {
+        return simd::IfThenElse(simd::FirstN(kLanes, std::min(selection.count - index, simd::Lanes(kLanes))),
+                                simd::LoadU(kLanes, selection.rows + index), simd::Set(kLanes, selection.rows[index]));
+    }
+
+    /// Returns the byte offsets of the vector of codes at `index`, and advances the prefetches.
+    HWY_INLINE const uint32_t* PrefetchVector(size_t index) {
+        const size_t end = line_counts_[index / simd::Lanes(kLanes)] + kGatherPrefetchLines;
+        for (; prefetched_line_count_ < end; prefetched_line_count_ += kPrefetchStride) {
+            for (size_t line_index = 0; line_index < kPrefetchStride; ++line_index) {
+                hwy::Prefetch(bytes_ + line_offsets_[prefetched_line_count_ + line_index]);
+            }
+        }
+        return byte_offsets_.data() + index;
+    }
+
+private:
+    static constexpr uint32_t kCacheLineBytes = 64;
+    static constexpr size_t kPrefetchStride = 4;
+
+    alignas(64) VectorArray<uint32_t> byte_offsets_;
+    std::array<uint32_t, (2 * kVectorSize) + kGatherPrefetchLines + kPrefetchStride> line_offsets_;
+    std::array<uint16_t, kVectorSize> line_counts_;  ///< By vector: the lines up to its end.
+    const uint8_t* bytes_;
+    size_t prefetched_line_count_ = 0;
+};
+
+/// Rows that lie close together, as in a run, share one vector load. The others are gathered.
+void GatherNarrowCodes(PackedArray array, RowSelection selection, uint32_t* HWY_RESTRICT codes) {
+    CodeAddresses addresses(array, selection);
+    const auto bit_width = simd::Set(kLanes, array.bit_width);
+    const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
+    const auto max_distance = simd::Set(kLanes, ((32 * simd::Lanes(kLanes)) - 8) / array.bit_width);
+    // GatherOffset does not require alignment.
+    const auto* base = static_cast<const uint32_t*>(static_cast<const void*>(array.bytes));
+    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
+        const uint32_t* byte_offsets = addresses.PrefetchVector(index);
+        const uint32_t first_row = selection.rows[index];
+        const auto distances = simd::Sub(CodeAddresses::LoadRows(selection, index), simd::Set(kLanes, first_row));
+        const auto bit_offsets = simd::MulAdd(distances, bit_width, simd::Set(kLanes, first_row * array.bit_width % 8));
+        Lanes words;
+        if (simd::AllTrue(kLanes, simd::Le(distances, max_distance))) {
+            words = ExtractWords(array.bytes + byte_offsets[0], bit_offsets);
+        } else {
+            const auto offsets = simd::BitCast(kSignedLanes, simd::Load(kLanes, byte_offsets));
+            const auto shifts = simd::And(bit_offsets, simd::Set(kLanes, 7));
+            words = simd::Shr(simd::GatherOffset(kLanes, base, offsets), shifts);
+            if (array.bit_width > kMaxOneWordBitWidth) {
+                const auto high = simd::ShiftLeft<1>(simd::GatherOffset(kLanes, base + 1, offsets));
+                words = simd::Or(words, simd::Shl(high, simd::Sub(simd::Set(kLanes, 31), shifts)));
+            }
+        }
+        simd::StoreU(simd::And(words, mask), kLanes, codes + index);
     }
 }
 
-/// `Word` must hold a code that is shifted by 7 bits, unless codes are byte-aligned.
-template <typename Word, typename Code>
-HWY_INLINE void GatherCodes(PackedArray array, RowSelection selection, Code* HWY_RESTRICT codes) {
-    alignas(64) VectorArray<Word> words;
-    GatherWords(array, selection, words.data());
-    const auto mask = static_cast<Word>(array.GetMask());
+void GatherWideCodes(PackedArray array, RowSelection selection, uint64_t* HWY_RESTRICT codes) {
+    CodeAddresses addresses(array, selection);
+    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
+        const uint32_t* byte_offsets = addresses.PrefetchVector(index);
+        for (size_t lane = 0; lane < simd::Lanes(kLanes); ++lane) {
+            std::memcpy(codes + index + lane, array.bytes + byte_offsets[lane], sizeof(uint64_t));
+        }
+    }
+    const uint64_t mask = array.GetMask();
     for (size_t index = 0; index < selection.count; ++index) {
-        const Word shift = selection.rows[index] * array.bit_width % 8;
-        codes[index] = static_cast<Code>((words[index] >> shift) & mask);
+        codes[index] = (codes[index] >> (selection.rows[index] * uint64_t{array.bit_width} % 8)) & mask;
     }
 }
 
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
     if (selection.is_contiguous) {
         UnpackContiguousCodes(array, selection.rows[0], selection.count, codes);
-    } else if (array.bit_width <= 25) {
-        GatherCodes<uint32_t>(array, selection, codes);
     } else {
-        GatherCodes<uint64_t>(array, selection, codes);
+        GatherNarrowCodes(array, selection, codes);
     }
 }
 
@@ -105,7 +187,7 @@ void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection sele
         DecodeCodes(codes.data(), selection.count, frame, output);
     } else {
         alignas(64) VectorArray<uint64_t> codes;
-        GatherCodes<uint64_t>(array, selection, codes.data());
+        GatherWideCodes(array, selection, codes.data());
         DecodeCodes(codes.data(), selection.count, frame, output);
     }
 }
@@ -114,8 +196,7 @@ void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection sele
 HWY_INLINE size_t StoreIndexes(simd::Mask<decltype(kLanes)> mask, size_t index, size_t count, uint32_t* output) {
     const auto indexes = simd::Iota(kLanes, static_cast<uint32_t>(index));
     const auto selected = simd::And(mask, simd::Lt(indexes, simd::Set(kLanes, static_cast<uint32_t>(count))));
-    simd::StoreU(simd::Compress(indexes, selected), kLanes, output);
-    return simd::CountTrue(kLanes, selected);
+    return StoreSelected(indexes, selected, output);
 }
 
 size_t SelectValuesInRange(std::span<const uint32_t> values, uint32_t minimum, uint32_t maximum, uint32_t* indexes) {
@@ -213,10 +294,35 @@ size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* HWY_RESTRI
 }
 
 void CompactValues(std::span<const uint32_t> indexes, uint32_t* values) {
-    HWY_UNROLL(4)
-    for (size_t index = 0; index < indexes.size(); ++index) {
+    size_t index = 0;
+    for (; index + simd::Lanes(kLanes) <= indexes.size(); index += simd::Lanes(kLanes)) {
+        const auto sources = simd::BitCast(kSignedLanes, simd::LoadU(kLanes, indexes.data() + index));
+        const uint32_t first = indexes[index];
+        const size_t end = first + (2 * simd::Lanes(kLanes));
+        if (indexes[index + simd::Lanes(kLanes) - 1] >= end) {
+            simd::StoreU(simd::GatherIndex(kLanes, values, sources), kLanes, values + index);
+            continue;
+        }
+        const auto distances = simd::Sub(sources, simd::Set(kSignedLanes, static_cast<int32_t>(first)));
+        simd::StoreU(simd::TwoTablesLookupLanes(kLanes, simd::LoadU(kLanes, values + first),
+                                                simd::LoadU(kLanes, values + first + simd::Lanes(kLanes)),
+                                                simd::IndicesFromVec(kLanes, distances)),
+                     kLanes, values + index);
+    }
+    for (; index < indexes.size(); ++index) {
         values[index] = values[indexes[index]];
     }
+}
+
+size_t FindRunEnds(std::span<const uint32_t> values, size_t max_run_count, uint32_t* run_ends) {
+    size_t run_count = 0;
+    for (size_t index = 1; index < values.size() && run_count < max_run_count; index += simd::Lanes(kLanes)) {
+        const auto differs =
+            simd::Ne(simd::LoadU(kLanes, values.data() + index), simd::LoadU(kLanes, values.data() + index - 1));
+        run_count += StoreIndexes(differs, index, values.size(), run_ends + run_count);
+    }
+    run_ends[run_count] = values.size();
+    return run_count < max_run_count ? run_count + 1 : 0;
 }
 
 void AppendDigits(std::span<const uint32_t> digits, uint32_t radix, uint32_t* HWY_RESTRICT numbers) {
@@ -357,6 +463,11 @@ size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint
 HWY_EXPORT(CompactValues);
 void CompactValues(std::span<const uint32_t> indexes, uint32_t* values) {
     HWY_DYNAMIC_DISPATCH(CompactValues)(indexes, values);
+}
+
+HWY_EXPORT(FindRunEnds);
+size_t FindRunEnds(std::span<const uint32_t> values, size_t max_run_count, uint32_t* run_ends) {
+    return HWY_DYNAMIC_DISPATCH(FindRunEnds)(values, max_run_count, run_ends);
 }
 
 HWY_EXPORT(AppendDigits);

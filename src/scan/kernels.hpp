@@ -103,6 +103,9 @@ size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint
 /// Sets `values[i]` to `values[indexes[i]]`. The indexes must ascend.
 void CompactValues(std::span<const uint32_t> indexes, uint32_t* values);
 
+/// Writes the end of each run of equal `values`. Returns the number of runs, or 0 if it exceeds `max_run_count`.
+size_t FindRunEnds(std::span<const uint32_t> values, size_t max_run_count, uint32_t* run_ends);
+
 /// Sets `numbers[i]` to `numbers[i] * radix + digits[i]`.
 void AppendDigits(std::span<const uint32_t> digits, uint32_t radix, uint32_t* numbers);
 

@@ -11,15 +11,19 @@ namespace {
 
 using duckdb::ExpressionClass;
 
+/// Stands for calendar months, whose lengths differ.
+constexpr int64_t kMonthBuckets = duckdb::Interval::MICROS_PER_MONTH;
+
 int64_t GetDatePartMicroseconds(const std::string& part_name) {
     using enum duckdb::DatePartSpecifier;
     auto part = INVALID;
     duckdb::TryGetDatePartSpecifier(part_name, part);
     switch (part) {
         case YEAR:
-        case ISOYEAR:
         case QUARTER:
         case MONTH:
+            return kMonthBuckets;
+        case ISOYEAR:
         case WEEK:
         case YEARWEEK:
         case DAY:
@@ -55,6 +59,11 @@ int64_t GetBucketMicroseconds(const duckdb::Expression& expression) {
     return 0;
 }
 
+std::pair<int32_t, int32_t> GetYearAndMonth(int64_t timestamp) {
+    const duckdb::date_t date = duckdb::Timestamp::GetDate(duckdb::timestamp_t(timestamp));
+    return {duckdb::Date::ExtractYear(date), duckdb::Date::ExtractMonth(date)};
+}
+
 /// Returns the frame whose codes are the buckets of `column`, or nullopt if AssignBuckets cannot compute them.
 std::optional<FrameOfReference> MakeBucketFrame(const EncodedColumn& column, int64_t bucket_microseconds) {
     constexpr int64_t kMaxMagnitude = int64_t{1} << 61;  // Excludes the infinities.
@@ -64,6 +73,12 @@ std::optional<FrameOfReference> MakeBucketFrame(const EncodedColumn& column, int
     if (column.GetEncoding() != ColumnEncoding::kFrameOfReference || frame.base < -kMaxMagnitude ||
         maximum > kMaxMagnitude || maximum - frame.base > kMaxRange) {
         return std::nullopt;
+    }
+    if (bucket_microseconds == kMonthBuckets) {
+        if (GetYearAndMonth(frame.base) == GetYearAndMonth(maximum)) {
+            return FrameOfReference{.base = frame.base, .step = frame.GetRange().GetWidth() + 1, .null_code = 1};
+        }
+        bucket_microseconds = duckdb::Interval::MICROS_PER_DAY;
     }
     const int64_t base =
         frame.base - (((frame.base % bucket_microseconds) + bucket_microseconds) % bucket_microseconds);
@@ -126,16 +141,19 @@ uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
 void GroupCoder::ComputeCells(uint32_t* cells) {
     const size_t row_count = batch_.GetRowCount();
     alignas(64) VectorArray<uint32_t> codes;
-    auto frame = frames_.begin();
+    auto next_frame = frames_.begin();
     for (const Dimension& dimension : dimensions_) {
-        if (dimension.bucket_microseconds > 0) {
-            AssignBuckets(batch_.GetIntegers(dimension.slot), row_count, *frame, codes.data());
+        const FrameOfReference& frame = *next_frame++;
+        const EncodedColumn& column = batch_.GetStorage(dimension.slot);
+        const RowSelection selection = batch_.GetSelection(dimension.slot);
+        if (frame.null_code == 1 && !column.HasNulls() && !selection.has_null_row) {
+            std::fill_n(codes.data(), row_count, 0);  // Typically the table's partition expression.
+        } else if (dimension.bucket_microseconds > 0) {
+            AssignBuckets(batch_.GetIntegers(dimension.slot), row_count, frame, codes.data());
         } else {
-            UnpackCodes(batch_.GetStorage(dimension.slot).GetCodes(), batch_.GetSelection(dimension.slot),
-                        codes.data());
+            UnpackCodes(column.GetCodes(), selection, codes.data());
         }
-        AppendDigits({codes.data(), row_count}, frame->null_code + 1, cells);
-        ++frame;
+        AppendDigits({codes.data(), row_count}, frame.null_code + 1, cells);
     }
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 TEST(DiskCacheTest, MutatedFileIsAMiss) {
     const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
-    const std::string image = EncodeHex(ComputeDigest("image"));
+    const ColumnImage image(EncodeHex(ComputeDigest("image")));
     DiskCache(directory, 1 << 20).WriteImage("key", image);
     const std::filesystem::path path = *std::filesystem::directory_iterator(directory);
     const std::string original = ReadFile(path);

@@ -39,7 +39,11 @@ TEST_P(KernelsTest, DecodesAndFiltersEveryBitWidth) {
             .rows = rows.data(), .count = 1 + (random() % kVectorSize), .is_contiguous = iteration % 2 == 0};
         FillSequence(codes.size() - selection.count, selection.count, rows.data());
         if (!selection.is_contiguous) {
-            std::ranges::generate(rows, [&] { return random() % codes.size(); });
+            // Small distances make the rows of a vector share one load.
+            const size_t max_distance = iteration % 4 == 1 ? codes.size() : 2 + (64 / bit_width);
+            std::ranges::generate(
+                rows, [&, row = size_t{0}]() mutable { return (row += random() % max_distance) % codes.size(); });
+            std::fill(rows.data() + selection.count, rows.data() + rows.size(), kMaxColumnRowCount);
         }
         IntegerVector integers{.has_null_flags = true};
         DecodeIntegers(array, {.base = -5, .step = 3, .null_code = mask}, selection, integers);
@@ -97,6 +101,22 @@ TEST_P(KernelsTest, ExpandsRunsAcrossCalls) {
         }
     }
     EXPECT_EQ(actual_rows, expected_rows);
+}
+
+TEST_P(KernelsTest, CompactsValuesAtEverySelectivity) {
+    for (uint32_t percent = 0; percent <= 100; percent += 5) {
+        std::vector<uint32_t> indexes;
+        std::vector<uint32_t> expected_values;
+        for (uint32_t index = 0; index < kVectorSize; ++index) {
+            output[index] = random();
+            if (random() % 100 < percent) {
+                indexes.push_back(index);
+                expected_values.push_back(output[index]);
+            }
+        }
+        CompactValues(indexes, output.data());
+        ASSERT_THAT(std::span(output).first(indexes.size()), ElementsAreArray(expected_values));
+    }
 }
 
 TEST_P(KernelsTest, AssignsBucketsExactlyAtTheirBoundaries) {

@@ -132,6 +132,15 @@ TEST_P(ScanResultsTest, ReducesRowsBeforeAggregatesAndTopN) {
     }
 }
 
+TEST_P(ScanResultsTest, GroupsByAMonthThatSpansAColumn) {
+    RunSql(reference, "CREATE TABLE january AS FROM uniques WHERE month(moment) = 1");
+    RunSql(reference, "CREATE TABLE december AS FROM uniques WHERE month(moment) IS DISTINCT FROM 1");
+    for (const auto* join : {"JOIN january", "LEFT JOIN january", "JOIN december", "JOIN uniques"}) {
+        ExpectCorrectResult(
+            std::format("SELECT date_trunc('month', b.moment), count(*) FROM facts {} b USING (k) GROUP BY 1", join));
+    }
+}
+
 TEST_P(ScanResultsTest, ReadsInputsOfSeveralVectors) {
     RunSql(reference, "CREATE TABLE large AS FROM generate_rows(1, 9000)");
     ExpectCorrectResult("SELECT f.id, b.v, b.code, b.nested, b.uuid FROM facts f JOIN large b USING (token)");

@@ -1,0 +1,25 @@
+// Places large, long-lived arrays on transparent huge pages. A selective scan reads a few cache lines of each 4 KiB, so
+// with ordinary pages it spends a third of its time on page table walks; see journal/scan-roofline.md.
+#pragma once
+
+#include <cstddef>
+
+namespace splitplan {
+
+/// Throws std::bad_alloc. Small sizes are passed to operator new. Thread-safe.
+void* AllocateOnHugePages(size_t byte_count);
+/// `byte_count` must equal the allocated size. Thread-safe.
+void FreeOnHugePages(void* pointer, size_t byte_count);
+
+// NOLINTBEGIN(readability-identifier-naming): the standard library defines these names.
+template <typename Element>
+struct HugePageAllocator {
+    using value_type = Element;
+
+    Element* allocate(size_t count) { return static_cast<Element*>(AllocateOnHugePages(count * sizeof(Element))); }
+    void deallocate(Element* elements, size_t count) { FreeOnHugePages(elements, count * sizeof(Element)); }
+    bool operator==(const HugePageAllocator&) const = default;
+};
+// NOLINTEND(readability-identifier-naming)
+
+}  // namespace splitplan

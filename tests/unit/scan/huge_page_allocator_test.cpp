@@ -1,0 +1,36 @@
+#include "scan/huge_page_allocator.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <random>
+
+namespace splitplan {
+namespace {
+
+using Bytes = std::basic_string<char, std::char_traits<char>, HugePageAllocator<char>>;
+
+TEST(HugePageAllocatorTest, LiveAllocationsDoNotOverlap) {
+    std::mt19937_64 random(1);
+    std::vector<Bytes> arrays(20);
+    for (int iteration = 0; iteration < 200; ++iteration) {
+        const size_t index = random() % arrays.size();
+        ASSERT_EQ(arrays[index].find_first_not_of(static_cast<char>(index)), Bytes::npos);
+        Bytes(random() % (iteration % 50 == 0 ? 20 << 20 : 1 << 20), static_cast<char>(index)).swap(arrays[index]);
+    }
+}
+
+TEST(HugePageAllocatorTest, ReturnsFreedMemoryToTheKernel) {
+    constexpr size_t kByteCount = 64 << 20;
+    void* pointer = AllocateOnHugePages(kByteCount);
+    std::fill_n(static_cast<char*>(pointer), kByteCount, 1);
+    FreeOnHugePages(pointer, kByteCount);
+    std::vector<unsigned char> resident_flags(kByteCount / 4096);
+    ASSERT_EQ(mincore(pointer, kByteCount, resident_flags.data()), 0);
+    // The kernel can merge the pages at either end with those of a neighboring allocation.
+    EXPECT_LE(std::ranges::count(resident_flags, 1), 1024);
+}
+
+}  // namespace
+}  // namespace splitplan
