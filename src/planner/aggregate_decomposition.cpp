@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
 #include "planner/determinism.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan {
 namespace {
@@ -68,6 +69,9 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
                                                                            {"stddev", kVariance},
                                                                            {"stddev_pop", kVariance},
                                                                            {"stddev_samp", kVariance}};
+    if (FindSummaryFunctions(aggregate.function.name) != nullptr && !IsPartialSummary(aggregate)) {
+        return kSameFunction;
+    }
     const auto entry = kRules.find(aggregate.function.name);
     if (entry == kRules.end() || aggregate.order_bys || IsVolatile(aggregate)) {
         return kNone;
@@ -117,6 +121,17 @@ std::string GetMergeFunctionName(const duckdb::Expression& expression) {
 ExpressionPointer AggregateDecomposer::DecomposeAggregate(const duckdb::Expression& expression) {
     return BoundCastExpression::AddCastToType(context_, BuildResult(expression.Cast<Aggregate>()),
                                               expression.return_type);
+}
+
+ExpressionPointer AggregateDecomposer::SummarizeAggregate(const duckdb::Expression& expression) {
+    const auto copy = expression.Copy();
+    auto& source = copy->Cast<Aggregate>();
+    const SummaryFunctions& functions = *FindSummaryFunctions(source);
+    source.aggr_type = duckdb::AggregateType::NON_DISTINCT;
+    auto argument = BoundCastExpression::AddCastToType(context_, std::move(source.children[0]), LogicalTypeId::BIGINT);
+    auto partial = AddPartial(source, functions.summarize_name, MakeExpressionList(std::move(argument)));
+    auto summary = AddMerge(functions.merge_name, MakeExpressionList(std::move(partial)));
+    return BindScalarCall(context_, functions.finalize_name, MakeExpressionList(std::move(summary)));
 }
 
 ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {

@@ -27,6 +27,8 @@ public:
 
     /// Returns an expression over the columns of `merge_index` with the value and type of the aggregate `expression`.
     ExpressionPointer DecomposeAggregate(const duckdb::Expression& expression);
+    /// Like DecomposeAggregate, for an aggregate that FindSummaryFunctions accepts.
+    ExpressionPointer SummarizeAggregate(const duckdb::Expression& expression);
 
     ExpressionList partial_aggregates;  ///< Over the original aggregates' input.
     ExpressionList merge_aggregates;    ///< Over the columns of `partial_index`.

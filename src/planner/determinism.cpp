@@ -13,6 +13,7 @@
 
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan {
 namespace {
@@ -27,7 +28,7 @@ bool IsOrderIndependent(const std::string& function_name, const ExpressionList& 
     if (arguments.size() > 1) {
         return false;  // A collated min or max has a second argument, and ties between different strings.
     }
-    return kExactFunctions.contains(function_name) ||
+    return kExactFunctions.contains(function_name) || FindSummaryFunctions(function_name) != nullptr ||
            (kSummingFunctions.contains(function_name) && !arguments[0]->return_type.IsFloating());
 }
 

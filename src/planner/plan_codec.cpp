@@ -156,6 +156,8 @@ std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, 
     }
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;
+    // A worker replaces only the general hash aggregate by operators that bound the memory of value summaries.
+    config.SetOptionByName("perfect_ht_threshold", duckdb::Value::UBIGINT(0));
     config.options.lock_configuration = true;
     auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
     RegisterPlanLeaves(*database->instance);

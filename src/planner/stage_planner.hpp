@@ -25,7 +25,8 @@ struct StagePlannerOptions {
     uint64_t max_broadcast_bytes = 256 << 20;
     /// An operator that can be partitioned runs in one task if its input is estimated at no more rows than this.
     uint64_t max_gather_rows = 250'000;
-    /// A median of more estimated rows is computed from sorted value counts, which can spill to disk.
+    /// A median of more estimated rows is computed from sorted value counts, which can spill to disk. It also bounds
+    /// the distinct values of an in-memory summary.
     uint64_t max_in_memory_median_rows = 8'000'000;
 };
 

@@ -7,6 +7,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "planner/plan_statement.hpp"
+#include "worker/operators/hash_aggregate.hpp"
 
 namespace splitplan {
 namespace {
@@ -66,8 +67,9 @@ uint64_t PlanExecutor::GetUsedMemoryBytes() const { return database_->instance->
 
 void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     duckdb::ClientContext& context = *connection_->context;
-    context.config.get_result_collector =
-        [&callbacks](duckdb::ClientContext&, duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
+    context.config.get_result_collector = [&](duckdb::ClientContext&,
+                                              duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
+        ReplaceHashAggregates(context, *statement.physical_plan);
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.

@@ -63,7 +63,9 @@ std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const Tas
         for (const TaskState& task : producer.tasks) {
             for (const AttemptPart& part : task.output) {
                 for (const proto::Unit& unit : part.units) {
-                    row_counts[unit.unit_id().partition_index()] += unit.row_count() * query.row_cost_factor;
+                    constexpr uint64_t kMaxRowBytes = 16;  // A wider row, such as a value summary, counts as several.
+                    row_counts[unit.unit_id().partition_index()] +=
+                        std::max(unit.row_count(), unit.byte_count() / kMaxRowBytes) * query.row_cost_factor;
                 }
             }
         }

@@ -12,6 +12,7 @@
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/partial_aggregate_merger.hpp"
 #include "planner/staging/weighted_median.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -58,7 +59,9 @@ ExpressionPointer DeferAggregate(duckdb::ClientContext& context, ExpressionPoint
     return AddOutputColumn(decomposer.merge_aggregates, steps.merge->aggregate_index, std::move(expression));
 }
 
-AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate, AggregatePredicate is_decomposable) {
+/// The aggregates that fail `is_decomposable` are summarized if `uses_summaries` is set, and otherwise deferred.
+AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate, AggregatePredicate is_decomposable,
+                              bool uses_summaries = false) {
     AggregateSteps steps{.partial = MakeEmptyAggregate(builder),
                          .window = duckdb::make_uniq<duckdb::LogicalWindow>(builder.AllocateTableIndex()),
                          .merge = MakeEmptyAggregate(builder),
@@ -70,9 +73,13 @@ AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate
     }
     AggregateDecomposer decomposer(builder.GetContext(), steps.partial->aggregate_index, merge.aggregate_index);
     for (auto& expression : aggregate.expressions) {
-        steps.results.push_back(is_decomposable(*expression)
-                                    ? decomposer.DecomposeAggregate(*expression)
-                                    : DeferAggregate(builder.GetContext(), std::move(expression), decomposer, steps));
+        if (is_decomposable(*expression)) {
+            steps.results.push_back(decomposer.DecomposeAggregate(*expression));
+        } else if (uses_summaries) {
+            steps.results.push_back(decomposer.SummarizeAggregate(*expression));
+        } else {
+            steps.results.push_back(DeferAggregate(builder.GetContext(), std::move(expression), decomposer, steps));
+        }
     }
     steps.partial->expressions = std::move(decomposer.partial_aggregates);
     merge.expressions = std::move(decomposer.merge_aggregates);
@@ -94,6 +101,42 @@ bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& agg
         const bool is_deferrable = function.IsDistinct() || (defers_medians && IsMedian(function));
         return IsDecomposable(function) || (is_deferrable && !function.order_bys && !IsVolatile(function));
     });
+}
+
+/// If summaries are possible and expected to pay, returns their size as a row count for sizing their exchange.
+std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAggregate& aggregate) {
+    constexpr double kMinRowsPerGroup = 16;
+    constexpr double kSmallGroupCount = 1024;
+    // Summaries cannot spill, so they get more partitions than as many rows would, and the partitions must suffice.
+    constexpr double kRowsPerValue = 2;
+    constexpr double kMaxValueCount = 1e9;
+
+    auto& input = *aggregate.children[0];
+    const double row_count = EstimateRowCount(builder, input);
+    double value_count = 0;
+    for (const auto& expression : aggregate.expressions) {
+        const auto& call = expression->Cast<BoundAggregateExpression>();
+        if (IsDecomposable(call)) {
+            continue;
+        }
+        const SummaryFunctions* functions = FindSummaryFunctions(call);
+        const double distinct_count = EstimateGroupCount(builder, input, call.children);
+        if (functions == nullptr || distinct_count > functions->max_distinct_count ||
+            distinct_count > static_cast<double>(builder.GetOptions().max_in_memory_median_rows)) {
+            return std::nullopt;
+        }
+        value_count += std::min(row_count, EstimateRowCount(builder, aggregate) * distinct_count);
+    }
+    // Statistics do not bound the values of a string key. If it has many, summaries cost time, but little memory.
+    auto keys = CopyExpressions(aggregate.groups);
+    std::erase_if(keys,
+                  [](const auto& key) { return key->return_type.InternalType() == duckdb::PhysicalType::VARCHAR; });
+    if (value_count == 0 || value_count > kMaxValueCount || HasVolatileExpression(aggregate) ||
+        !std::ranges::all_of(keys, HasBitwiseEquality, &duckdb::Expression::return_type) ||
+        EstimateGroupCount(builder, input, keys) > std::max(kSmallGroupCount, row_count / kMinRowsPerGroup)) {
+        return std::nullopt;
+    }
+    return value_count * kRowsPerValue;
 }
 
 /// Returns the argument that all DISTINCT aggregates share, if partitioning by it makes every aggregate decomposable.
@@ -185,15 +228,17 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
 
 Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
     const double group_count = EstimateRowCount(builder, *node);
-    auto input = DistributeChild(builder, *node, 0, required);
     auto& aggregate = node->Cast<LogicalAggregate>();
+    const auto summary_size = EstimateSummarySize(builder, aggregate);
+    auto input = DistributeChild(builder, *node, 0, required);
     const auto keys = GetPartitionKeys(aggregate);
-    if (IsColocated(input, keys) || !ShouldPreaggregate(builder, aggregate, input.row_count)) {
+    if (IsColocated(input, keys) || (!summary_size && !ShouldPreaggregate(builder, aggregate, input.row_count))) {
         input = builder.ColocateRows(std::move(input), keys);
         return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
     }
-    auto steps = SplitAggregate(builder, aggregate, IsDecomposable);
-    return SelectColumns(ApplySteps(builder, std::move(steps), std::move(input), group_count), required);
+    auto steps = SplitAggregate(builder, aggregate, IsDecomposable, summary_size.has_value());
+    return SelectColumns(ApplySteps(builder, std::move(steps), std::move(input), summary_size.value_or(group_count)),
+                         required);
 }
 
 }  // namespace splitplan::staging

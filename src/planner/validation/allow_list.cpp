@@ -5,6 +5,7 @@
 
 #include "planner/aggregate_finalizers.hpp"
 #include "planner/validation/compression_functions.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan {
 namespace {
@@ -114,7 +115,8 @@ bool IsAllowedOperator(duckdb::LogicalOperatorType type) {
 
 bool IsAllowedFunction(std::string_view name) {
     static const auto kNames = CollectFunctionNames();
-    return kNames.contains(name) || name.starts_with("icu_collate_") || IsCompressionFunction(name);
+    return kNames.contains(name) || name.starts_with("icu_collate_") || IsCompressionFunction(name) ||
+           FindSummaryFunctions(name) != nullptr;
 }
 
 }  // namespace splitplan

@@ -3,9 +3,12 @@
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include <algorithm>
+#include <numeric>
 
 namespace splitplan {
 namespace {
+
+constexpr size_t kMaxListValueCount = 1 << 20;
 
 int64_t GetInitialState(AccumulatorKind kind) {
     if (kind == AccumulatorKind::kMinimum) {
@@ -16,11 +19,23 @@ int64_t GetInitialState(AccumulatorKind kind) {
 
 /// Sets the state of each row's group to `combine(state, row_index)`.
 template <typename Combine>
-void UpdateStates(std::span<const uint32_t> groups, int64_t* states, Combine combine) {
-    const size_t row_count = groups.size();
+void UpdateStates(const GroupAssignment& assignment, int64_t* states, Combine combine) {
+    const auto [groups, run_ends, group_count] = assignment;
+    const size_t count = groups.size();
+    if (run_ends == nullptr) {
 #pragma GCC unroll 4
-    for (size_t index = 0; index < row_count; ++index) {
-        states[groups[index]] = combine(states[groups[index]], index);
+        for (size_t index = 0; index < count; ++index) {
+            states[groups[index]] = combine(states[groups[index]], index);
+        }
+        return;
+    }
+    size_t index = 0;
+    for (size_t run_index = 0; run_index < count; ++run_index) {
+        int64_t state = states[groups[run_index]];
+        for (const size_t end = run_ends[run_index]; index < end; ++index) {
+            state = combine(state, index);
+        }
+        states[groups[run_index]] = state;
     }
 }
 
@@ -32,7 +47,7 @@ bool Accumulator::LoadBatch() {
         ApplyFilter(batch_.GetIntegers(*definition_.filter_slot));
     }
     if (definition_.kind != AccumulatorKind::kIntegerSum) {
-        return true;
+        return list_values_.size() < kMaxListValueCount;
     }
     const auto magnitude = static_cast<double>(BoundMagnitudes({input_->values.data(), batch_.GetRowCount()}));
     sum_bound_ += (magnitude + 1) * static_cast<double>(batch_.GetRowCount());
@@ -69,38 +84,86 @@ void Accumulator::ApplyFilter(const IntegerVector& filter) {
     buffer_.has_null_flags = true;
 }
 
-void Accumulator::UpdateGroups(const uint32_t* groups, size_t group_count) {
-    states_.resize(group_count, GetInitialState(definition_.kind));
-    ignored_row_counts_.resize(group_count);
-    const std::span group_indexes(groups, batch_.GetRowCount());
+void Accumulator::UpdateGroups(const GroupAssignment& assignment) {
+    states_.resize(assignment.group_count, GetInitialState(definition_.kind));
+    ignored_row_counts_.resize(assignment.group_count);
     const IntegerVector& input = *input_;
-    if (input.has_null_flags) {
-        UpdateStates(group_indexes, ignored_row_counts_.data(),
+    if (input.has_null_flags && std::memchr(input.null_flags.data(), 1, batch_.GetRowCount()) != nullptr) {
+        UpdateStates(assignment, ignored_row_counts_.data(),
                      [&](int64_t count, size_t index) { return count + input.null_flags[index]; });
     }
     switch (definition_.kind) {
         case AccumulatorKind::kCount:
             return;
+        case AccumulatorKind::kList:
+            return AppendListValues(assignment);
         case AccumulatorKind::kIntegerSum:
-            return UpdateStates(group_indexes, states_.data(),
+            return UpdateStates(assignment, states_.data(),
                                 [&](int64_t sum, size_t index) { return sum + input.values[index]; });
         case AccumulatorKind::kDoubleSum:
-            return UpdateStates(group_indexes, states_.data(), [&](int64_t sum, size_t index) {
+            return UpdateStates(assignment, states_.data(), [&](int64_t sum, size_t index) {
                 return std::bit_cast<int64_t>(std::bit_cast<double>(sum) + std::bit_cast<double>(input.values[index]));
             });
         case AccumulatorKind::kMinimum:
-            return UpdateStates(group_indexes, states_.data(), [&](int64_t minimum, size_t index) {
+            return UpdateStates(assignment, states_.data(), [&](int64_t minimum, size_t index) {
                 return input.IsNull(index) ? minimum : std::min(minimum, input.values[index]);
             });
         case AccumulatorKind::kMaximum:
-            return UpdateStates(group_indexes, states_.data(), [&](int64_t maximum, size_t index) {
+            return UpdateStates(assignment, states_.data(), [&](int64_t maximum, size_t index) {
                 return input.IsNull(index) ? maximum : std::max(maximum, input.values[index]);
             });
     }
 }
 
+void Accumulator::AppendListValues(const GroupAssignment& assignment) {
+    size_t value_count = list_values_.size();
+    list_values_.resize(value_count + batch_.GetRowCount());
+    list_groups_.resize(list_values_.size());
+    const IntegerVector& input = *input_;
+    size_t run_index = 0;
+    for (size_t index = 0; run_index < assignment.groups.size(); ++index) {
+        list_values_[value_count] = input.values[index];
+        list_groups_[value_count] = assignment.groups[run_index];
+        value_count += static_cast<size_t>(!input.IsNull(index));
+        run_index += static_cast<size_t>(assignment.run_ends == nullptr || assignment.run_ends[run_index] == index + 1);
+    }
+    list_values_.resize(value_count);
+    list_groups_.resize(value_count);
+}
+
+void Accumulator::SortListValues() {
+    for (const uint32_t group : list_groups_) {
+        ++states_[group];
+    }
+    std::exclusive_scan(states_.begin(), states_.end(), states_.begin(), int64_t{0});
+    std::vector<int64_t> sorted_values(list_values_.size());
+    for (size_t index = 0; index < list_values_.size(); ++index) {
+        sorted_values[states_[list_groups_[index]]++] = list_values_[index];
+    }
+    list_values_.swap(sorted_values);
+}
+
+void Accumulator::WriteLists(const int64_t* values, size_t list_count,
+                             const std::function<size_t(size_t)>& get_length) {
+    duckdb::Vector& output = batch_.OverwriteVector(definition_.output_slot);
+    size_t value_count = 0;
+    for (size_t index = 0; index < list_count; ++index) {
+        const size_t length = get_length(index);
+        duckdb::ListVector::GetData(output)[index] = {value_count, length};
+        value_count += length;
+    }
+    duckdb::ListVector::Reserve(output, value_count);
+    duckdb::ListVector::SetListSize(output, value_count);
+    std::copy_n(values, value_count, duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(output)));
+}
+
 void Accumulator::WriteRows() {
     const size_t row_count = batch_.GetRowCount();
+    if (definition_.kind == AccumulatorKind::kList) {
+        VectorArray<int64_t> values;
+        return WriteLists(input_->GetNonNullValues(row_count, values).data(), row_count,
+                          [&](size_t index) { return input_->IsNull(index) ? 0 : 1; });
+    }
     duckdb::Vector& output = batch_.OverwriteVector(definition_.output_slot);
     if (definition_.kind == AccumulatorKind::kCount) {
         auto* counts = duckdb::FlatVector::GetData<int64_t>(output);
@@ -118,10 +181,20 @@ void Accumulator::WriteRows() {
 }
 
 void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> row_counts) {
+    const auto count_values = [&](size_t index) {
+        return row_counts[index] - ignored_row_counts_[first_group + index];
+    };
+    if (definition_.kind == AccumulatorKind::kList) {
+        if (first_group == 0) {
+            SortListValues();
+        }
+        const int64_t offset = first_group == 0 ? 0 : states_[first_group - 1];
+        return WriteLists(list_values_.data() + offset, row_counts.size(), count_values);
+    }
     const bool is_count = definition_.kind == AccumulatorKind::kCount;
     buffer_.has_null_flags = !is_count;
     for (size_t index = 0; index < row_counts.size(); ++index) {
-        const int64_t value_count = row_counts[index] - ignored_row_counts_[first_group + index];
+        const int64_t value_count = count_values(index);
         buffer_.values[index] = is_count ? value_count : states_[first_group + index];
         buffer_.null_flags[index] = static_cast<uint8_t>(value_count == 0);
     }
@@ -131,6 +204,8 @@ void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> row_c
 void Accumulator::ClearGroups() {
     states_.clear();
     ignored_row_counts_.clear();
+    list_values_.clear();
+    list_groups_.clear();
     sum_bound_ = 0;
 }
 

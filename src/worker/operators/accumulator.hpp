@@ -7,7 +7,15 @@
 
 namespace splitplan {
 
-enum class AccumulatorKind : uint8_t { kCount, kIntegerSum, kDoubleSum, kMinimum, kMaximum };
+/// kList collects the BIGINT values that are not NULL.
+enum class AccumulatorKind : uint8_t { kCount, kIntegerSum, kDoubleSum, kMinimum, kMaximum, kList };
+
+/// Assigns the rows of a batch to groups.
+struct GroupAssignment {
+    std::span<const uint32_t> groups;  ///< Of each run if `run_ends` is set, and otherwise of each row.
+    const uint32_t* run_ends = nullptr;
+    size_t group_count = 0;
+};
 
 struct AccumulatorDefinition {
     AccumulatorKind kind = AccumulatorKind::kCount;
@@ -21,10 +29,10 @@ class Accumulator {
 public:
     Accumulator(ScanBatch& batch, const AccumulatorDefinition& definition) : batch_(batch), definition_(definition) {}
 
-    /// Reads the batch's argument. Returns false if UpdateGroups could overflow a state.
+    /// Reads the batch's argument. Returns false if UpdateGroups could overflow a state or the memory for lists.
     bool LoadBatch();
-    /// Adds each row of the loaded batch to its element of `groups`, which is below `group_count`.
-    void UpdateGroups(const uint32_t* groups, size_t group_count);
+    /// Adds each row of the loaded batch to its group.
+    void UpdateGroups(const GroupAssignment& assignment);
     /// Writes one partial result for each row of the loaded batch.
     void WriteRows();
     /// Writes the partial results of the groups from `first_group`, which have `row_counts` rows.
@@ -34,6 +42,11 @@ public:
 private:
     bool LoadArgument();
     void ApplyFilter(const IntegerVector& filter);
+    void AppendListValues(const GroupAssignment& assignment);
+    /// Orders `list_values_` by group, and sets each state to the end of its group's values.
+    void SortListValues();
+    /// Outputs consecutive lists of `values`. `get_length(index)` returns the length of each of the `list_count` lists.
+    void WriteLists(const int64_t* values, size_t list_count, const std::function<size_t(size_t)>& get_length);
 
     ScanBatch& batch_;
     AccumulatorDefinition definition_;
@@ -41,7 +54,9 @@ private:
     IntegerVector buffer_{};
     std::vector<int64_t> states_;
     std::vector<int64_t> ignored_row_counts_;
-    double sum_bound_ = 0;  ///< At least the absolute value of every integer sum.
+    std::vector<int64_t> list_values_;
+    std::vector<uint32_t> list_groups_;  ///< Parallel to `list_values_` until those are sorted.
+    double sum_bound_ = 0;               ///< At least the absolute value of every integer sum.
 };
 
 }  // namespace splitplan

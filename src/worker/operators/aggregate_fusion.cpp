@@ -7,6 +7,7 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 
 #include "planner/determinism.hpp"
+#include "planner/value_summaries.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 
 namespace splitplan {
@@ -63,6 +64,9 @@ std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpressio
         return std::nullopt;
     }
     const LogicalType& type = call.children[0]->return_type;
+    if (IsPartialSummary(call)) {
+        return AccumulatorKind::kList;
+    }
     if (name == "sum" && type.id() == duckdb::LogicalTypeId::DOUBLE) {
         return AccumulatorKind::kDoubleSum;
     }

@@ -13,6 +13,8 @@ constexpr uint64_t kMaxStateCount = 1 << 20;
 /// cells, consecutive rows therefore use different copies of each cell.
 constexpr uint64_t kMaxReplicatedCellCount = 512;
 constexpr uint32_t kReplicaCount = 4;
+/// From this mean number of consecutive rows per cell, a state is updated once per run.
+constexpr size_t kMinRunLength = 12;
 
 class DenseAggregate final : public ScanStep {
 public:
@@ -52,11 +54,7 @@ public:
                 std::ranges::for_each(accumulators_, &Accumulator::WriteRows);
                 return true;
             }
-            alignas(64) VectorArray<uint32_t> groups;
-            FindGroups(groups.data());
-            for (Accumulator& accumulator : accumulators_) {
-                accumulator.UpdateGroups(groups.data(), group_cells_.size());
-            }
+            AccumulateBatch();
         }
         return WriteGroups();
     }
@@ -68,25 +66,53 @@ private:
         cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
     }
 
-    /// Writes the group of each row of the batch, and counts the row in it.
-    void FindGroups(uint32_t* groups) {
+    void AccumulateBatch() {
         const auto row_count = static_cast<uint32_t>(batch_.GetRowCount());
-        const uint32_t replica_mask = replica_count_ - 1;
-        for (uint32_t index = 0; index < row_count; ++index) {
-            groups[index] = index & replica_mask;
+        alignas(64) VectorArray<uint32_t> cells{};
+        coder_.ComputeCells(cells.data());
+        VectorArray<uint32_t> run_ends;
+        const size_t run_count = FindRunEnds({cells.data(), row_count}, row_count / kMinRunLength, run_ends.data());
+        GroupAssignment assignment = run_count > 0 ? AssignRuns(cells.data(), {run_ends.data(), run_count})
+                                                   : AssignRows(cells.data(), row_count);
+        assignment.group_count = group_cells_.size();
+        for (Accumulator& accumulator : accumulators_) {
+            accumulator.UpdateGroups(assignment);
         }
-        coder_.ComputeCells(groups);
+    }
+
+    // These overwrite `cells` with groups, and count the rows of each group.
+
+    GroupAssignment AssignRuns(uint32_t* cells, std::span<const uint32_t> run_ends) {
+        uint32_t begin = 0;
+        for (size_t index = 0; index < run_ends.size(); ++index) {
+            const uint32_t cell = cells[begin];
+            if (cell_groups_[cell] == kNoMatch) {
+                AddGroup(cell, begin);
+            }
+            cells[index] = cell_groups_[cell];
+            row_counts_[cells[index]] += run_ends[index] - std::exchange(begin, run_ends[index]);
+        }
+        return {.groups = {cells, run_ends.size()}, .run_ends = run_ends.data()};
+    }
+
+    GroupAssignment AssignRows(uint32_t* cells, uint32_t row_count) {
+        const uint32_t replica_mask = replica_count_ - 1;
+        const auto cell_count = static_cast<uint32_t>(cell_count_);
+        for (uint32_t index = 0; replica_mask > 0 && index < row_count; ++index) {
+            cells[index] += (index & replica_mask) * cell_count;
+        }
         const uint32_t* cell_groups = cell_groups_.data();
         int64_t* row_counts = row_counts_.data();
         for (size_t index = 0; index < row_count; ++index) {
-            const uint32_t cell = groups[index];
+            const uint32_t cell = cells[index];
             if (cell_groups[cell] == kNoMatch) [[unlikely]] {
                 AddGroup(cell, index);
                 row_counts = row_counts_.data();
             }
-            groups[index] = cell_groups[cell];
-            ++row_counts[groups[index]];
+            cells[index] = cell_groups[cell];
+            ++row_counts[cells[index]];
         }
+        return {.groups = {cells, row_count}};
     }
 
     [[gnu::noinline]] void AddGroup(uint32_t cell, size_t row_index) {

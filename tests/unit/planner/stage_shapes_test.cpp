@@ -72,6 +72,16 @@ TEST_F(StageShapesTest, SmallWorkTakesFewStages) {
     EXPECT_EQ(DividePlan(PlanQuery("FROM facts LIMIT 5 OFFSET 2")).stages(0).row_limit(), 7);
 }
 
+TEST_F(StageShapesTest, DistinctCountsAndMediansOfIntegersExchangeSummaries) {
+    for (const char* clauses : {"", "WHERE k < 0", "GROUP BY label", "GROUP BY ROLLUP (g)"}) {
+        const auto sql = std::format(
+            "SELECT count(DISTINCT id), count(DISTINCT k) FILTER (v > 70), median(v), "
+            "median(k) FILTER (g = 1), avg(v) FROM facts {}",
+            clauses);
+        EXPECT_LT(ExpectCorrectResult(sql).max_gathered_row_count, 50) << sql;
+    }
+}
+
 TEST_F(StageShapesTest, PartitioningIsReused) {
     ForceShuffles();
     EXPECT_EQ(DescribeStages("SELECT k, median(a.v + b.v) FROM facts a LEFT JOIN events b USING (k) GROUP BY k"),

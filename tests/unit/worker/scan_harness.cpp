@@ -51,11 +51,11 @@ void CountOutputRows(PlanPointer& plan, uint64_t& row_count) {
 }  // namespace
 
 ScanHarness::ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count,
-                         uint32_t row_group_size)
+                         uint32_t row_group_size, uint64_t task_memory_bytes)
     : connection_(database),
       table_(std::move(table)),
       cache_(segments_, {.memory_capacity_bytes = kMemoryLimitBytes}),
-      executor_(kMemoryLimitBytes, "") {
+      executor_(task_memory_bytes, "") {
     const auto row_count = RunSql(connection_, "SELECT count(*) FROM " + table_)->GetValue<uint64_t>(0, 0);
     for (uint64_t first_row = 0; first_row < row_count; first_row += segment_row_count) {
         const auto query =

@@ -22,7 +22,8 @@ struct ScanExecution {
 class ScanHarness {
 public:
     /// Writes `table` in its storage order, as segments of `segment_row_count` rows.
-    ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count, uint32_t row_group_size);
+    ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count, uint32_t row_group_size,
+                uint64_t task_memory_bytes = uint64_t{16} << 30);
 
     [[nodiscard]] const std::filesystem::path& GetSegmentDirectory() const { return segments_.path; }
     /// `sql` must read the scanned table once.

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "planner/value_summaries.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/worker/scan_harness.hpp"
 
@@ -76,6 +77,9 @@ protected:
     ScanExecution ExpectCorrectResult(const std::string& sql, const ScanOptions& options = {}) {
         return ExpectCorrectResult(sql, harness->PlanQuery(sql), options);
     }
+
+    /// A GroupTable is then full at 8 MiB.
+    void LimitTaskMemory() { harness = std::make_unique<ScanHarness>(database, "facts", 12000, 6000, 64 << 20); }
 
     void ExpectQueryFailure(const std::string& sql) {
         SCOPED_TRACE(sql);
@@ -164,6 +168,38 @@ TEST_P(ScanResultsTest, SumsBeyond64Bits) {
     ExpectCorrectResult("SELECT g, sum(extreme), sum(sparse), count(v), min(v) FILTER (flag) FROM facts GROUP BY 1");
     ExpectCorrectResult("SELECT flag, sum(wide), sum(wide) FILTER (g = 1) FROM facts GROUP BY 1");
     ExpectCorrectResult("SELECT sum((id + 500000000000000)::DECIMAL(18, 0)) FROM facts");
+}
+
+TEST_P(ScanResultsTest, AggregatesMoreGroupsThanFitInMemory) {
+    LimitTaskMemory();
+    for (const auto* keys : {"id % 9000, n", "token || n", "id % 5000, n, uuid, label, flag, wide, g"}) {
+        ExpectCorrectResult(
+            std::format("SELECT count(*), sum(hash(t)) FROM (SELECT {}, count(*), sum(v) FILTER (flag), max(code) "
+                        "FROM (SELECT *, unnest(range(16)) AS n FROM facts) GROUP BY ALL) t",
+                        keys));
+    }
+}
+
+TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
+    RegisterSummaryFunctions(*database.instance);
+    LimitTaskMemory();
+    // The last keys fill the GroupTable several times.
+    for (const auto* keys : {"label, g", "k", "id", "ratio", "id % 9000, n"}) {
+        for (const auto* argument : {"v", "sparse", "extreme"}) {
+            const auto source =
+                std::format("FROM facts JOIN (SELECT g, id AS n FROM uniques) USING (g) GROUP BY {}", keys);
+            const auto plan = harness->PlanQuery(std::format(
+                "SELECT count(*), sum(hash(t)) FROM (SELECT key, len(__splitplan_merge_sets(s)), "
+                "__splitplan_finalize_median(__splitplan_merge_histograms(h)) FROM (SELECT hash({0}) AS key, "
+                "__splitplan_collect_set({1}) s, __splitplan_collect_histogram({1}) FILTER (flag) h {2}) GROUP BY 1) t",
+                keys, argument, source));
+            ExpectCorrectResult(
+                std::format("SELECT count(*), sum(hash(t)) FROM (SELECT hash({0}), count(DISTINCT {1}), "
+                            "median({1}) FILTER (flag) {2}) t",
+                            keys, argument, source),
+                plan, {});
+        }
+    }
 }
 
 TEST_P(ScanResultsTest, AppliesKeyFiltersBelowUnfusedJoins) {

@@ -1,0 +1,306 @@
+#include "planner/value_summaries.hpp"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <duckdb/function/function_set.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+
+#include <algorithm>
+#include <span>
+
+namespace splitplan {
+namespace {
+
+using duckdb::AggregateInputData;
+using duckdb::idx_t;
+using duckdb::LogicalTypeId;
+using duckdb::Vector;
+using Integers = std::span<const int64_t>;
+
+constexpr SummaryFunctions kSetFunctions{.summarize_name = "__splitplan_collect_set",
+                                         .merge_name = "__splitplan_merge_sets",
+                                         .finalize_name = "len",
+                                         .max_distinct_count = 1 << 21};
+constexpr SummaryFunctions kHistogramFunctions{.summarize_name = "__splitplan_collect_histogram",
+                                               .merge_name = "__splitplan_merge_histograms",
+                                               .finalize_name = "__splitplan_finalize_median",
+                                               .max_distinct_count = 1 << 20};
+
+/// Its list has each value once, in no particular order. Values are appended and deduplicated in bulk, so that
+/// consecutive rows of different groups do not each miss the CPU cache.
+class ValueSet {
+public:
+    void AddValues(Integers values) {
+        constexpr size_t kMinBufferedValueCount = 4096;
+        values_.insert(values_.end(), values.begin(), values.end());
+        if (values_.size() >= (2 * unique_count_) + kMinBufferedValueCount) {
+            RemoveDuplicates();
+        }
+    }
+    void MergeList(Integers list) { AddValues(list); }
+    Integers BuildList() {
+        RemoveDuplicates();
+        return values_;
+    }
+
+private:
+    void RemoveDuplicates() {
+        constexpr uint64_t kMaxBitmapBitsPerValue = 4096;
+        constexpr uint64_t kMaxBitmapBits = 1 << 26;
+        if (values_.size() == unique_count_) {
+            return;
+        }
+        int64_t minimum = INT64_MAX;
+        int64_t maximum = INT64_MIN;
+        for (const int64_t value : values_) {  // std::ranges::minmax has an unpredictable branch.
+            minimum = std::min(minimum, value);
+            maximum = std::max(maximum, value);
+        }
+        const uint64_t width = static_cast<uint64_t>(maximum) - minimum;
+        if (width < std::min(values_.size() * kMaxBitmapBitsPerValue, kMaxBitmapBits)) {
+            std::vector<uint64_t> bitmap((width / 64) + 1);
+            KeepValues([&](int64_t value) {
+                const uint64_t bit = static_cast<uint64_t>(value) - minimum;
+                const uint64_t mask = uint64_t{1} << (bit % 64);
+                return (std::exchange(bitmap[bit / 64], bitmap[bit / 64] | mask) & mask) == 0;
+            });
+        } else {
+            absl::flat_hash_set<int64_t> seen_values;
+            seen_values.reserve(values_.size());
+            KeepValues([&](int64_t value) { return seen_values.insert(value).second; });
+        }
+    }
+
+    /// Unlike std::erase_if, it does not branch on the predicate.
+    template <typename Predicate>
+    void KeepValues(const Predicate& is_first_occurrence) {
+        size_t count = 0;
+        for (const int64_t value : values_) {
+            values_[count] = value;
+            count += static_cast<size_t>(is_first_occurrence(value));
+        }
+        values_.resize(count);
+        unique_count_ = count;
+    }
+
+    std::vector<int64_t> values_;
+    size_t unique_count_ = 0;  ///< The size after the last deduplication.
+};
+
+/// Its list alternates between a value and its count, in no particular order. A value can occur twice.
+class Histogram {
+public:
+    void AddValues(Integers values) {
+        for (const int64_t value : values) {
+            AddCount(value, 1);
+        }
+    }
+    void MergeList(Integers list) {
+        for (size_t index = 1; index < list.size(); index += 2) {
+            AddCount(list[index - 1], list[index]);
+        }
+    }
+    [[nodiscard]] std::vector<int64_t> BuildList() const {
+        std::vector<int64_t> list;
+        list.reserve(2 * (small_value_counts_.size() + counts_.size()));
+        const auto append_entry = [&](int64_t value, int64_t count) {
+            list.push_back(value);
+            list.push_back(count);
+        };
+        for (int64_t value = 0; value < std::ssize(small_value_counts_); ++value) {
+            if (small_value_counts_[value] > 0) {
+                append_entry(value, small_value_counts_[value]);
+            }
+        }
+        for (const auto& [value, count] : counts_) {
+            append_entry(value, count);
+        }
+        return list;
+    }
+
+private:
+    void AddCount(int64_t value, int64_t count) {
+        if (static_cast<uint64_t>(value) < small_value_counts_.size()) {
+            small_value_counts_[value] += count;
+            return;
+        }
+        counts_[value] += count;
+        constexpr size_t kMaxCountersPerEntry = 8;
+        if (static_cast<uint64_t>(value) < counts_.size() * kMaxCountersPerEntry) {
+            small_value_counts_.resize(value + 1);
+        }
+    }
+
+    /// The count of a value is the sum of its entries in both.
+    std::vector<int64_t> small_value_counts_;
+    absl::flat_hash_map<int64_t, int64_t> counts_;
+};
+
+/// Calls `visit(row_index, integers)` for each row of a BIGINT or BIGINT[] vector that is not NULL.
+template <typename Function>
+void VisitIntegers(Vector& vector, idx_t row_count, const Function& visit) {
+    vector.Flatten(row_count);
+    const bool is_list = vector.GetType().id() == LogicalTypeId::LIST;
+    Vector& elements = is_list ? duckdb::ListVector::GetEntry(vector) : vector;
+    if (is_list) {
+        elements.Flatten(duckdb::ListVector::GetListSize(vector));
+        if (!duckdb::FlatVector::Validity(elements).CheckAllValid(duckdb::ListVector::GetListSize(vector))) {
+            throw duckdb::InvalidInputException("a value summary must not contain NULL");
+        }
+    }
+    const auto* integers = duckdb::FlatVector::GetData<int64_t>(elements);
+    for (idx_t index = 0; index < row_count; ++index) {
+        if (duckdb::FlatVector::Validity(vector).RowIsValid(index)) {
+            const auto entry = is_list ? duckdb::ListVector::GetData(vector)[index] : duckdb::list_entry_t(index, 1);
+            visit(index, Integers(integers + entry.offset, entry.length));
+        }
+    }
+}
+
+/// The callbacks of an aggregate whose state points to a `Summary`, because DuckDB moves states with memcpy.
+template <typename Summary>
+class SummaryAggregate {
+public:
+    static void RegisterFunctions(duckdb::ExtensionLoader& loader, const SummaryFunctions& names) {
+        const auto list_type = duckdb::LogicalType::LIST(LogicalTypeId::BIGINT);
+        const auto make_function = [&](const char* name, const duckdb::LogicalType& argument_type,
+                                       duckdb::aggregate_update_t update) {
+            return duckdb::AggregateFunction(
+                name, {argument_type}, list_type, duckdb::AggregateFunction::StateSize<State>, InitializeState, update,
+                CombineStates, FinalizeStates, /*simple_update=*/nullptr, /*bind=*/nullptr, DestroyStates);
+        };
+        duckdb::AggregateFunctionSet overloads(names.summarize_name);
+        for (const duckdb::LogicalType& type : {duckdb::LogicalType(LogicalTypeId::BIGINT), list_type}) {
+            overloads.AddFunction(make_function(names.summarize_name, type, UpdateStates<&Summary::AddValues>));
+        }
+        loader.RegisterFunction(overloads);
+        loader.RegisterFunction(make_function(names.merge_name, list_type, UpdateStates<&Summary::MergeList>));
+    }
+
+private:
+    using State = std::unique_ptr<Summary>;
+
+    static State& GetState(Vector& states, idx_t index) {
+        const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
+        return *duckdb::FlatVector::GetData<State*>(states)[is_constant ? 0 : index];
+    }
+
+    static void InitializeState(const duckdb::AggregateFunction& /*function*/, duckdb::data_ptr_t state) {
+        new (state) State(std::make_unique<Summary>());
+    }
+
+    template <void (Summary::*kAddIntegers)(Integers)>
+    static void UpdateStates(Vector* arguments, AggregateInputData& /*data*/, idx_t /*argument_count*/, Vector& states,
+                             idx_t count) {
+        Vector flat_states(states);  // A FILTER clause makes `states` a dictionary vector.
+        flat_states.Flatten(count);
+        VisitIntegers(arguments[0], count, [&](idx_t index, Integers integers) {
+            std::invoke(kAddIntegers, GetState(flat_states, index), integers);
+        });
+    }
+
+    static void CombineStates(Vector& sources, Vector& targets, AggregateInputData& /*data*/, idx_t count) {
+        for (idx_t index = 0; index < count; ++index) {
+            GetState(targets, index)->MergeList(GetState(sources, index)->BuildList());
+        }
+    }
+
+    static void FinalizeStates(Vector& states, AggregateInputData& /*data*/, Vector& result, idx_t count,
+                               idx_t offset) {
+        for (idx_t index = 0; index < count; ++index) {
+            const auto list = GetState(states, index)->BuildList();
+            const idx_t first_element = duckdb::ListVector::GetListSize(result);
+            duckdb::ListVector::Reserve(result, first_element + list.size());
+            duckdb::ListVector::SetListSize(result, first_element + list.size());
+            std::ranges::copy(
+                list, duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(result)) + first_element);
+            duckdb::ListVector::GetData(result)[offset + index] = {first_element, list.size()};
+        }
+    }
+
+    static void DestroyStates(Vector& states, AggregateInputData& /*data*/, idx_t count) {
+        for (idx_t index = 0; index < count; ++index) {
+            GetState(states, index).reset();
+        }
+    }
+};
+
+/// Interpolates as DuckDB's median does. Returns nullopt for an empty histogram.
+std::optional<double> ComputeMedian(Integers histogram) {
+    std::vector<std::pair<int64_t, uint64_t>> entries;
+    uint64_t total_count = 0;
+    for (size_t index = 1; index < histogram.size(); index += 2) {
+        total_count += entries.emplace_back(histogram[index - 1], histogram[index]).second;
+    }
+    std::ranges::sort(entries);
+    std::optional<double> lower_value;
+    uint64_t cumulative_count = 0;
+    for (const auto& [value, count] : entries) {
+        cumulative_count += count;
+        if (!lower_value && cumulative_count > (total_count - 1) / 2) {
+            lower_value = static_cast<double>(value);
+        }
+        if (lower_value && cumulative_count > total_count / 2) {
+            return (*lower_value / 2) + (static_cast<double>(value) / 2);
+        }
+    }
+    return std::nullopt;
+}
+
+void FinalizeMedian(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
+    auto& validity = duckdb::FlatVector::Validity(result);
+    validity.SetAllInvalid(arguments.size());
+    VisitIntegers(arguments.data[0], arguments.size(), [&](idx_t index, Integers histogram) {
+        if (const auto median = ComputeMedian(histogram)) {
+            duckdb::FlatVector::GetData<double>(result)[index] = *median;
+            validity.SetValid(index);
+        }
+    });
+}
+
+}  // namespace
+
+const SummaryFunctions* FindSummaryFunctions(const duckdb::BoundAggregateExpression& aggregate) {
+    if (aggregate.children.size() != 1 || aggregate.order_bys) {
+        return nullptr;
+    }
+    const duckdb::LogicalType& type = aggregate.children[0]->return_type;
+    if (type != LogicalTypeId::BIGINT &&
+        (!type.IsIntegral() || type.HasAlias() || duckdb::GetTypeIdSize(type.InternalType()) >= sizeof(int64_t))) {
+        return nullptr;
+    }
+    if (aggregate.IsDistinct()) {
+        return aggregate.function.name == "count" ? &kSetFunctions : nullptr;
+    }
+    return aggregate.function.name == "median" ? &kHistogramFunctions : nullptr;
+}
+
+const SummaryFunctions* FindSummaryFunctions(std::string_view name) {
+    for (const SummaryFunctions* functions : {&kSetFunctions, &kHistogramFunctions}) {
+        if (name == functions->summarize_name || name == functions->merge_name || name == functions->finalize_name) {
+            return functions;
+        }
+    }
+    return nullptr;
+}
+
+bool IsPartialSummary(const duckdb::BoundAggregateExpression& aggregate) {
+    const SummaryFunctions* functions = FindSummaryFunctions(aggregate.function.name);
+    return functions != nullptr && aggregate.function.name == functions->summarize_name;
+}
+
+bool HasBitwiseEquality(const duckdb::LogicalType& type) {
+    using enum duckdb::PhysicalType;
+    return type.InternalType() == VARCHAR || type.InternalType() == BOOL || duckdb::TypeIsInteger(type.InternalType());
+}
+
+void RegisterSummaryFunctions(duckdb::DatabaseInstance& database) {
+    duckdb::ExtensionLoader loader(database, "splitplan");
+    SummaryAggregate<ValueSet>::RegisterFunctions(loader, kSetFunctions);
+    SummaryAggregate<Histogram>::RegisterFunctions(loader, kHistogramFunctions);
+    loader.RegisterFunction(duckdb::ScalarFunction(kHistogramFunctions.finalize_name,
+                                                   {duckdb::LogicalType::LIST(LogicalTypeId::BIGINT)},
+                                                   LogicalTypeId::DOUBLE, FinalizeMedian));
+}
+
+}  // namespace splitplan

@@ -1,0 +1,33 @@
+// Exact, mergeable summaries of a group's integers: the set of its values for count(DISTINCT), and their histogram for
+// median. Tasks exchange one summary per group, as a BIGINT[], instead of the rows. A summary cannot spill.
+#pragma once
+
+#include <duckdb/main/database.hpp>
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+
+namespace splitplan {
+
+/// An aggregate equals `finalize(merge(summarize(argument::BIGINT)))`, for any division of the rows.
+struct SummaryFunctions {
+    const char* summarize_name;  ///< An aggregate of BIGINT values, or of the elements of BIGINT[] values.
+    const char* merge_name;      ///< An aggregate of summaries that returns a summary.
+    const char* finalize_name;   ///< A scalar function.
+    double max_distinct_count;   ///< Of the argument. It bounds the memory of one group.
+};
+
+/// Returns nullptr unless `aggregate` can be computed from summaries.
+const SummaryFunctions* FindSummaryFunctions(const duckdb::BoundAggregateExpression& aggregate);
+
+/// Returns the functions that include `name`, or nullptr.
+const SummaryFunctions* FindSummaryFunctions(std::string_view name);
+
+/// Returns true if `aggregate` calls a `summarize_name`. A later operator then merges its results.
+bool IsPartialSummary(const duckdb::BoundAggregateExpression& aggregate);
+
+/// Returns true if GROUP BY compares values of `type` by their bytes. Only with such keys can a worker bound the memory
+/// of partial summaries.
+bool HasBitwiseEquality(const duckdb::LogicalType& type);
+
+void RegisterSummaryFunctions(duckdb::DatabaseInstance& database);
+
+}  // namespace splitplan

@@ -1,0 +1,236 @@
+#include "worker/operators/group_table.hpp"
+
+#include <hwy/cache_control.h>
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+
+#include <algorithm>
+
+#include "planner/value_summaries.hpp"
+#include "worker/heap_usage.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kMaxMemoryBytes = 128 << 20;
+/// The task's memory limit divided by that of one table. The rest remains for operators that can spill.
+constexpr uint64_t kMemoryLimitDivisor = 8;
+constexpr size_t kSlotsPerGroup = 2;
+/// Smaller tables stay in the CPU cache.
+constexpr size_t kMinPrefetchedSlotCount = 1 << 16;
+constexpr size_t kPrefetchRowCount = 16;
+
+size_t GetColumnIndex(const duckdb::Expression& reference) {
+    return reference.Cast<duckdb::BoundReferenceExpression>().index;
+}
+
+/// Inlines where std::equal would call memcmp.
+bool AreKeysEqual(const uint64_t* first, const uint64_t* second, size_t word_count) {
+    return std::mismatch(first, first + word_count, second).first == first + word_count;
+}
+
+}  // namespace
+
+bool GroupTable::SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate) {
+    const duckdb::GroupedAggregateData& data = aggregate.grouped_aggregate_data;
+    return !data.groups.empty() && aggregate.grouping_sets.size() == 1 &&
+           aggregate.grouping_sets[0].size() == data.groups.size() && data.grouping_functions.empty() &&
+           aggregate.distinct_filter.empty() && std::ranges::all_of(data.group_types, HasBitwiseEquality);
+}
+
+GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
+    : aggregate_(aggregate),
+      codec_(aggregate.grouped_aggregate_data.group_types),
+      row_word_count_(codec_.GetWordCount()),
+      memory_limit_bytes_(static_cast<int64_t>(std::min(
+          kMaxMemoryBytes, duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / kMemoryLimitDivisor))),
+      state_memory_(duckdb::BufferAllocator::Get(context)) {
+    for (const auto& expression : aggregate.grouped_aggregate_data.aggregates) {
+        const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+        calls_.push_back({.expression = &call, .state_offset = row_word_count_});
+        if (call.filter) {
+            calls_.back().filter_column = aggregate.filter_indexes.at(call.filter.get());
+        }
+        row_word_count_ += duckdb::AlignValue(call.function.state_size(call.function)) / sizeof(uint64_t);
+    }
+}
+
+GroupTable::~GroupTable() {
+    for (const Call& call : calls_) {
+        duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
+        const auto destroy_states = call.expression->function.destructor;
+        for (uint32_t group = 0; destroy_states != nullptr && group < group_count_; group += kVectorSize) {
+            destroy_states(states_, data, SelectStates(call, group));
+        }
+    }
+}
+
+size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) {
+    const int64_t initial_heap_bytes = GetThreadHeapBytes();
+    VectorArray<uint32_t> hashes;
+    VectorArray<uint64_t*> rows;
+    if (!is_full_) {
+        ReserveSlots(group_count_ + input.size());
+    }
+    HashKeys(input, hashes.data());
+    FindRows({hashes.data(), input.size()}, rows.data());
+    for (const Call& call : calls_) {
+        UpdateStates(call, input, rows.data());
+    }
+    size_t skipped_count = 0;
+    for (size_t index = 0; is_full_ && index < input.size(); ++index) {
+        skipped_indexes[skipped_count] = index;
+        skipped_count += static_cast<size_t>(rows[index] == nullptr);
+    }
+    allocated_bytes_ += GetThreadHeapBytes() - initial_heap_bytes;
+    is_full_ |=
+        std::cmp_greater(state_memory_.AllocationSize() + slots_.size_bytes(), memory_limit_bytes_ - allocated_bytes_);
+    return skipped_count;
+}
+
+void GroupTable::ReserveSlots(size_t group_count) {
+    const size_t slot_count = std::bit_ceil(group_count * kSlotsPerGroup);
+    if (slot_count <= slots_.size()) {
+        return;
+    }
+    auto memory = state_memory_.GetAllocator().Allocate(slot_count * sizeof(HashSlot));
+    const std::span slots(static_cast<HashSlot*>(static_cast<void*>(memory.get())), slot_count);
+    std::ranges::uninitialized_fill(slots, HashSlot());
+    // Compacting first avoids an unpredictable branch per slot.
+    size_t used_slot_count = 0;
+    for (const HashSlot slot : slots_) {
+        slots_[used_slot_count] = slot;
+        used_slot_count += static_cast<size_t>(slot.group != kNoMatch);
+    }
+    for (const HashSlot slot : slots_.first(used_slot_count)) {
+        size_t index = slot.hash & (slot_count - 1);
+        while (slots[index].group != kNoMatch) {
+            index = (index + 1) & (slot_count - 1);
+        }
+        slots[index] = slot;
+    }
+    slots_ = slots;
+    slot_memory_ = std::move(memory);
+}
+
+void GroupTable::HashKeys(duckdb::DataChunk& input, uint32_t* hashes) {
+    const size_t word_count = codec_.GetWordCount();
+    const size_t row_count = input.size();
+    keys_.assign(row_count * word_count, 0);
+    const auto& groups = aggregate_.grouped_aggregate_data.groups;
+    for (size_t index = 0; index < groups.size(); ++index) {
+        codec_.EncodeColumn(index, input.data[GetColumnIndex(*groups[index])], row_count, !is_full_, keys_.data());
+    }
+    for (size_t index = 0; index < row_count; ++index) {
+        uint64_t hash = 0;
+        for (const uint64_t word : std::span(keys_).subspan(index * word_count, word_count)) {
+            hash = duckdb::MurmurHash64(hash ^ word);
+        }
+        hashes[index] = hash >> 32;
+    }
+}
+
+void GroupTable::FindRows(std::span<const uint32_t> hashes, uint64_t** rows) {
+    const size_t word_count = codec_.GetWordCount();
+    const size_t mask = slots_.size() - 1;
+    HashSlot* slots = slots_.data();
+    const auto get_hash = [&](size_t index) { return hashes[std::min(index, hashes.size() - 1)]; };
+    for (size_t index = 0; index < hashes.size(); ++index) {
+        if (mask >= kMinPrefetchedSlotCount - 1) {
+            hwy::Prefetch(slots + (get_hash(index + (2 * kPrefetchRowCount)) & mask));
+            const HashSlot later_slot = slots[get_hash(index + kPrefetchRowCount) & mask];
+            const bool is_match = later_slot.hash == get_hash(index + kPrefetchRowCount);
+            hwy::Prefetch(GetRow(std::min(later_slot.group | (static_cast<uint32_t>(is_match) - 1), group_count_ - 1)));
+        }
+        const uint32_t hash = hashes[index];
+        const uint64_t* key = keys_.data() + (index * word_count);
+        size_t slot = hash & mask;
+        while (slots[slot].group != kNoMatch &&
+               (slots[slot].hash != hash || !AreKeysEqual(key, GetRow(slots[slot].group), word_count))) {
+            slot = (slot + 1) & mask;
+        }
+        if (slots[slot].group != kNoMatch) {
+            rows[index] = GetRow(slots[slot].group);
+        } else if (is_full_) {
+            rows[index] = nullptr;
+        } else {
+            rows[index] = AddGroup(key);
+            slots[slot] = {.hash = hash, .group = group_count_ - 1};
+        }
+    }
+}
+
+uint64_t* GroupTable::AddGroup(const uint64_t* key) {
+    if (group_count_ == blocks_.size() * kVectorSize) {
+        const size_t byte_count = kVectorSize * row_word_count_ * sizeof(uint64_t);
+        void* block = block_memory_.emplace_back(state_memory_.GetAllocator().Allocate(byte_count)).get();
+        blocks_.push_back(static_cast<uint64_t*>(block));
+        allocated_bytes_ += static_cast<int64_t>(byte_count);
+    }
+    uint64_t* row = GetRow(group_count_);
+    std::copy_n(key, codec_.GetWordCount(), row);
+    for (const Call& call : calls_) {
+        const duckdb::AggregateFunction& function = call.expression->function;
+        function.initialize(function, duckdb::data_ptr_cast(row + call.state_offset));
+    }
+    ++group_count_;
+    return row;
+}
+
+void GroupTable::UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows) {
+    const size_t row_count = input.size();
+    IntegerVector filter;
+    const bool has_filter = call.filter_column && TryWidenVector(input.data[*call.filter_column], row_count, filter);
+    VectorArray<uint32_t> indexes;
+    auto* states = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_);
+    size_t count = 0;
+    for (size_t index = 0; index < row_count; ++index) {
+        if (rows[index] != nullptr) {
+            indexes[count] = index;
+            states[count] = duckdb::data_ptr_cast(rows[index] + call.state_offset);
+            count += static_cast<size_t>(!has_filter || filter.values[index] != 0);
+        }
+    }
+    std::vector<duckdb::Vector> arguments;
+    for (const auto& argument : call.expression->children) {
+        arguments.emplace_back(input.data[GetColumnIndex(*argument)]);
+        if (count < row_count) {
+            arguments.back().Slice(duckdb::SelectionVector(indexes.data()), count);
+        }
+    }
+    duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
+    if (count > 0) {
+        call.expression->function.update(arguments.data(), data, arguments.size(), states_, count);
+    }
+}
+
+size_t GroupTable::SelectStates(const Call& call, uint32_t first_group) {
+    const size_t count = std::min<size_t>(kVectorSize, group_count_ - first_group);
+    auto* states = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_);
+    for (size_t index = 0; index < count; ++index) {
+        states[index] = duckdb::data_ptr_cast(GetRow(first_group + index) + call.state_offset);
+    }
+    return count;
+}
+
+bool GroupTable::ReadGroups(duckdb::DataChunk& output) {
+    const size_t count = std::min<size_t>(kVectorSize, group_count_ - read_group_count_);
+    if (count == 0) {
+        return false;
+    }
+    size_t column_index = 0;
+    for (; column_index < aggregate_.grouped_aggregate_data.groups.size(); ++column_index) {
+        codec_.DecodeColumn(column_index, GetRow(read_group_count_), row_word_count_, count, output.data[column_index]);
+    }
+    for (const Call& call : calls_) {
+        duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
+        call.expression->function.finalize(states_, data, output.data[column_index++],
+                                           SelectStates(call, read_group_count_), 0);
+    }
+    output.SetCardinality(count);
+    read_group_count_ += count;
+    return true;
+}
+
+}  // namespace splitplan

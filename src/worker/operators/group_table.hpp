@@ -1,0 +1,74 @@
+// An in-memory hash table from group keys to the states of DuckDB's aggregate functions.
+#pragma once
+
+#include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
+
+#include "worker/operators/group_key_codec.hpp"
+
+namespace splitplan {
+
+/// Unlike DuckDB's table, it prefetches, compares packed keys and grows without reading its rows. It cannot spill, so
+/// it stops adding groups at a memory limit. Groups are numbered in order of first occurrence. Not thread-safe.
+class GroupTable {
+public:
+    /// Returns true if a GroupTable can compute `aggregate`.
+    static bool SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate);
+
+    GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate);
+    GroupTable(const GroupTable&) = delete;
+    GroupTable& operator=(const GroupTable&) = delete;
+    ~GroupTable();
+
+    /// Once true, it remains true.
+    [[nodiscard]] bool IsFull() const { return is_full_; }
+    /// Aggregates a chunk of the aggregate's input. If the table was full, it skips the rows of absent groups, writes
+    /// their indexes and returns their count.
+    size_t AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes);
+    /// Fills `output` with the results of the next groups. Returns false after the last.
+    bool ReadGroups(duckdb::DataChunk& output);
+
+private:
+    struct HashSlot {
+        uint32_t hash = 0;
+        uint32_t group = kNoMatch;
+    };
+
+    struct Call {
+        const duckdb::BoundAggregateExpression* expression = nullptr;
+        std::optional<size_t> filter_column;
+        size_t state_offset = 0;  ///< In words from the start of a row.
+    };
+
+    /// A row consists of a key and the states.
+    [[nodiscard]] uint64_t* GetRow(uint32_t group) const {
+        return blocks_[group / kVectorSize] + (group % kVectorSize * row_word_count_);
+    }
+    void ReserveSlots(size_t group_count);
+    /// Sets `keys_`.
+    void HashKeys(duckdb::DataChunk& input, uint32_t* hashes);
+    /// Writes the row of each key, or nullptr if the table is full and lacks the key.
+    void FindRows(std::span<const uint32_t> hashes, uint64_t** rows);
+    uint64_t* AddGroup(const uint64_t* key);
+    void UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows);
+    /// Sets `states_` to the states of up to kVectorSize groups. Returns their count.
+    size_t SelectStates(const Call& call, uint32_t first_group);
+
+    const duckdb::PhysicalHashAggregate& aggregate_;
+    GroupKeyCodec codec_;
+    std::vector<Call> calls_;
+    size_t row_word_count_;
+    int64_t memory_limit_bytes_;
+    int64_t allocated_bytes_ = 0;  ///< Excludes `state_memory_` and `slots_`.
+    bool is_full_ = false;
+    duckdb::ArenaAllocator state_memory_;
+    std::vector<duckdb::AllocatedData> block_memory_;
+    std::vector<uint64_t*> blocks_;  ///< Each has kVectorSize rows.
+    duckdb::AllocatedData slot_memory_;
+    std::span<HashSlot> slots_;  ///< Linear probing. The size is a power of 2.
+    uint32_t group_count_ = 0;
+    uint32_t read_group_count_ = 0;
+    std::vector<uint64_t> keys_;
+    duckdb::Vector states_{duckdb::LogicalTypeId::POINTER};
+};
+
+}  // namespace splitplan

@@ -1,0 +1,201 @@
+#include "worker/operators/hash_aggregate.hpp"
+
+#include <duckdb/main/client_context.hpp>
+
+#include <algorithm>
+
+#include "planner/value_summaries.hpp"
+#include "worker/operators/group_table.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::DataChunk;
+using duckdb::ExecutionContext;
+using duckdb::PhysicalHashAggregate;
+using duckdb::PhysicalOperator;
+
+/// An operator with the input and the output types of `aggregate`.
+class AggregateReplacement : public PhysicalOperator {
+public:
+    AggregateReplacement(duckdb::PhysicalPlan& plan, PhysicalHashAggregate& aggregate)
+        : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, aggregate.types,
+                           aggregate.estimated_cardinality),
+          aggregate_(aggregate) {
+        children.push_back(aggregate.children[0]);
+    }
+
+protected:
+    [[nodiscard]] PhysicalHashAggregate& GetAggregate() const { return aggregate_; }
+
+private:
+    PhysicalHashAggregate& aggregate_;
+};
+
+/// The groups that occur before the table is full are computed in it. The rows of all other groups go to DuckDB's
+/// operator, which can spill. The result is the concatenation of both.
+class HybridAggregate final : public AggregateReplacement {
+public:
+    using AggregateReplacement::AggregateReplacement;
+
+    [[nodiscard]] bool IsSink() const override { return true; }
+    [[nodiscard]] bool IsSource() const override { return true; }
+    [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override { return GetAggregate().SourceOrder(); }
+
+    duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
+        GetAggregate().sink_state.reset();  // A recursive CTE runs the operator repeatedly.
+        return duckdb::make_uniq<SinkState>(context, GetAggregate());
+    }
+
+    duckdb::unique_ptr<duckdb::LocalSinkState> GetLocalSinkState(ExecutionContext& context) const override {
+        return duckdb::make_uniq<OverflowSink>();
+    }
+
+    duckdb::SinkResultType Sink(ExecutionContext& context, DataChunk& chunk,
+                                duckdb::OperatorSinkInput& input) const override {
+        VectorArray<uint32_t> indexes;
+        const size_t skipped_count = sink_state->Cast<SinkState>().table.AddRows(chunk, indexes.data());
+        if (skipped_count == 0) {
+            return duckdb::SinkResultType::NEED_MORE_INPUT;
+        }
+        PhysicalHashAggregate& aggregate = GetAggregate();
+        if (!aggregate.sink_state) {
+            aggregate.sink_state = aggregate.GetGlobalSinkState(context.client);
+        }
+        auto& local_state = input.local_state.Cast<OverflowSink>().local_state;
+        if (!local_state) {
+            local_state = aggregate.GetLocalSinkState(context);
+        }
+        DataChunk skipped_rows;
+        skipped_rows.InitializeEmpty(chunk.GetTypes());
+        skipped_rows.Slice(chunk, duckdb::SelectionVector(indexes.data()), skipped_count);
+        duckdb::OperatorSinkInput overflow{.global_state = *aggregate.sink_state,
+                                           .local_state = *local_state,
+                                           .interrupt_state = input.interrupt_state};
+        return aggregate.Sink(context, skipped_rows, overflow);
+    }
+
+    duckdb::SinkCombineResultType Combine(ExecutionContext& context,
+                                          duckdb::OperatorSinkCombineInput& input) const override {
+        const auto& local_state = input.local_state.Cast<OverflowSink>().local_state;
+        if (!local_state) {
+            return duckdb::SinkCombineResultType::FINISHED;
+        }
+        duckdb::OperatorSinkCombineInput overflow{.global_state = *GetAggregate().sink_state,
+                                                  .local_state = *local_state,
+                                                  .interrupt_state = input.interrupt_state};
+        return GetAggregate().Combine(context, overflow);
+    }
+
+    duckdb::SinkFinalizeType Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event, ClientContext& context,
+                                      duckdb::OperatorSinkFinalizeInput& input) const override {
+        if (const auto& global_state = GetAggregate().sink_state) {
+            GetAggregate().FinalizeInternal(pipeline, event, context, *global_state, /*check_distinct=*/false);
+        }
+        return duckdb::SinkFinalizeType::READY;
+    }
+
+    duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(ClientContext& context) const override {
+        return duckdb::make_uniq<OverflowSource>();
+    }
+
+    duckdb::SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
+                                     duckdb::OperatorSourceInput& input) const override {
+        if (sink_state->Cast<SinkState>().table.ReadGroups(chunk)) {
+            return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
+        }
+        if (!GetAggregate().sink_state) {
+            return duckdb::SourceResultType::FINISHED;
+        }
+        auto& source = input.global_state.Cast<OverflowSource>();
+        if (!source.global_state) {
+            source.global_state = GetAggregate().GetGlobalSourceState(context.client);
+            source.local_state = GetAggregate().GetLocalSourceState(context, *source.global_state);
+        }
+        duckdb::OperatorSourceInput overflow{.global_state = *source.global_state,
+                                             .local_state = *source.local_state,
+                                             .interrupt_state = input.interrupt_state};
+        return GetAggregate().GetData(context, chunk, overflow);
+    }
+
+private:
+    struct SinkState final : duckdb::GlobalSinkState {
+        SinkState(ClientContext& context, const PhysicalHashAggregate& aggregate) : table(context, aggregate) {}
+
+        GroupTable table;
+    };
+
+    // These hold the states of DuckDB's operator, which exist only once it has received a row.
+    struct OverflowSink final : duckdb::LocalSinkState {
+        duckdb::unique_ptr<duckdb::LocalSinkState> local_state;
+    };
+    struct OverflowSource final : duckdb::GlobalSourceState {
+        duckdb::unique_ptr<duckdb::GlobalSourceState> global_state;
+        duckdb::unique_ptr<duckdb::LocalSourceState> local_state;
+    };
+};
+
+/// Emits all groups whenever the table is full, so a group can occur several times. This bounds the memory of partial
+/// aggregates whose states grow with their input.
+class FlushingAggregate final : public AggregateReplacement {
+public:
+    using AggregateReplacement::AggregateReplacement;
+
+    [[nodiscard]] bool RequiresFinalExecute() const override { return true; }
+
+    duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(ExecutionContext& context) const override {
+        return duckdb::make_uniq<TableState>();
+    }
+
+    duckdb::OperatorResultType Execute(ExecutionContext& context, DataChunk& input, DataChunk& chunk,
+                                       duckdb::GlobalOperatorState& /*global_state*/,
+                                       duckdb::OperatorState& state) const override {
+        auto& table = state.Cast<TableState>().table;
+        if (table && table->IsFull() && table->ReadGroups(chunk)) {
+            return duckdb::OperatorResultType::HAVE_MORE_OUTPUT;
+        }
+        if (!table || table->IsFull()) {
+            table = std::make_unique<GroupTable>(context.client, GetAggregate());
+        }
+        table->AddRows(input, /*skipped_indexes=*/nullptr);
+        return duckdb::OperatorResultType::NEED_MORE_INPUT;
+    }
+
+    duckdb::OperatorFinalizeResultType FinalExecute(ExecutionContext& context, DataChunk& chunk,
+                                                    duckdb::GlobalOperatorState& /*global_state*/,
+                                                    duckdb::OperatorState& state) const override {
+        const auto& table = state.Cast<TableState>().table;
+        return table && table->ReadGroups(chunk) ? duckdb::OperatorFinalizeResultType::HAVE_MORE_OUTPUT
+                                                 : duckdb::OperatorFinalizeResultType::FINISHED;
+    }
+
+private:
+    struct TableState final : duckdb::OperatorState {
+        std::unique_ptr<GroupTable> table;
+    };
+};
+
+PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root) {
+    for (auto& child : root.children) {
+        child = ReplaceInSubtree(context, plan, child);
+    }
+    auto* aggregate = dynamic_cast<PhysicalHashAggregate*>(&root);
+    if (aggregate == nullptr || !GroupTable::SupportsAggregate(*aggregate)) {
+        return root;
+    }
+    if (std::ranges::any_of(aggregate->grouped_aggregate_data.bindings,
+                            [](const auto* call) { return IsPartialSummary(*call); })) {
+        return plan.Make<FlushingAggregate>(*aggregate);
+    }
+    // With force_external, the task has already run out of memory once.
+    return context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
+}
+
+}  // namespace
+
+void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan) {
+    plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root()));
+}
+
+}  // namespace splitplan

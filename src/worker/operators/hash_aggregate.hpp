@@ -1,0 +1,11 @@
+// Physical operators that compute GROUP BY and DISTINCT with a GroupTable.
+#pragma once
+
+#include <duckdb/execution/physical_plan_generator.hpp>
+
+namespace splitplan {
+
+/// Replaces the hash aggregates of `plan` that a GroupTable supports. The plan must then run on one thread.
+void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan);
+
+}  // namespace splitplan
