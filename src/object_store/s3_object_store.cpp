@@ -22,6 +22,7 @@
 #include <random>
 #include <set>
 #include <span>
+#include <sstream>
 #include <thread>
 
 #include "base/error.hpp"
@@ -88,12 +89,11 @@ Failure GetFailure(const Outcome& outcome) {
 }
 
 Failure ReadBody(model::GetObjectResult& result, std::string& content) {
-    content.resize(result.GetContentLength());
-    const auto byte_count = result.GetBody().read(content.data(), std::ssize(content)).gcount();
+    content = std::move(dynamic_cast<std::stringstream&>(result.GetBody())).str();
     // libcurl reports a response that ends within its headers as a success with no body. No object that is read is
     // empty.
-    if (content.empty() || byte_count != std::ssize(content)) {
-        return std::format("the response ended after {} of {} bytes", byte_count, content.size());
+    if (content.empty() || std::ssize(content) != result.GetContentLength()) {
+        return std::format("the response ended after {} of {} bytes", content.size(), result.GetContentLength());
     }
     return std::nullopt;
 }
@@ -175,7 +175,7 @@ public:
             return {};
         }
         const std::string range = std::format("bytes={}-{}", offset, offset + byte_count - 1);
-        return ReadObject(model::GetObjectRequest().WithKey(key).WithRange(range));
+        return ReadObject(model::GetObjectRequest().WithKey(key).WithRange(range), byte_count);
     }
 
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
@@ -222,7 +222,12 @@ private:
     }
 
     /// A replica with an old disk can deny that an object exists; see journal/stale-object-replicas.md.
-    std::string ReadObject(model::GetObjectRequest request) {
+    std::string ReadObject(model::GetObjectRequest request, uint64_t expected_byte_count = 0) {
+        request.SetResponseStreamFactory([expected_byte_count] {
+            std::string buffer;
+            buffer.reserve(expected_byte_count);
+            return Aws::New<std::stringstream>("GetObject", std::move(buffer));
+        });
         request.SetBucket(config_.bucket());
         auto content = TryReadObject(request, std::nullopt);
         for (size_t index = 0; !content && clients_.size() > 1 && index < clients_.size(); ++index) {

@@ -10,10 +10,17 @@ namespace {
 
 /// Loader threads mostly wait for the object store, so there are more of them than decoders.
 constexpr uint32_t kMinLoaderCount = 8;
-constexpr uint32_t kLoadersPerDecoder = 2;
+constexpr uint32_t kLoadersPerDecoder = 4;
+constexpr uint32_t kMinDiskReaderCount = 4;
+constexpr double kPrefetchDelayFactor = 100;
 
 uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 8, 64 << 20);
+}
+
+/// A decoder holds a compressed and an uncompressed page, each in a buffer whose size is a power of 2.
+uint64_t GetPageBufferBytes(const ColumnCacheOptions& options) {
+    return std::min(options.memory_capacity_bytes / 4, options.thread_count * (uint64_t{48} << 20));
 }
 
 std::string MakeColumnKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
@@ -28,55 +35,71 @@ std::string MakeColumnKey(const proto::Segment& segment, const ColumnChunkId& ch
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
-      segment_reader_(options.thread_count),
-      blocks_(GetBlockCacheBytes(options)),
+      segment_reader_(options.thread_count, GetPageBufferBytes(options)),
+      blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options)),
-      disk_cache_(options.directory, options.disk_capacity_bytes) {
-    while (loaders_.size() < std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)) {
-        loaders_.emplace_back(std::bind_front(&ColumnCache::RunLoader, this));
-    }
-}
+      disk_cache_(options.directory, options.disk_capacity_bytes),
+      store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
+      disk_loads_(std::max(kMinDiskReaderCount, options.thread_count)) {}
 
-ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    std::string key = MakeColumnKey(segment, chunk_id);
+ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                                                     const std::function<LoadPriority()>& get_priority) {
+    const std::string key = MakeColumnKey(segment, chunk_id);
     const auto lookup = columns_.LookUpValue(key);
-    if (lookup.is_miss) {
-        const std::scoped_lock lock(mutex_);
-        queued_loads_.emplace_back([this, key = std::move(key), segment, chunk_id] {
-            columns_.LoadValue(key, [&] { return LoadColumn(key, segment, chunk_id); });
-        });
-        load_queued_.notify_one();
+    if (lookup.value.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+        return lookup.value;
+    }
+    const LoadPriority priority = get_priority ? get_priority() : LoadPriority();
+    if (!lookup.is_miss) {
+        disk_loads_.RaisePriority(key, priority);
+        store_loads_.RaisePriority(key, priority);
+    } else if (disk_cache_.ContainsImage(key)) {
+        SubmitDiskLoad({.key = key, .segment = segment, .chunk_id = chunk_id}, priority);
+    } else {
+        disk_cache_.RecordMiss(key);
+        SubmitStoreLoad({.key = key, .segment = segment, .chunk_id = chunk_id}, priority);
     }
     return lookup.value;
 }
 
 void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    if (const std::string key = MakeColumnKey(segment, chunk_id); disk_cache_.ShouldPrefetchImage(key)) {
-        LoadColumn(key, segment, chunk_id);
+    const std::string key = MakeColumnKey(segment, chunk_id);
+    if (!disk_cache_.ShouldPrefetchImage(key)) {
+        return;
     }
+    const auto prefetch = std::make_shared<std::packaged_task<void()>>([&] {
+        if (disk_cache_.ShouldPrefetchImage(key)) {  // A query can have loaded it meanwhile.
+            TranscodeColumn({.key = key, .segment = segment, .chunk_id = chunk_id});
+        }
+    });
+    auto completion = prefetch->get_future();
+    store_loads_.SubmitLoad("", {.delay_factor = kPrefetchDelayFactor}, [prefetch](LoadPriority) { (*prefetch)(); });
+    completion.get();
 }
 
-void ColumnCache::RunLoader(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    while (load_queued_.wait(lock, stop_token, [&] { return !queued_loads_.empty(); }) &&
-           !stop_token.stop_requested()) {
-        const auto load = std::move(queued_loads_.front());
-        queued_loads_.pop_front();
-        lock.unlock();
-        load();
-        lock.lock();
-    }
+void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) {
+    disk_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority final_priority) {
+        if (auto image = disk_cache_.ReadImage(load.key)) {
+            columns_.LoadValue(load.key,
+                               [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, std::move(*image)); });
+        } else {
+            SubmitStoreLoad(load, final_priority);
+        }
+    });
 }
 
-std::shared_ptr<const EncodedColumn> ColumnCache::LoadColumn(const std::string& key, const proto::Segment& segment,
-                                                             const ColumnChunkId& chunk_id) {
-    auto image = disk_cache_.ReadImage(key);
-    if (!image) {
-        SegmentFile file(object_store_, blocks_, segment);
-        image = segment_reader_.ReadColumn(file, chunk_id);
-        disk_cache_.WriteImage(key, *image);
-    }
-    return std::make_shared<EncodedColumn>(chunk_id.type, std::move(*image));
+void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
+    store_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority) {
+        columns_.LoadValue(load.key,
+                           [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, TranscodeColumn(load)); });
+    });
+}
+
+ColumnImage ColumnCache::TranscodeColumn(const ColumnLoad& load) {
+    SegmentFile file(object_store_, blocks_, load.segment);
+    ColumnImage image = segment_reader_.ReadColumn(file, load.chunk_id);
+    disk_cache_.WriteImage(load.key, image);
+    return image;
 }
 
 }  // namespace splitplan

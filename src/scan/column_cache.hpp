@@ -1,15 +1,13 @@
 // A worker's cache of segment columns, in memory and on disk, loaded on demand.
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
-#include <deque>
 #include <filesystem>
-#include <thread>
 
 #include "object_store/object_store.hpp"
 #include "scan/disk_cache.hpp"
 #include "scan/encoded_column.hpp"
+#include "scan/load_queue.hpp"
 #include "scan/segment_reader.hpp"
 
 namespace splitplan {
@@ -29,26 +27,34 @@ public:
 
     ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options);
 
-    /// Returns without waiting. The future throws CORRUPT_OBJECT and the errors of ObjectStore.
-    ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
-    /// Stores the column in the disk cache, on the calling thread, unless that could evict another.
+    /// Returns without waiting. The future throws CORRUPT_OBJECT and the errors of ObjectStore. `get_priority`, if
+    /// set, is called unless the column is in memory.
+    ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                               const std::function<LoadPriority()>& get_priority = {});
+    /// Stores the column in the disk cache, at a low priority, unless that could evict another. Waits for the load.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }
 
 private:
-    void RunLoader(const std::stop_token& stop_token);
-    std::shared_ptr<const EncodedColumn> LoadColumn(const std::string& key, const proto::Segment& segment,
-                                                    const ColumnChunkId& chunk_id);
+    struct ColumnLoad {
+        std::string key;
+        proto::Segment segment;
+        ColumnChunkId chunk_id;
+    };
+
+    void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
+    void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
+    /// Also stores the image in the disk cache.
+    ColumnImage TranscodeColumn(const ColumnLoad& load);
 
     ObjectStore& object_store_;
     SegmentReader segment_reader_;
     MemoryCache<SegmentBlock> blocks_;
     MemoryCache<EncodedColumn> columns_;
     DiskCache disk_cache_;
-    std::mutex mutex_;
-    std::condition_variable_any load_queued_;
-    std::deque<std::function<void()>> queued_loads_;
-    std::vector<std::jthread> loaders_;
+    /// Separate, so that a read from disk never waits for the object store or a decoder.
+    LoadQueue store_loads_;
+    LoadQueue disk_loads_;
 };
 
 }  // namespace splitplan

@@ -38,6 +38,18 @@ DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes)
     }
 }
 
+bool DiskCache::ContainsImage(const std::string& key) {
+    const std::string file_name = GetFileName(key);
+    const std::scoped_lock lock(mutex_);
+    return policy_.IsResident(file_name);
+}
+
+void DiskCache::RecordMiss(const std::string& key) {
+    const std::string file_name = GetFileName(key);
+    const std::scoped_lock lock(mutex_);
+    policy_.RecordAccess(file_name);
+}
+
 std::optional<ColumnImage> DiskCache::ReadImage(const std::string& key) {
     if (!is_enabled_) {
         return std::nullopt;

@@ -17,6 +17,10 @@ public:
     /// Adopts the images that `directory` holds. A `capacity_bytes` of 0 disables the cache.
     DiskCache(std::filesystem::path directory, uint64_t capacity_bytes);
 
+    /// Performs no I/O, so ReadImage can still miss.
+    bool ContainsImage(const std::string& key);
+    /// Counts an access to an absent image, as ReadImage would.
+    void RecordMiss(const std::string& key);
     std::optional<ColumnImage> ReadImage(const std::string& key);
     void WriteImage(const std::string& key, std::string_view image);
     /// Returns true if the image is absent and at most three quarters of the capacity is in use.

@@ -10,6 +10,12 @@ namespace {
 constexpr double kHalfLifeAccessesPerEntry = 64;
 constexpr size_t kAbsentEntriesPerResidentEntry = 4;
 constexpr size_t kMinAbsentEntryCount = 1024;
+/// The fixed cost of a load, in bytes.
+constexpr double kLoadOverheadBytes = 1 << 20;
+/// An entry must rank this much above those that it displaces: a factor of 1.5.
+constexpr double kAdmissionMargin = 0.585;
+/// An entry that has had no access, such as a prefetched one, counts as a quarter of one.
+constexpr double kUnaccessedScore = -2;
 
 }  // namespace
 
@@ -22,7 +28,8 @@ void EvictionPolicy::RecordAccess(const std::string& key) {
     }
     clock_ += 1 / (kHalfLifeAccessesPerEntry * static_cast<double>(resident_entries_.size() + 1));
     const auto [entry, is_new] = entries_.try_emplace(key);
-    const double decayed_count = is_new ? 0 : std::exp2(entry->second.score - clock_);
+    const double decayed_count =
+        is_new || order_ == EvictionOrder::kLeastRecent ? 0 : std::exp2(entry->second.score - clock_);
     UpdateEntry(*entry, {.score = clock_ + std::log2(decayed_count + 1), .byte_count = entry->second.byte_count});
 }
 
@@ -30,22 +37,51 @@ std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint
     if (byte_count > capacity_bytes_) {
         return {key};
     }
-    auto& entry = *entries_.try_emplace(key, Entry{.score = clock_}).first;
-    UpdateEntry(entry, {.score = entry.second.score, .byte_count = std::max<uint64_t>(byte_count, 1)});
+    auto& entry = *entries_.try_emplace(key, Entry{.score = clock_ + kUnaccessedScore}).first;
+    const Entry candidate{.score = entry.second.score, .byte_count = std::max<uint64_t>(byte_count, 1)};
+    UpdateEntry(entry, {.score = candidate.score});
+    if (!CanMakeRoom(candidate)) {
+        return {key};
+    }
     std::vector<std::string> evicted_keys;
-    while (resident_bytes_ > capacity_bytes_) {
+    while (resident_bytes_ + candidate.byte_count > capacity_bytes_) {
         auto& victim = *entries_.find(evicted_keys.emplace_back(resident_entries_.begin()->second));
         UpdateEntry(victim, {.score = victim.second.score, .byte_count = 0});
     }
+    UpdateEntry(entry, candidate);
     return evicted_keys;
+}
+
+bool EvictionPolicy::IsResident(const std::string& key) const {
+    const auto entry = entries_.find(key);
+    return entry != entries_.end() && entry->second.byte_count > 0;
+}
+
+double EvictionPolicy::GetRank(Entry entry) const {
+    if (entry.byte_count == 0 || order_ == EvictionOrder::kLeastRecent) {
+        return entry.score;
+    }
+    return entry.score + std::log2(1 + (kLoadOverheadBytes / static_cast<double>(entry.byte_count)));
+}
+
+bool EvictionPolicy::CanMakeRoom(Entry candidate) const {
+    const double max_rank = order_ == EvictionOrder::kLeastRecent ? clock_ : GetRank(candidate) - kAdmissionMargin;
+    uint64_t free_bytes = capacity_bytes_ - resident_bytes_;
+    for (const auto& [rank, key] : resident_entries_) {
+        if (free_bytes >= candidate.byte_count || rank > max_rank) {
+            break;
+        }
+        free_bytes += entries_.at(std::string(key)).byte_count;
+    }
+    return free_bytes >= candidate.byte_count;
 }
 
 void EvictionPolicy::UpdateEntry(EntryMap::value_type& entry, Entry new_state) {
     auto& [key, state] = entry;
-    (state.byte_count > 0 ? resident_entries_ : absent_entries_).erase({state.score, key});
+    (state.byte_count > 0 ? resident_entries_ : absent_entries_).erase({GetRank(state), key});
     resident_bytes_ += new_state.byte_count - state.byte_count;
     state = new_state;
-    (state.byte_count > 0 ? resident_entries_ : absent_entries_).emplace(state.score, key);
+    (state.byte_count > 0 ? resident_entries_ : absent_entries_).emplace(GetRank(state), key);
 }
 
 }  // namespace splitplan

@@ -10,17 +10,25 @@
 
 namespace splitplan {
 
-/// Evicts the entry with the lowest exponentially decayed access count. The counts of a bounded number of absent
-/// entries are retained too. A scan that reads each entry once therefore cannot displace entries that are read often.
+enum class EvictionOrder : uint8_t {
+    /// Evicts the entry with the lowest exponentially decayed access count, weighted by its load cost per byte. The
+    /// counts of a bounded number of absent entries are retained too, and an entry displaces only those that rank
+    /// clearly lower. So a large scan displaces neither frequent entries nor those that its next pass needs.
+    kLeastFrequent,
+    kLeastRecent,
+};
+
 /// Not thread-safe.
 class EvictionPolicy {
 public:
-    explicit EvictionPolicy(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+    explicit EvictionPolicy(uint64_t capacity_bytes, EvictionOrder order = EvictionOrder::kLeastFrequent)
+        : capacity_bytes_(capacity_bytes), order_(order) {}
 
     /// Counts a hit or a miss.
     void RecordAccess(const std::string& key);
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
     [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
+    [[nodiscard]] bool IsResident(const std::string& key) const;
     [[nodiscard]] uint64_t GetResidentBytes() const { return resident_bytes_; }
     [[nodiscard]] uint64_t GetCapacityBytes() const { return capacity_bytes_; }
 
@@ -32,9 +40,12 @@ private:
     using EntryMap = std::unordered_map<std::string, Entry>;
     using ScoreOrder = std::set<std::pair<double, std::string_view>>;
 
+    [[nodiscard]] double GetRank(Entry entry) const;
+    [[nodiscard]] bool CanMakeRoom(Entry candidate) const;
     void UpdateEntry(EntryMap::value_type& entry, Entry new_state);
 
     uint64_t capacity_bytes_;
+    EvictionOrder order_;
     uint64_t resident_bytes_ = 0;
     double clock_ = 0;  ///< In half-lives.
     EntryMap entries_;

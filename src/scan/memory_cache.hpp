@@ -23,7 +23,8 @@ public:
         bool is_miss = false;  ///< If true, the caller must call LoadValue.
     };
 
-    explicit MemoryCache(uint64_t capacity_bytes) : policy_(capacity_bytes) {}
+    explicit MemoryCache(uint64_t capacity_bytes, EvictionOrder order = EvictionOrder::kLeastFrequent)
+        : policy_(capacity_bytes, order) {}
 
     Lookup LookUpValue(const std::string& key) {
         const std::scoped_lock lock(mutex_);

@@ -30,7 +30,7 @@ public:
     void ReadBytes(uint64_t offset, std::span<char> output);
 
 private:
-    static constexpr size_t kMaxParallelRequestCount = 4;
+    static constexpr size_t kMaxParallelRequestCount = 8;
 
     std::shared_ptr<const SegmentBlock> GetBlock(uint64_t block_index);
     std::shared_ptr<const SegmentBlock> DownloadBlock(uint64_t block_index);

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "scan/column_encoder.hpp"
+#include "scan/pooling_allocator.hpp"
 
 namespace splitplan {
 namespace {
@@ -117,8 +118,9 @@ ColumnImage EncodeNullColumn(const duckdb::LogicalType& type, uint32_t row_count
 
 }  // namespace
 
-SegmentReader::SegmentReader(uint32_t decoder_count) : free_decoder_count_(decoder_count) {
+SegmentReader::SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes) : free_decoder_count_(decoder_count) {
     duckdb::DBConfig config;
+    config.allocator = CreatePoolingAllocator(page_buffer_bytes);
     config.options.maximum_threads = 1;
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;

@@ -21,8 +21,9 @@ struct ColumnChunkId {
 /// Runs DuckDB's Parquet reader on a private instance. Thread-safe.
 class SegmentReader {
 public:
-    /// At most `decoder_count` calls decode at a time; any number can wait for the object store.
-    explicit SegmentReader(uint32_t decoder_count);
+    /// At most `decoder_count` calls decode at a time; any number can wait for the object store. Up to
+    /// `page_buffer_bytes` of their buffers are kept for later calls.
+    SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes);
 
     /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore.
     ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id);

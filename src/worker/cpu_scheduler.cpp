@@ -37,6 +37,11 @@ void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     operation();
 }
 
+LoadPriority ScheduledTask::GetLoadPriority() const {
+    const std::scoped_lock lock(scheduler_->mutex_);
+    return {.start_time = group_->start_time, .delay_factor = scheduler_->run_queue_.ComputeDelayFactor(*group_)};
+}
+
 CpuScheduler::CpuScheduler(const SchedulerOptions& options)
     : options_(options), run_queue_(options), free_slot_count_(options.slot_count) {}
 

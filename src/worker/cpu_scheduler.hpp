@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "scan/load_queue.hpp"
 #include "worker/run_queue.hpp"
 
 namespace splitplan {
@@ -20,6 +21,8 @@ public:
     bool YieldCpu();
     /// Releases the CPU slot for the duration of `operation`.
     void RunBlocking(const std::function<void()>& operation);
+    /// Returns the priority of the task's query, for the loads that it requests.
+    [[nodiscard]] LoadPriority GetLoadPriority() const;
 
 private:
     friend class CpuScheduler;

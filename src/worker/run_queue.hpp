@@ -63,10 +63,10 @@ public:
     /// Queues a task that has run before.
     static void RequeueTask(Group& group, ScheduledTask& task) { group.started_tasks.push_front(&task); }
     void FinishTask(Group& group, TimePoint now);
+    [[nodiscard]] double ComputeDelayFactor(const Group& group) const;
 
 private:
     Group* SelectGroup(uint32_t started_task_count, TimePoint now);
-    [[nodiscard]] double ComputeDelayFactor(const Group& group) const;
     void UpdateReferenceSizes(TimePoint now);
 
     SchedulerOptions options_;

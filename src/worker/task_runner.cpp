@@ -52,6 +52,7 @@ public:
                      .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task),
                      .build_scheduler = {.yield_cpu = [this] { YieldCpuWhileBuilding(); },
                                          .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)},
+                     .get_load_priority = std::bind_front(&ScheduledTask::GetLoadPriority, &scheduled_task),
                      .statistics = *result.mutable_statistics()} {}
 
     void ExecuteTask() {

@@ -80,7 +80,8 @@ void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
 ColumnCache::ColumnFuture RowGroupCursor::RequestColumn(const RowGroup& row_group, const Column& column) {
     auto future = task_.column_cache.RequestColumn(
         *row_group.segment,
-        {.row_group_index = row_group.row_group_index, .column_id = column.column_id, .type = column.type});
+        {.row_group_index = row_group.row_group_index, .column_id = column.column_id, .type = column.type},
+        task_.get_load_priority);
     proto::ExecutionStatistics& statistics = task_.statistics;
     if (WaitForColumn(future)) {
         statistics.set_cache_hit_count(statistics.cache_hit_count() + 1);

@@ -33,7 +33,8 @@ struct ScanTask {
     std::function<void()> yield_cpu;
     /// Runs an operation that waits for I/O without occupying a CPU slot.
     std::function<void(const std::function<void()>& operation)> run_blocking;
-    BuildScheduler build_scheduler;  ///< For the indexes of `inputs`.
+    BuildScheduler build_scheduler;                   ///< For the indexes of `inputs`.
+    std::function<LoadPriority()> get_load_priority;  ///< Optional.
     proto::ExecutionStatistics& statistics;
     ScanOptions options;
 };

@@ -41,11 +41,37 @@ TEST_F(EvictionPolicyTest, RetainsFrequentEntriesDuringRepeatedLargeScans) {
     }
 }
 
+TEST_F(EvictionPolicyTest, RepeatedScanOfMoreThanTheCapacityHitsEveryResidentEntry) {
+    AccessKeys(0, 120);
+    for (int pass = 0; pass < 200; ++pass) {
+        ASSERT_EQ(AccessKeys(0, 120), 100);
+    }
+}
+
+TEST(EvictionOrderTest, SmallEntryDisplacesAMoreFrequentLargeOne) {
+    EvictionPolicy policy(4 << 20);
+    for (const char* key : {"large", "large", "large", "small"}) {
+        policy.RecordAccess(key);
+    }
+    EXPECT_TRUE(policy.AdmitEntry("large", 4 << 20).empty());
+    EXPECT_EQ(policy.AdmitEntry("small", 20'000), std::vector<std::string>{"large"});
+}
+
+TEST(EvictionOrderTest, LeastRecentIgnoresAccessCounts) {
+    EvictionPolicy policy(2, EvictionOrder::kLeastRecent);
+    for (const char* key : {"frequent", "frequent", "frequent", "recent"}) {
+        policy.RecordAccess(key);
+        EXPECT_TRUE(policy.AdmitEntry(key, 1).empty());
+    }
+    policy.RecordAccess("new");
+    EXPECT_EQ(policy.AdmitEntry("new", 1), std::vector<std::string>{"frequent"});
+}
+
 TEST_F(EvictionPolicyTest, AdaptsToANewWorkingSet) {
     for (int pass = 0; pass < 1000; ++pass) {
         AccessKeys(0, 100);
     }
-    for (int pass = 0; pass < 100; ++pass) {
+    for (int pass = 0; pass < 150; ++pass) {
         AccessKeys(1000, 80);
     }
     EXPECT_EQ(AccessKeys(1000, 80), 80);
