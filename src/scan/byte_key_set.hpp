@@ -3,6 +3,7 @@
 
 #include "scan/encoded_column.hpp"
 #include "scan/lazy_value.hpp"
+#include "scan/number_table.hpp"
 
 namespace splitplan {
 
@@ -25,28 +26,18 @@ public:
     /// Every number is smaller.
     [[nodiscard]] uint32_t GetEntryCount() const { return column_->GetFrame().null_code; }
     [[nodiscard]] uint64_t GetMemoryBytes() const {
-        return std::span(slots_).size_bytes() + std::span(entry_numbers_).size_bytes() +
+        return numbers_.GetMemoryBytes() + std::span(entry_numbers_).size_bytes() +
                std::span(fingerprint_bitmap_).size_bytes();
     }
 
 private:
-    struct Slot {
-        uint32_t hash = 0;
-        uint32_t number = kNoMatch;
-    };
-
-    [[nodiscard]] size_t GetFirstSlot(uint32_t hash) const { return (hash * slots_.size()) >> 32; }
-    /// Returns the first slot for `hash` that is empty or whose number satisfies `is_match`.
-    template <typename Predicate>
-    size_t FindSlot(uint32_t hash, const Predicate& is_match) const;
-    [[nodiscard]] size_t FindKeySlot(uint32_t hash, std::string_view key) const;
-    /// Writes the hash of each key, and loads the slot and the entry that FindKeySlot will read into the CPU cache.
+    /// Writes the hash of each key, and loads the slot and the entry that its lookup will read into the CPU cache.
     void PrefetchKeys(std::span<const std::string_view> keys, uint32_t* hashes) const;
     void InsertEntries(uint32_t first_code, size_t count);
 
     std::shared_ptr<const EncodedColumn> column_;
     uint32_t key_count_ = 0;
-    std::vector<Slot> slots_;              ///< Linear probing.
+    NumberTable numbers_;
     std::vector<uint32_t> entry_numbers_;  ///< By code, then kNoMatch for the code of NULL.
     std::vector<RankWord> fingerprint_bitmap_;
 };

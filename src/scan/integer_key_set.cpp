@@ -1,6 +1,8 @@
 #include "scan/integer_key_set.hpp"
 
+#include <hwy/cache_control.h>
 #include <hwy/contrib/sort/vqsort.h>
+#include <duckdb/common/types/hash.hpp>
 
 #include <algorithm>
 
@@ -13,6 +15,9 @@ constexpr uint64_t kMaxBitmapBitsPerKey = 128;
 constexpr uint64_t kMaxBitmapBits = 1 << 30;
 constexpr uint64_t kBloomBitsPerKey = 16;
 constexpr uint64_t kMinBloomBits = 1 << 14;
+
+/// Linear probing needs a stronger hash than HashKeys.
+uint32_t HashKey(int64_t key) { return duckdb::MurmurHash64(key); }
 
 }  // namespace
 
@@ -65,18 +70,21 @@ void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler
     bloom_filter_.resize(
         std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) /
         32);
-    sparse_ranks_.reserve(sorted_keys_.size());
+    sparse_ranks_ = NumberTable(key_count_);
     VectorArray<uint32_t> bits;
+    VectorArray<uint32_t> hashes;
+    VectorArray<uint32_t> candidates;
     for (size_t first_rank = 0; first_rank < key_count_; first_rank += kVectorSize) {
         scheduler.yield_cpu();
         const auto keys = std::span(sorted_keys_).subspan(first_rank, std::min(kVectorSize, key_count_ - first_rank));
         HashKeys(keys, std::countr_zero(bloom_filter_.size() * 32), bits.data());
         for (size_t index = 0; index < keys.size(); ++index) {
-            sparse_ranks_.prefetch(keys[index]);
+            hashes[index] = HashKey(keys[index]);
             SetBit(bloom_filter_, bits[index]);
         }
-        for (const int64_t key : keys) {
-            sparse_ranks_.emplace(key, sparse_ranks_.size());
+        sparse_ranks_.FindCandidates({hashes.data(), keys.size()}, candidates.data());  // Prefetches the slots.
+        for (size_t index = 0; index < keys.size(); ++index) {
+            sparse_ranks_.InsertNumber(hashes[index], first_rank + index, [](uint32_t /*rank*/) { return false; });
         }
     }
 }
@@ -95,19 +103,24 @@ void IntegerKeySet::LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ra
     HashKeys(keys, std::countr_zero(bloom_filter_.size() * 32), bits.data());
     const std::span candidates(
         indexes.data(), SelectCodesInBitmap({bits.data(), keys.size()}, kNoMatch, bloom_filter_, 0, indexes.data()));
-    for (const uint32_t index : candidates) {
-        sparse_ranks_.prefetch(keys[index]);
+    VectorArray<uint32_t> hashes;
+    VectorArray<uint32_t> candidate_ranks;
+    std::ranges::transform(candidates, hashes.begin(), [&](uint32_t index) { return HashKey(keys[index]); });
+    sparse_ranks_.FindCandidates({hashes.data(), candidates.size()}, candidate_ranks.data());
+    for (const uint32_t rank : std::span(candidate_ranks).first(candidates.size())) {
+        hwy::Prefetch(sorted_keys_.data() + std::min(rank, key_count_));
     }
     std::fill_n(ranks, keys.size(), kNoMatch);
-    for (const uint32_t index : candidates) {
-        const auto entry = sparse_ranks_.find(keys[index]);
-        ranks[index] = entry == sparse_ranks_.end() ? kNoMatch : entry->second;
+    for (size_t position = 0; position < candidates.size(); ++position) {
+        const uint32_t index = candidates[position];
+        ranks[index] = sparse_ranks_.FindNumber(hashes[position],
+                                                [&](uint32_t rank) { return sorted_keys_[rank] == keys[index]; });
     }
 }
 
 uint64_t IntegerKeySet::GetMemoryBytes() const {
     return (key_count_ * sizeof(int64_t)) + GetBitmap().size_bytes() + std::span(bloom_filter_).size_bytes() +
-           (sparse_ranks_.capacity() * (sizeof(*sparse_ranks_.begin()) + 1));
+           sparse_ranks_.GetMemoryBytes();
 }
 
 }  // namespace splitplan

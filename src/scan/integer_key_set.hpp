@@ -1,14 +1,13 @@
 // An immutable set of 64-bit keys that maps each key to its rank.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <mutex>
 #include <vector>
 
 #include "scan/kernels.hpp"
 #include "scan/lazy_value.hpp"
+#include "scan/number_table.hpp"
 
 namespace splitplan {
 
@@ -44,7 +43,7 @@ private:
     mutable std::once_flag keys_listed_;
     mutable std::vector<int64_t> sorted_keys_;
     std::vector<RankWord> bitmap_;
-    absl::flat_hash_map<int64_t, uint32_t> sparse_ranks_;
+    NumberTable sparse_ranks_;
     std::vector<RankWord> bloom_filter_;
 };
 

@@ -3,6 +3,8 @@
 
 #include <duckdb/common/types/data_chunk.hpp>
 
+#include <optional>
+
 #include "scan/byte_key_set.hpp"
 #include "scan/encoded_column.hpp"
 #include "scan/integer_key_set.hpp"

@@ -49,3 +49,35 @@ def test_key_set_prunes_a_further_remote_table(client, reference, key_kind):
     assert expected.rows[0][0] > 0
     assert_results_equal(fetch_result(client, sql), expected)
     assert get_last_query(client)["rows_scanned"] < DETAIL_COUNT
+
+
+def test_integer_keys_are_uploaded_in_under_a_byte_each(client, reference):
+    keys_sql = "SELECT (hash(i) % 1000000)::BIGINT FROM range(50000) r(i)"
+    sql = f"SELECT sum(amount) FROM wh.details WHERE detail_id IN ({keys_sql})"
+    assert_results_equal(fetch_result(client, sql), fetch_result(reference, sql))
+    assert get_last_query(client)["bytes_uploaded"] < 50000
+
+
+def test_another_session_reuses_a_large_upload(cluster, reference):
+    """This requires ids that do not depend on the order in which threads read the labels."""
+    keys_sql = f"SELECT string_key, 'label-' || serial_number AS label FROM ({make_keys_sql(500_000, DOMAIN_SIZE)})"
+    sql = QUERY_TEMPLATES["inner"].format(JOIN_CONDITIONS["string"]).removesuffix("ORDER BY 1")
+    reference.execute(f"CREATE OR REPLACE TABLE keys AS {keys_sql}")
+    uploaded_byte_counts = []
+    for _ in range(2):
+        with cluster.connect_client(threads=4) as client:
+            client.execute(f"CREATE TABLE keys AS {keys_sql}")
+            assert_results_equal(fetch_result(client, sql), fetch_result(reference, sql), is_ordered=False)
+            uploaded_byte_counts.append(get_last_query(client)["bytes_uploaded"])
+    assert uploaded_byte_counts[0] > 1 << 20
+    assert uploaded_byte_counts[1] < 20000
+
+
+@pytest.mark.parametrize("select_list", ["detail_id, note", "count(DISTINCT note)"])
+def test_opaque_column_with_over_a_million_values(client, reference, select_list):
+    """Equal values can then get different ids, but only if the column is merely carried."""
+    notes_sql = f"SELECT i AS detail_id, 'note-' || nullif(i % 1200000, 7) AS note FROM range({DETAIL_COUNT}) r(i)"
+    for connection in (client, reference):
+        connection.execute(f"CREATE OR REPLACE TABLE notes AS {notes_sql}")
+    sql = f"SELECT {select_list} FROM wh.details JOIN notes USING (detail_id) WHERE amount % 400 IN (0, 399)"
+    assert_results_equal(fetch_result(client, sql), fetch_result(reference, sql), is_ordered=False)
