@@ -2,6 +2,7 @@
 
 import json
 
+import duckdb
 import pytest
 
 from harness.cluster import connect_warehouse, get_last_query, run_cluster, wait_until
@@ -46,3 +47,14 @@ def test_abandoned_result_releases_its_pin(cluster):
         assert count_user_pins(cluster) == 1
         client.execute("SELECT 1").fetchall()
         wait_until(lambda: count_user_pins(cluster) == 0)
+
+
+def test_cancellation_releases_pin_of_client_that_stopped_reading(cluster):
+    cluster.wait_until_idle()
+    with cluster.connect_client(threads=1) as client, cluster.connect_client() as administrator:
+        client.execute(LARGE_RESULT_QUERY).fetchmany(10)
+        [(query_id,)] = administrator.execute("SELECT query_id FROM splitplan_queries()").fetchall()
+        administrator.execute("FROM splitplan_cancel(?)", [query_id]).fetchall()
+        wait_until(lambda: count_user_pins(cluster) == 0)
+        with pytest.raises(duckdb.Error, match="CANCELLED"):
+            client.fetchall()

@@ -51,6 +51,10 @@ public:
         try {
             SendSummary(scheduler.RunQuery());
         } catch (const Error& error) {
+            if (has_created_pin_ && registration_.IsCancelled()) {
+                // A client that has stopped reading would go on renewing the pin.
+                environment_.database.ReleaseClientPin(selected.pin, principal_.user);
+            }
             if (error.GetCode() == ErrorCode::kObjectNotFound) {
                 scans.CheckSnapshotsRetained();
             } else if (error.GetCode() == ErrorCode::kDownloadLimitExceeded) {
@@ -121,6 +125,7 @@ private:
             return;
         }
         selected.pin = environment_.database.CreateClientPin(*selected.snapshot, principal_.user);
+        has_created_pin_ = true;
         *response_.mutable_pin() = selected.pin;
         try {
             SendResponse();
@@ -229,6 +234,7 @@ private:
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;
+    bool has_created_pin_ = false;  ///< In RetainPin.
     uint32_t progress_percent_ = 0;
     SchedulerClock::time_point progress_time_ = SchedulerClock::now();
     uint64_t scanned_segment_count_ = 0;

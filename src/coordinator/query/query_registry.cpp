@@ -77,6 +77,11 @@ void QueryRegistry::Registration::UpdateDescription(const std::function<void(pro
     update(entry_->description);
 }
 
+bool QueryRegistry::Registration::IsCancelled() const {
+    const std::scoped_lock lock(registry_.mutex_);
+    return entry_->is_cancelled;
+}
+
 void QueryRegistry::Registration::ThrowIfCancelled() const {
     if (entry_->is_cancelled) {
         throw Error(ErrorCode::kCancelled, "query_id={} was cancelled by request", entry_->description.query_id());

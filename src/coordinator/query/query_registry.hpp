@@ -42,6 +42,7 @@ public:
         void WaitForAdmission();
         /// Throws CANCELLED once the query has been cancelled.
         void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
+        [[nodiscard]] bool IsCancelled() const;
 
     private:
         void ThrowIfCancelled() const;
