@@ -45,7 +45,7 @@ violations of P5, the first two rows below.
 | `--replace-where` failed with `INVALID_INPUT` | A worker's disk was full. | The error is retryable, so the rewrite moves to another worker. |
 | `catalog restore` missed commits | [Stale Garage replicas](stale-object-replicas.md) | Absence is confirmed at every endpoint. |
 | The long query failed with `WORKERS_CRASHED` at the second kill | Its tasks were in flight for longer than the 30 s between kills, so one was blamed for two crashes. | See below. |
-| `SNAPSHOT_EXPIRED` after 1.3 s, once in those 25 faults | An autocommit query's pin ends with its call. | None. The checker accepts this error during any fault outside the workers. |
+| `SNAPSHOT_EXPIRED` after 1.3 s, once in those 25 faults | An autocommit query's pin ended with its call. | [A leased pin](pinning-the-head.md#a-pin-that-outlives-its-call). The checker still accepts this error during any fault outside the workers. |
 
 Ignoring all crashes that are far apart would let a skewed partition exhaust the memory of nine workers in turn. The
 count is therefore reset only for a scan task, over 10 s after its last failure, once another task of its stage has

@@ -50,3 +50,18 @@ on clocks and a paused coordinator would stall commits, so it was not built.
   that before it gives up the old position.
 - The design relies on linearizable reads. Some later etcd 3.4 releases can return a stale read after a process pause,
   so check for that defect before changing the version.
+
+## A pin that outlives its call
+
+An autocommit query was protected only by its coordinator's pin, which advances when the call ends. A test that breaks
+the connection in the middle of a result, commits and collects made the resume fail with `SNAPSHOT_EXPIRED`.
+
+| Option | Outcome |
+|---|---|
+| Hold every broken call's snapshot for the lease TTL | Not built. A server cannot tell a broken call from a cancelled one, so Ctrl-C would hold the pin too. It also misses a call that ends while its result is in a proxy's buffer. |
+| A leased pin for every query | Not built. It brings back the catalog writes per query that are measured above. |
+| A leased pin before the first of several chunks | Chosen. Only a client that holds part of a result needs the same snapshot again; any other starts on the head. |
+
+The client renews and releases the pin as it does a transaction's. Every batch above 4 KiB used to be its own chunk, which
+would have given q04's 20 KB a pin, so a chunk now has at least 256 KiB. A larger result pays two catalog writes and one
+round trip for the release. A client that is killed, or cancels while the pin is in transit, leaves it for the lease TTL.

@@ -16,5 +16,6 @@ Wrong guesses:
 - curl seemed sufficient as a raw gRPC client, but 7.88 once reported an empty reply for a call that the server refused
   at once. The tests use Node's HTTP/2 client.
 
-Not fixed: a load of 10,001 one-row partitions was not refused within 120 s on a busy machine, because the count grows
-as segments are written. Counting first would parse every input twice.
+A load of 10,001 one-row partitions was not refused within 120 s on a busy machine, because the count grew
+as segments were written. Counting first would parse every input twice. A function around the partition expression now
+counts its distinct hashes while the sort reads the rows, and the refusal takes under 2 s.

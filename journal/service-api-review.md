@@ -1,0 +1,46 @@
+# Reading the clients against the S3, etcd and gRPC documentation
+
+The tests run against Garage and a small etcd, which reach few of the documented limits. The clients were therefore read
+against the S3 API reference (ListObjectsV2, and PutObject, DeleteObjects and CreateBucket as quoted in the SDK's
+headers), etcd's maintenance guide, error table and request checks (`v3rpc`), and gRPC's `channel_arg_names.h`. Nothing
+was run against Amazon S3.
+
+## Mismatches
+
+| Behavior of the service | Before | Now | Test |
+|---|---|---|---|
+| S3: a listing with status 200 can be invalid | Malformed XML and error documents were retried, but a truncated page without a token was followed by a request with an empty token | Retried | Scripted server |
+| S3: a stored object has an ETag | Any 200 that was not an error document acknowledged a PUT | Retried without an ETag | Scripted server |
+| S3: DeleteObjects requires `Content-MD5` | The SDK sent only a CRC-64 | Both are sent | Scripted server, Garage |
+| S3: `SlowDown` | Every node retried after the same delays | Jitter | None for the jitter |
+| etcd: above its quota it refuses writes until an alarm is cleared | Retried for 10 s, then reported as a lost quorum | Fails at once with the remedy; the quota is 8 GiB instead of 2 | etcd with a quota of 1 MiB |
+| gRPC: a string that is not UTF-8 gives `INTERNAL` with no message | A Latin-1 `--batch-id` was retried for 31 s and called retryable | `INVALID_ARGUMENT` at once | Cluster |
+
+The quota matters because a batch id is kept for a week: at 500 bytes each, 7 commits a second fill 2 GiB before any of
+etcd's own overhead.
+
+## Checked without a change
+
+| Subject | Finding |
+|---|---|
+| Paged listings | Follow the token, also after an empty page. |
+| Single PUT and multipart limits | A loaded segment has at most 1 GiB and a rewrite cuts at 224 MiB, below the 5 GB of one PUT. Multipart upload is not needed. |
+| Partial batch deletes | Errors of single keys repeat the batch. Batches have 100 of the 1,000 keys allowed. |
+| CreateBucket outside us-east-1 | Needs a location constraint, but is sent only to Garage. |
+| 128 operations a transaction | etcd limits conditions and operations separately. The largest transaction has 128 operations and no condition. It puts no key twice, which etcd refuses. |
+| 1.5 MiB a request | A commit record's names are bounded, and a token's record is limited to 64 KiB. |
+| Range paging | Each page has its own revision, so compaction cannot fail a scan. Collection needs only the keys that exist throughout, and the horizon's transaction checks the pins again. |
+| Compacted watches | Storage uses no watch. |
+| Lease expiry | etcd deletes keys some time after the TTL. Every condition is on a key, never on elapsed time. |
+| Defragmentation | etcd reuses compacted pages, so it is needed only after the quota is exceeded. |
+| Message size | 256 MiB in both directions. Listing the files of 250,000 segments takes about 22 MB. |
+| Metadata size | An error is cut to 2,500 bytes, at most 7,500 after percent-encoding, within 8 KiB. |
+| Keepalive | Nodes ping every 2 s during calls only; etcd permits one a second. |
+| Retries | gRPC's are off. Ours repeat only idempotent or conditional calls. |
+
+## Not changed
+
+- S3 credentials are a fixed key pair; there are no session tokens or instance roles.
+- A 403 or `NoSuchBucket` is retried for 15 s like any failure, because another endpoint can answer differently.
+- gRPC resolves a name at most every 30 s, so a host whose address changes can be unreachable for that long.
+- A commit is one message. 10,000 partitions of a table with about 1,000 columns would exceed it, after the upload.
