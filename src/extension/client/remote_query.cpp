@@ -15,6 +15,12 @@ constexpr uint32_t kMaxSentPlanCount = 8;
 constexpr uint64_t kMaxIncludedUploadBytes = 1 << 20;
 constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
 
+ClusterConnection& SelectConnection(RemoteSession& session, const proto::StartQuery& start) {
+    constexpr uint64_t kMinBulkUploadBytes = 1 << 20;
+    const auto is_large = [](const proto::Upload& upload) { return upload.byte_count() > kMinBulkUploadBytes; };
+    return std::ranges::any_of(start.uploads(), is_large) ? session.GetBulkConnection() : session.GetConnection();
+}
+
 }  // namespace
 
 RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
@@ -73,7 +79,7 @@ void RemoteQuery::CheckRowCount(uint64_t row_count) const {
 
 void RemoteQuery::ReceiveWithFailover() {
     std::exception_ptr final_error;
-    session_->GetConnection().CallWithFailover(
+    SelectConnection(*session_, start_).CallWithFailover(
         [&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
             CheckInterrupt(IsInterrupted());
             try {

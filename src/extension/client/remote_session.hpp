@@ -27,9 +27,11 @@ public:
     template <typename Request, typename Response>
     using UnaryMethod = grpc::Status (proto::QueryService::Stub::*)(grpc::ClientContext*, const Request&, Response*);
 
-    explicit RemoteSession(const ClientOptions& options) : connection_(options) {}
+    explicit RemoteSession(const ClientOptions& options) : connection_(options), bulk_connection_(options) {}
 
     ClusterConnection& GetConnection() { return connection_; }
+    /// For queries with large uploads, whose messages would delay those of concurrent queries. Connects on first use.
+    ClusterConnection& GetBulkConnection() { return bulk_connection_; }
 
     /// Calls the idempotent `method`, with failover.
     template <typename Request, typename Response>
@@ -57,6 +59,7 @@ private:
     static constexpr std::chrono::seconds kCallTimeout{15};
 
     ClusterConnection connection_;
+    ClusterConnection bulk_connection_;
     mutable std::mutex mutex_;
     uint64_t highest_snapshot_id_ = 0;
     std::unordered_set<std::string> upload_digests_;
