@@ -94,13 +94,19 @@ pid_t StartDaemon(const Command& command, const std::filesystem::path& log_path)
     return SpawnProcess(command, {input.GetDescriptor(), log.GetDescriptor(), log.GetDescriptor()}, Lifetime::kDaemon);
 }
 
-std::string RunProcess(const Command& command, std::string_view input) {
+std::string RunProcess(const Command& command, std::string_view input, std::chrono::milliseconds timeout) {
     const File input_file = File::CreateInMemory("stdin");
     const File output_file = File::CreateInMemory("stdout");
     const File error_file = File::CreateInMemory("stderr");
     input_file.WriteAt(0, input);
     const std::array streams{input_file.GetDescriptor(), output_file.GetDescriptor(), error_file.GetDescriptor()};
-    const bool has_succeeded = WaitForExit(SpawnProcess(command, streams, Lifetime::kBoundToParent)) == 0;
+    const pid_t pid = SpawnProcess(command, streams, Lifetime::kBoundToParent);
+    if (!WaitUntil([pid] { return !GetProcessStartId(pid); }, timeout)) {
+        kill(pid, SIGKILL);
+        WaitForExit(pid);
+        throw Error(ErrorCode::kUnavailable, "{} did not exit within timeout={}", command.arguments.front(), timeout);
+    }
+    const bool has_succeeded = WaitForExit(pid) == 0;
     const File& result_file = has_succeeded ? output_file : error_file;
     std::string result(result_file.GetSize(), '\0');
     result.resize(result_file.ReadAt(0, result));

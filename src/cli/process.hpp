@@ -21,8 +21,9 @@ struct Command {
 /// Starts a process in its own session that outlives this one, and appends its output to `log_path`.
 pid_t StartDaemon(const Command& command, const std::filesystem::path& log_path);
 
-/// Runs `command` to completion with `input` as its stdin and returns its stdout. Throws UNAVAILABLE if it fails.
-std::string RunProcess(const Command& command, std::string_view input);
+/// Runs `command` to completion with `input` as its stdin and returns its stdout. Throws UNAVAILABLE if it fails or
+/// exceeds `timeout`.
+std::string RunProcess(const Command& command, std::string_view input, std::chrono::milliseconds timeout);
 
 /// Returns a string that differs between processes that had the same pid, also across reboots, or nullopt if no process
 /// with `pid` is running.

@@ -20,6 +20,8 @@ using nlohmann::json;
 
 constexpr size_t kMaxReplicationFactor = 3;
 constexpr size_t kEd25519KeyBytes = 32;
+/// Garage's command line waits forever if the node that it calls restarts.
+constexpr std::chrono::seconds kAdminCallTimeout{20};
 /// Garage uses capacities as relative weights, not as limits.
 constexpr uint64_t kNodeCapacityBytes = uint64_t{1} << 40;
 
@@ -140,7 +142,8 @@ Command GarageNode::CreateCommand(const std::vector<std::string>& arguments) con
 json GarageNode::CallAdminApi(const proto::Node& node, const std::string& method, const json& request) const {
     // The request goes through stdin because it can hold a secret.
     const std::string response =
-        RunProcess(CreateCommand({"--rpc-host", GetPeerAddress(node), "json-api", method, "-"}), request.dump());
+        RunProcess(CreateCommand({"--rpc-host", GetPeerAddress(node), "json-api", method, "-"}), request.dump(),
+                   kAdminCallTimeout);
     return json::parse(response);
 }
 
@@ -194,7 +197,7 @@ void GarageNode::CreateKeyAndBucket() const {
         CallAdminApi(node_, "ImportKey",
                      {{"accessKeyId", config.access_key_id()}, {"secretAccessKey", config.secret_access_key()}});
     }
-    RunProcess(CreateCommand({"key", "allow", "--create-bucket", config.access_key_id()}), "");
+    RunProcess(CreateCommand({"key", "allow", "--create-bucket", config.access_key_id()}), "", kAdminCallTimeout);
     CreateS3Bucket(config);
 }
 
