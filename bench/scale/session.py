@@ -8,7 +8,6 @@ import duckdb
 
 from bench.load_generator import Response
 from bench.scale.records import Record, append_record
-from bench.sessions import CLIENT_THREAD_COUNT
 from harness.cluster import connect_warehouse, get_last_query
 from harness.proxy import CountingProxy
 from harness.results import fetch_result
@@ -36,7 +35,7 @@ class RecordingSession:
     def __init__(self, session_index: int, endpoint: str, token: str, record_path: Path) -> None:
         self._session_index = session_index
         self._proxy = CountingProxy(endpoint, upload_bits_per_second=UPLINK_BITS_PER_SECOND).__enter__()
-        self._connection = connect_warehouse(self._proxy.endpoint, token, threads=CLIENT_THREAD_COUNT)
+        self._connection = connect_warehouse(self._proxy.endpoint, token, threads=1)
         self._record_path = record_path
 
     def run_request(self, response: Response) -> None:

@@ -39,6 +39,7 @@ using Aws::S3::S3Client;
 using Aws::S3::S3Errors;
 
 constexpr auto kRetryTimeout = 15s;
+constexpr size_t kMinSpreadObjectBytes = 16 << 20;
 constexpr auto kMaxBackoff = 1000ms;
 /// S3 allows 1,000, but Garage syncs once per key and would exceed the request timeout.
 constexpr size_t kMaxKeysPerDelete = 100;
@@ -156,14 +157,19 @@ public:
     }
 
     void PutObject(const std::string& key, std::string_view content) override {
-        CallWithRetries("PutObject", key, [&](const S3Client& client) {
+        const auto put_object = [&](const S3Client& client) {
             // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the SDK only reads the buffer.
             auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(content.data()));
             Aws::Utils::Stream::PreallocatedStreamBuf buffer(bytes, content.size());
             auto request = model::PutObjectRequest().WithBucket(config_.bucket()).WithKey(key);
             request.SetBody(std::make_shared<Aws::IOStream>(&buffer));
             return GetPutFailure(client.PutObject(request));
-        });
+        };
+        // An endpoint hashes and replicates what it receives, so a single one would limit the rate of a bulk load.
+        const bool should_spread = content.size() >= kMinSpreadObjectBytes && clients_.size() > 1;
+        if (!should_spread || put_object(*clients_[std::hash<std::string>()(key) % clients_.size()])) {
+            CallWithRetries("PutObject", key, put_object);
+        }
     }
 
     std::string GetObject(const std::string& key) override {
