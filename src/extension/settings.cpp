@@ -10,6 +10,7 @@ namespace {
 constexpr const char* kUploadPolicyName = "splitplan_upload_policy";
 constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
 constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
+constexpr const char* kMaxInputBytesName = "splitplan_max_input_bytes";
 constexpr const char* kResultCacheName = "splitplan_result_cache";
 
 UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
@@ -46,6 +47,8 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
     config.AddExtensionOption(kLargeUploadBytesName,
                               "The upload size above which a query tries to download intermediate results instead",
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(16 << 20), RejectNullValue);
+    config.AddExtensionOption(kMaxInputBytesName, "The largest compressed size of a query's local input",
+                              duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(4ULL << 30), RejectNullValue);
     config.AddExtensionOption(kResultCacheName, "Whether a query reuses and stores partial results in the cluster",
                               duckdb::LogicalType::BOOLEAN, duckdb::Value::BOOLEAN(true), RejectNullValue);
 }
@@ -56,6 +59,10 @@ UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
 
 uint64_t GetLargeUploadBytes(duckdb::ClientContext& context) {
     return GetSetting(context, kLargeUploadBytesName).GetValue<uint64_t>();
+}
+
+uint64_t GetMaxInputBytes(duckdb::ClientContext& context) {
+    return GetSetting(context, kMaxInputBytesName).GetValue<uint64_t>();
 }
 
 bool IsResultCacheEnabled(duckdb::ClientContext& context) {

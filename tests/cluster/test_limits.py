@@ -152,3 +152,10 @@ def test_message_limit(cluster):
 
     assert "larger than max" in send_message((256 << 20) + 1)
     assert not send_message(256 << 20)
+
+
+@pytest.mark.parametrize(("row_count", "is_accepted"), [(400_000, True), (900_000, False)])
+def test_local_input_size(cluster, row_count, is_accepted):
+    keys = f"SELECT (hash(range) >> 1)::BIGINT FROM range({row_count})"
+    sql = f"SET splitplan_max_input_bytes = 4000000; FROM wh.numbers WHERE n IN ({keys})"
+    assert ("OK" if is_accepted else "LIMIT_EXCEEDED") in get_outcome(cluster, "sql", "-c", sql)

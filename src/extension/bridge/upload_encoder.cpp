@@ -9,7 +9,9 @@
 #include <numeric>
 
 #include "base/digest.hpp"
+#include "base/error.hpp"
 #include "bridge/batch_codec.hpp"
+#include "extension/settings.hpp"
 
 namespace splitplan {
 namespace {
@@ -27,6 +29,25 @@ struct ChunkRange {
     uint64_t row_count = 0;
     std::vector<std::string> batches;
     std::map<size_t, duckdb::HyperLogLog> distinct_values;  ///< By column index.
+};
+
+/// Ends the encoding, whose output stays in memory, as soon as it is too large. Thread-safe.
+class SizeLimit {
+public:
+    explicit SizeLimit(duckdb::ClientContext& context) : max_byte_count_(GetMaxInputBytes(context)) {}
+
+    void AddBytes(uint64_t byte_count) {
+        if (byte_count_.fetch_add(byte_count) + byte_count > max_byte_count_) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "a local input exceeds splitplan_max_input_bytes={} after compression; select fewer rows or "
+                        "columns, load it as a remote table, or raise the setting",
+                        max_byte_count_);
+        }
+    }
+
+private:
+    uint64_t max_byte_count_;
+    std::atomic<uint64_t> byte_count_ = 0;
 };
 
 class FunctionTask final : public duckdb::BaseExecutorTask {
@@ -125,7 +146,7 @@ void ReadSortedChunks(duckdb::DataChunk& rows, size_t sort_column, const ChunkCo
 }
 
 std::vector<std::string> EncodeRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries,
-                                     ChunkRange& range, std::optional<size_t> sort_column) {
+                                     ChunkRange& range, std::optional<size_t> sort_column, SizeLimit& limit) {
     std::vector<std::string> batches;
     BatchEncoder encoder(rows.Types(), BatchCompression::kCompact);
     uint64_t remaining_row_count = range.row_count;
@@ -134,6 +155,7 @@ std::vector<std::string> EncodeRange(const duckdb::ColumnDataCollection& rows, c
         remaining_row_count -= chunk.size();
         if (encoder.IsFull() || remaining_row_count == 0) {
             batches.emplace_back(encoder.FinishBatch()).shrink_to_fit();
+            limit.AddBytes(batches.back().size());
         }
     };
     if (sort_column) {
@@ -154,11 +176,13 @@ double CountBytes(const std::vector<std::string>& batches) {
 
 /// Encodes `range` in the better of both orders. Returns true if that is the sorted one, which is not the case if
 /// other columns ascend or the keys repeat periodically.
-bool EncodeInBetterOrder(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries,
-                         ChunkRange& range, size_t sort_column) {
+bool EncodeInBetterOrder(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
+                         const IdDictionaries& dictionaries, ChunkRange& range, size_t sort_column) {
     constexpr double kMaxSortedFraction = 0.9;
-    range.batches = EncodeRange(rows, dictionaries, range, std::nullopt);
-    auto sorted_batches = EncodeRange(rows, dictionaries, range, sort_column);
+    SizeLimit unsorted_limit(context);
+    SizeLimit sorted_limit(context);
+    range.batches = EncodeRange(rows, dictionaries, range, std::nullopt, unsorted_limit);
+    auto sorted_batches = EncodeRange(rows, dictionaries, range, sort_column, sorted_limit);
     if (CountBytes(sorted_batches) > kMaxSortedFraction * CountBytes(range.batches)) {
         return false;
     }
@@ -182,6 +206,7 @@ uint64_t EstimateDistinctCount(const std::vector<ChunkRange>& ranges, size_t col
 SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
                           const IdDictionaries& dictionaries, std::optional<size_t> sort_column) {
     auto ranges = DivideIntoRanges(rows);
+    SizeLimit limit(context);
     duckdb::TaskExecutor executor(context);
     for (auto& range : ranges) {
         for (size_t index = 0; ranges.size() > 1 && index < rows.ColumnCount(); ++index) {
@@ -190,12 +215,14 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDa
             }
         }
         if (sort_column && &range == &ranges.front()) {
-            sort_column = EncodeInBetterOrder(rows, dictionaries, range, *sort_column) ? sort_column : std::nullopt;
+            sort_column =
+                EncodeInBetterOrder(context, rows, dictionaries, range, *sort_column) ? sort_column : std::nullopt;
+            limit.AddBytes(static_cast<uint64_t>(CountBytes(range.batches)));
             continue;
         }
         executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
             CheckInterrupt(context.interrupted);
-            range.batches = EncodeRange(rows, dictionaries, range, sort_column);
+            range.batches = EncodeRange(rows, dictionaries, range, sort_column, limit);
         }));
     }
     executor.WorkOnTasks();
