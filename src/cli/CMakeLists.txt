@@ -5,7 +5,9 @@ target_link_libraries(splitplan-main PRIVATE splitplan_cli)
 set_target_properties(splitplan-main PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 
 add_duckdb_extension(shell_extension splitplan_shell shell_extension/main.cpp duckdb)
-target_include_directories(shell_extension PRIVATE ${CMAKE_BINARY_DIR}/include/cli)
+target_include_directories(shell_extension PRIVATE ${CMAKE_BINARY_DIR}/include/cli
+    ${CMAKE_BINARY_DIR}/include/extension)
+target_sources(shell_extension PRIVATE "$<FILTER:$<TARGET_OBJECTS:splitplan_extension>,INCLUDE,/dialect_hint[.]cpp>")
 
 # Loading the modules' libraries would double the start-up time of `splitplan sql`, so this links single objects.
 add_executable(splitplan entry_point/main.cpp

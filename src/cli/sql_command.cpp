@@ -82,11 +82,11 @@ std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, Shel
 /// Copies the shell's error messages to stderr. Returns whether the first error code in them is retryable.
 bool ForwardErrorMessages(int descriptor) {
     constexpr size_t kMaxPrefixBytes = 500;
-    static const std::regex kErrorCodePattern(R"(: ([A-Z_]+( \(retryable\))?: ))");
     std::optional<Error> first_error;
     __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::in);
     std::istream messages(&buffer);
     for (std::string line; std::getline(messages, line);) {
+        static const std::regex kErrorCodePattern(R"(: ([A-Z_]+( \(retryable\))?: ))");
         std::cerr << line << '\n';
         line.resize(std::min(line.size(), kMaxPrefixBytes));
         if (std::smatch match; !first_error && std::regex_search(line, match, kErrorCodePattern)) {

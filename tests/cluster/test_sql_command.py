@@ -55,6 +55,7 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
     ("sql", "is_local"),
     [
         ("FROM 'ids.csv'", True),
+        ("SELECT max(id) AS id FROM 'pairs.csv'", True),
         ("WITH ids AS (FROM read_csv('i*.csv', header = true)) FROM ids WHERE id IN (FROM 'ids.csv')", True),
         ("COPY (FROM 'ids.csv') TO '/dev/stdout'", True),
         ("SELECT 2 AS id", False),
@@ -67,6 +68,7 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
 )
 def test_only_a_statement_on_local_files_skips_the_cluster(cluster, tmp_path, sql, is_local):
     (tmp_path / "ids.csv").write_text("id\n2\n")
+    (tmp_path / "pairs.csv").write_text("id;note\n1;a\n2;b\n")
     arguments = ("sql", "--format", "csv", "-c", sql)
     assert cluster.run_command(*arguments, cwd=tmp_path).stdout == "id\n2\n"
     environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}

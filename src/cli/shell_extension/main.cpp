@@ -1,7 +1,9 @@
 // A DuckDB extension with which `splitplan sql -c` skips loading the main extension and connecting to the cluster if
 // the statement reads only local files. It links only DuckDB. See journal/shell-startup.md.
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/common/file_system.hpp>
 #include <duckdb/function/pragma_function.hpp>
+#include <duckdb/function/table/read_csv.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
@@ -17,6 +19,7 @@
 #include <filesystem>
 
 #include "cli/shell_extension/exit_status.hpp"
+#include "extension/file_cache/dialect_hint.hpp"
 
 namespace splitplan {
 namespace {
@@ -112,12 +115,30 @@ public:
     }
 };
 
+duckdb::unique_ptr<duckdb::FunctionData> BindCsv(duckdb::ClientContext& context, duckdb::TableFunctionBindInput& input,
+                                                 duckdb::vector<duckdb::LogicalType>& types,
+                                                 duckdb::vector<std::string>& names) {
+    input.table_function.bind = duckdb::ReadCSVTableFunction::GetFunction().bind;
+    const std::string path = input.inputs[0].ToString();
+    return duckdb::FileSystem::HasGlob(path) ? input.table_function.bind(context, input, types, names)
+                                             : BindWithDialectHint(context, input, path, types, names);
+}
+
+/// Applies to a file name in FROM, which DuckDB replaces with a call of read_csv_auto.
+void EnableDialectHints(duckdb::DatabaseInstance& database) {
+    duckdb::ExtensionLoader loader(database, "splitplan_shell");
+    for (duckdb::TableFunction& function : loader.GetTableFunction("read_csv_auto").functions.functions) {
+        function.bind = BindCsv;
+    }
+}
+
 /// Returns the statements that replace `PRAGMA run_unless_local(attach_sql, user_sql)`.
 std::string ExpandPragma(duckdb::ClientContext& context, const duckdb::FunctionParameters& parameters) {
     if (!IsLocalStatement(parameters.values[1].ToString())) {
         return parameters.values[0].ToString();
     }
     context.registered_state->GetOrCreate<PlanningErrorHandler>("splitplan_shell");
+    EnableDialectHints(*context.db);
     return "SET autoinstall_known_extensions = false";
 }
 

@@ -102,39 +102,18 @@ std::unique_ptr<const CacheEntryReader> TryOpenEntry(const CsvBindData& data) {
     }
 }
 
-duckdb::unique_ptr<duckdb::FunctionData> BindWithOptions(duckdb::ClientContext& context, CsvBindData& data,
-                                                         duckdb::named_parameter_map_t& options) {
-    duckdb::vector<duckdb::LogicalType> input_table_types;
-    duckdb::vector<std::string> input_table_names;
-    const duckdb::TableFunctionRef reference;
-    duckdb::TableFunctionBindInput input(data.arguments, options, input_table_types, input_table_names,
-                                         data.reader.function_info.get(), nullptr, data.reader, reference);
-    data.types.clear();
-    data.names.clear();
-    return data.reader.bind(context, input, data.types, data.names);
-}
-
-duckdb::unique_ptr<duckdb::FunctionData> SniffFile(duckdb::ClientContext& context, CsvBindData& data) {
-    auto hint = data.options.empty() ? FindDialectHint(data.file_path) : duckdb::named_parameter_map_t();
-    if (hint.empty()) {
-        return BindWithOptions(context, data, data.options);
-    }
-    try {
-        auto reader_data = BindWithOptions(context, data, hint);
-        MarkDialectDetected(*reader_data);
-        return reader_data;
-    } catch (const duckdb::Exception&) {
-        return BindWithOptions(context, data, data.options);  // The message must not list the hint as user options.
-    }
-}
-
 }  // namespace
 
 duckdb::FunctionData& CsvBindData::BindReader(duckdb::ClientContext& context) {
     if (!reader_data) {
-        const auto expected_types = types;
-        const auto expected_names = names;
-        reader_data = SniffFile(context, *this);
+        duckdb::vector<duckdb::LogicalType> input_table_types;
+        duckdb::vector<std::string> input_table_names;
+        const duckdb::TableFunctionRef reference;
+        duckdb::TableFunctionBindInput input(arguments, options, input_table_types, input_table_names,
+                                             reader.function_info.get(), nullptr, reader, reference);
+        const auto expected_types = std::exchange(types, {});
+        const auto expected_names = std::exchange(names, {});
+        reader_data = BindWithDialectHint(context, input, file_path, types, names);
         reader.get_virtual_columns(context, reader_data.get());  // Stores them in reader_data.
         if (!expected_types.empty() && (types != expected_types || names != expected_names)) {
             throw Error(ErrorCode::kUnavailable, "the columns of path={} changed during the query; run it again",

@@ -49,6 +49,16 @@ private:
     std::array<uint32_t, 256> weights_{};
 };
 
+/// Error messages state for each option whether the user set it.
+void MarkDialectDetected(duckdb::FunctionData& bind_data) {
+    auto& options = bind_data.Cast<duckdb::MultiFileBindData>().bind_data->Cast<duckdb::ReadCSVData>().options;
+    auto& dialect = options.dialect_options.state_machine_options;
+    dialect.delimiter = {dialect.delimiter.GetValue(), false};
+    for (auto* option : {&dialect.quote, &dialect.escape, &dialect.comment}) {
+        *option = {option->GetValue(), false};
+    }
+}
+
 }  // namespace
 
 duckdb::named_parameter_map_t FindDialectHint(const std::filesystem::path& path) {
@@ -75,13 +85,26 @@ duckdb::named_parameter_map_t FindDialectHint(const std::filesystem::path& path)
     return {{"delim", std::string(1, pattern->GetDelimiter())}, {"quote", ""}, {"escape", ""}, {"comment", ""}};
 }
 
-void MarkDialectDetected(duckdb::FunctionData& bind_data) {
-    auto& options = bind_data.Cast<duckdb::MultiFileBindData>().bind_data->Cast<duckdb::ReadCSVData>().options;
-    auto& dialect = options.dialect_options.state_machine_options;
-    dialect.delimiter = {dialect.delimiter.GetValue(), false};
-    for (auto* option : {&dialect.quote, &dialect.escape, &dialect.comment}) {
-        *option = {option->GetValue(), false};
+duckdb::unique_ptr<duckdb::FunctionData> BindWithDialectHint(duckdb::ClientContext& context,
+                                                             duckdb::TableFunctionBindInput& input,
+                                                             const std::filesystem::path& path,
+                                                             duckdb::vector<duckdb::LogicalType>& types,
+                                                             duckdb::vector<std::string>& names) {
+    auto hint = input.named_parameters.empty() ? FindDialectHint(path) : duckdb::named_parameter_map_t();
+    if (!hint.empty()) {
+        duckdb::TableFunctionBindInput hinted_input(input.inputs, hint, input.input_table_types,
+                                                    input.input_table_names, input.info, input.binder,
+                                                    input.table_function, input.ref);
+        try {
+            auto bind_data = input.table_function.bind(context, hinted_input, types, names);
+            MarkDialectDetected(*bind_data);
+            return bind_data;
+        } catch (const duckdb::Exception&) {  // Its message lists the hint as the user's options.
+            types.clear();
+            names.clear();
+        }
     }
+    return input.table_function.bind(context, input, types, names);
 }
 
 }  // namespace splitplan

@@ -12,7 +12,11 @@ namespace splitplan {
 /// other character that a dialect could interpret.
 duckdb::named_parameter_map_t FindDialectHint(const std::filesystem::path& path);
 
-/// Marks the hinted options in the CSV reader's `bind_data` as detected, which error messages report.
-void MarkDialectDetected(duckdb::FunctionData& bind_data);
+/// Equivalent to binding `input`, a call of DuckDB's CSV reader on the regular file `path`.
+duckdb::unique_ptr<duckdb::FunctionData> BindWithDialectHint(duckdb::ClientContext& context,
+                                                             duckdb::TableFunctionBindInput& input,
+                                                             const std::filesystem::path& path,
+                                                             duckdb::vector<duckdb::LogicalType>& types,
+                                                             duckdb::vector<std::string>& names);
 
 }  // namespace splitplan
