@@ -38,7 +38,28 @@ it is within one tick of the present. A write to an already dirty page of a shar
 recording first starts writeback, which write-protects those pages.
 
 That was wrong on tmpfs, which has no writeback: a mapped page stays writable, and the cache served old rows. Overlayfs
-can have tmpfs below it, and network file systems cache attributes, so large files are now cached only on an allow list
-(ext4, XFS, Btrfs; only ext4 and tmpfs were tested). Checksumming them elsewhere was rejected, because local-only queries
-would read the file twice. The reader also reuses the bytes that its sniffer read before the flush, so recording binds it
-again afterwards.
+can have tmpfs below it, and network file systems cache attributes, so timestamps are trusted only on an allow list (ext4,
+XFS, Btrfs). The reader also reuses the bytes that its sniffer read before the flush, so recording binds it again
+afterwards.
+
+### Other file systems
+
+At first, large files were not cached at all outside the allow list, which excluded every container's root file system.
+
+- **Extend the list.** Overlayfs forwards timestamps and `fsync`, but `statfs` does not reveal whether its upper layer is
+  tmpfs. ZFS was not available to test. Rejected.
+- **Take a read lease**, which fails while any process has the file open for writing. It cannot detect a mapping that is
+  created later. Rejected without building it.
+- **Checksum the content (chosen).** This had been rejected because local-only queries would read the file twice. They do
+  not if the checksum is computed only when recording, or when an entry with equal size and timestamps exists.
+
+A semi join with one day of the 2 GB file, with 4 DuckDB threads on a loaded machine:
+
+| | Client CPU, ms | Wall time, ms |
+|---|---|---|
+| Overlayfs, first query (parses and checksums twice) | 8,021 | 3,025 |
+| Overlayfs, next three queries | 561 to 592 | 146 to 157 |
+| ext4, cached | 25 to 33 | 33 to 39 |
+
+Three edits of a 20 MB file through one mapping were each detected on ext4, XFS, Btrfs, tmpfs, and overlayfs over ext4 and
+over tmpfs.
