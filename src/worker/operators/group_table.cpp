@@ -48,7 +48,8 @@ GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHas
       state_memory_(duckdb::BufferAllocator::Get(context)) {
     for (const auto& expression : aggregate.grouped_aggregate_data.aggregates) {
         const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
-        calls_.push_back({.expression = &call, .state_offset = row_word_count_});
+        auto copy = duckdb::unique_ptr_cast<duckdb::Expression, duckdb::BoundAggregateExpression>(call.Copy());
+        calls_.push_back({.expression = std::move(copy), .state_offset = row_word_count_});
         if (call.filter) {
             calls_.back().filter_column = aggregate.filter_indexes.at(call.filter.get());
         }

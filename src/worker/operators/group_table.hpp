@@ -34,7 +34,8 @@ private:
     };
 
     struct Call {
-        const duckdb::BoundAggregateExpression* expression = nullptr;
+        /// A copy, because DuckDB destroys the replaced operator before the table.
+        duckdb::unique_ptr<duckdb::BoundAggregateExpression> expression;
         std::optional<size_t> filter_column;
         size_t state_offset = 0;  ///< In words from the start of a row.
     };
