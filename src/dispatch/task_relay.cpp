@@ -10,6 +10,8 @@ namespace {
 
 /// Shorter than the coordinator's straggler delay, so that finished tasks are not hedged along with a slow one.
 constexpr std::chrono::milliseconds kMaxMergeDelay{400};
+/// Outputs that use less than this fraction of their inline limit cost less to forward than to merge.
+constexpr uint64_t kUnmergedInlineDivisor = 64;
 constexpr uint64_t kMaxMergeInputBytes = 4 << 20;
 
 /// By task_index, so that a merge reads its input in a repeatable order.
@@ -121,8 +123,10 @@ private:
     void StartMerge() {
         ResultMap inputs = std::exchange(merge_inputs_, {});
         proto::TaskResult& first_input = inputs.begin()->second;
-        if (std::exchange(merge_input_bytes_, 0) <= max_inline_bytes_ && inputs.size() == 1) {
-            unsent_results_.push_back(std::move(first_input));
+        const uint64_t max_unmerged_bytes =
+            inputs.size() == 1 ? max_inline_bytes_ : max_inline_bytes_ * inputs.size() / kUnmergedInlineDivisor;
+        if (std::exchange(merge_input_bytes_, 0) <= max_unmerged_bytes) {
+            QueueResults(inputs);
             return;
         }
         proto::RunTasksRequest request = request_;
@@ -142,7 +146,7 @@ private:
     /// If the merge failed, the coordinator receives its inputs instead.
     void FinishMerge(proto::TaskResult result, ResultMap& inputs) {
         if (!result.error().empty()) {
-            std::ranges::move(std::views::values(inputs), std::back_inserter(unsent_results_));
+            QueueResults(inputs);
             return;
         }
         for (const auto& [task_index, input] : inputs) {
@@ -150,8 +154,13 @@ private:
             proto::AttemptReference& attempt = *result.add_merged_attempts();
             attempt.set_task_index(task_index);
             attempt.set_attempt_id(input.attempt_id());
+            attempt.set_backlog(input.backlog());
         }
         unsent_results_.push_back(std::move(result));
+    }
+
+    void QueueResults(ResultMap& results) {
+        std::ranges::move(std::views::values(results), std::back_inserter(unsent_results_));
     }
 
     void WriteResults(grpc::ServerWriter<proto::TaskResult>& writer) {

@@ -1,6 +1,7 @@
 #include "dispatch/worker_client.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/digest.hpp"
 
@@ -11,6 +12,7 @@ constexpr SchedulerClock::duration kMinProbeInterval = std::chrono::milliseconds
 constexpr SchedulerClock::duration kMinLatency = std::chrono::milliseconds(5);
 /// Also the probe timeout without a connection, which must allow for a TLS handshake with a busy worker.
 constexpr SchedulerClock::duration kMaxLatency = std::chrono::seconds(2);
+constexpr std::chrono::duration<double> kBacklogTimeConstant{2};
 constexpr auto kNever = SchedulerClock::time_point::max();
 // Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
 constexpr std::chrono::minutes kCallTimeout{5};
@@ -68,6 +70,16 @@ void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
     }
 }
 
+void WorkerClient::RecordFinishedTask(uint32_t backlog, SchedulerClock::time_point now) {
+    const std::scoped_lock lock(mutex_);
+    const auto interval = now - std::min(now, last_task_time_.exchange(now));
+    backlog_ = std::lerp(backlog, backlog_.load(), std::exp(-interval / kBacklogTimeConstant));
+}
+
+double WorkerClient::EstimateBacklog(SchedulerClock::time_point now) const {
+    return backlog_ / std::max(1.0, (now - last_task_time_.load()) / kBacklogTimeConstant);
+}
+
 void WorkerClient::StartProbe(SchedulerClock::time_point now) {
     {
         const std::scoped_lock lock(mutex_);
@@ -78,8 +90,12 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
         unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now() + GetProbeTimeout());
     }
     // A release of no queries needs no CPU slot, so a busy worker answers it at once.
-    StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this](bool is_ok) {
+    StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this, now](bool is_ok) {
         const std::scoped_lock lock(mutex_);
+        // A longer delay is a pause, and says nothing about the next probe.
+        if (const auto latency = SchedulerClock::now() - now; is_ok && latency < kMaxLatency / 2) {
+            max_probe_latency_ = std::max(latency, max_probe_latency_ * 63 / 64);
+        }
         unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
         next_probe_time_ = SchedulerClock::now() + (is_ok ? GetProbeInterval() : kMinProbeInterval);
     });
@@ -105,7 +121,8 @@ SchedulerClock::duration WorkerClient::GetProbeInterval() const {
 }
 
 SchedulerClock::duration WorkerClient::GetProbeTimeout() const {
-    return std::max<SchedulerClock::duration>(probe_timeout_, IsConnected() ? typical_latency_.load() : kMaxLatency);
+    return std::max<SchedulerClock::duration>(
+        {probe_timeout_, 3 * max_probe_latency_, IsConnected() ? typical_latency_.load() : kMaxLatency});
 }
 
 }  // namespace splitplan

@@ -37,7 +37,9 @@ public:
     /// Records a task result that arrived `latency` after its call started.
     void RecordResponse(SchedulerClock::duration latency);
     /// Records that the worker finished a task, whether it was called directly or by a relay.
-    void RecordFinishedTask() { last_task_time_ = SchedulerClock::now(); }
+    void RecordFinishedTask(uint32_t backlog, SchedulerClock::time_point now);
+    /// Returns a moving average of the reported backlog. It decays while the worker finishes no task.
+    [[nodiscard]] double EstimateBacklog(SchedulerClock::time_point now) const;
     [[nodiscard]] SchedulerClock::time_point GetLastTaskTime() const { return last_task_time_; }
 
     /// Starts a probe unless one is in flight or the worker responded recently. Does not block.
@@ -64,8 +66,10 @@ private:
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
-    std::atomic<SchedulerClock::time_point> last_task_time_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
+    std::atomic<SchedulerClock::time_point> last_task_time_;
+    std::atomic<double> backlog_ = 0;
+    SchedulerClock::duration max_probe_latency_{};  ///< Decays with each faster probe.
     /// Follows the latency of tasks by bounded steps. Probes of a busy worker are rarer, and have longer timeouts.
     std::atomic<SchedulerClock::duration> typical_latency_{std::chrono::milliseconds(10)};
     std::atomic<SchedulerClock::time_point> unresponsive_since_ = SchedulerClock::time_point::max();

@@ -111,6 +111,9 @@ bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression) {
 
 std::string GetMergeFunctionName(const duckdb::Expression& expression) {
     const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
+    if (const auto* functions = FindSummaryFunctions(aggregate.function.name)) {
+        return functions->merge_name;
+    }
     const MergeRule rule = GetMergeRule(aggregate);
     if (rule == MergeRule::kSum || rule == MergeRule::kCount) {
         return "sum";

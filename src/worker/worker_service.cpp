@@ -1,5 +1,7 @@
 #include "worker/worker_service.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "bridge/batch_stream.hpp"
 #include "dispatch/task_calls.hpp"
 #include "rpc/authentication.hpp"
@@ -23,7 +25,7 @@ public:
                  .stop_token = stop_source_.get_token(),
                  .outputs = worker.units.OpenQuery(request.query_id())} {}
 
-    void RunTasks(grpc::ServerWriter<proto::TaskResult>& writer) {
+    void RunTasks(const std::atomic<uint32_t>& call_count, grpc::ServerWriter<proto::TaskResult>& writer) {
         if (const auto failure = LoadCompleteInputs(stage_)) {
             for (const proto::Task& task : stage_.request.tasks()) {
                 QueueResult(task, *failure);
@@ -32,7 +34,10 @@ public:
             SubmitTasks();
         }
         for (int unsent_count = stage_.request.tasks_size(); unsent_count > 0;) {
-            const auto results = WaitForResults();
+            auto results = WaitForResults();
+            for (proto::TaskResult& result : results) {
+                result.set_backlog(call_count - 1);
+            }
             unsent_count -= static_cast<int>(results.size());
             if (!WriteTaskResults(results, unsent_count == 0, writer)) {
                 CancelTasks();
@@ -157,7 +162,9 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
         RunTasksCall call(worker_, *request);
         const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
                                                              [&] { call.CancelTasks(); });
-        call.RunTasks(*writer);
+        ++task_call_count_;
+        const absl::Cleanup end_call = [this] { --task_call_count_; };
+        call.RunTasks(task_call_count_, *writer);
     });
 }
 

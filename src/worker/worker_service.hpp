@@ -27,6 +27,7 @@ private:
     WorkerResources& worker_;
     TaskRelay relay_;
     CancellationMonitor cancellation_monitor_;
+    std::atomic<uint32_t> task_call_count_ = 0;
     std::mutex warming_mutex_;  ///< Limits cache warming to one core.
 };
 

@@ -59,11 +59,10 @@ def check_query(client, reference, sql):
 
 def test_worker_calls_only_its_group_and_column(cluster, client, reference):
     retry_count = sum(check_query(client, reference, sql) for sql in QUERIES.values())
-    # A hedged task runs on any worker, which then calls the group or column that holds its input.
-    assert sum(max(0, count - (2 * GRID_SIZE - 1)) for count in count_called_workers(cluster, "worker")) <= (
-        2 * GRID_SIZE * retry_count
-    )
-    assert get_last_query(client)["task_count"] > 4 * WORKER_COUNT
+    assert get_last_query(client)["task_count"] >= 3 * WORKER_COUNT
+    # A group and a column have 7 workers, and a flat shuffle calls 15. The margin is for the tasks of a stalled
+    # worker, whose substitute calls another group or column.
+    assert sum(count_called_workers(cluster, "worker")) <= 10 * WORKER_COUNT + 2 * GRID_SIZE * retry_count
 
 
 @pytest.mark.parametrize("partition_key", ["id % 1000", "floor(random() * 1000)"])

@@ -9,6 +9,8 @@ namespace {
 
 // Each reset sends the columns that are still hot again, which covers failed calls and evictions.
 constexpr std::chrono::minutes kResetInterval{1};
+// A shorter stall must not cause third copies.
+constexpr std::chrono::seconds kMaxStallDuration{1};
 // Bounds the time that a sample adds to a query, and the size of the counts.
 constexpr size_t kMaxSampledSegmentCount = 10'000;
 
@@ -34,7 +36,9 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
     // A lost worker is unresponsive for seconds before it leaves the membership, which is time to warm the next
     // choices.
     const auto registered_workers = worker_pool_.ListRegisteredWorkers();
-    const WorkerList workers = SelectUsableWorkers(*registered_workers);
+    WorkerList workers = *registered_workers;
+    std::erase_if(workers,
+                  [&](const auto& worker) { return worker->GetUnresponsiveDuration(now) > kMaxStallDuration; });
     if (workers.size() < 2) {
         return;
     }

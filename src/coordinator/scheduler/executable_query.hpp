@@ -20,7 +20,7 @@ struct ExecutableQuery {
     std::map<std::string, proto::Upload> uploads_by_digest;
     /// The ExchangeService that serves the uploads.
     std::string upload_address;
-    /// Multiplies the cost of a row in task sizing.
+    /// Multiplies the cost of a row in task sizing, and lowers the size of the outputs that relays merge.
     uint64_t row_cost_factor = 1;
     ResultCache* result_cache = nullptr;  ///< Null if the query does not use it.
 };

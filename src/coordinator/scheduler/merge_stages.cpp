@@ -8,14 +8,22 @@ namespace {
 
 /// Without the second hop, the consumer of a shuffle has at most one task per column.
 constexpr uint64_t kMaxSingleHopRowsPerPartition = 1'000'000;
+/// Each partition costs a call to every group. Memory needs can still raise the partition count.
+constexpr uint32_t kMaxShuffleParallelism = 256;
 
 }  // namespace
 
-std::vector<uint32_t> DividePartitionCounts(const proto::StagePlan& plan, const WorkerGrid* grid,
-                                            std::vector<uint32_t> partition_counts) {
-    for (const proto::Stage& stage : plan.stages() | std::views::filter(&proto::Stage::is_merge)) {
+std::vector<uint32_t> ChooseHopPartitionCounts(const ExecutableQuery& query, const WorkerGrid* grid,
+                                               uint32_t cluster_thread_count) {
+    if (grid == nullptr) {
+        return ChoosePartitionCounts(query, cluster_thread_count);
+    }
+    auto partition_counts = ChoosePartitionCounts(query, std::min(cluster_thread_count, kMaxShuffleParallelism));
+    for (const proto::Stage& stage : query.plan.stages() | std::views::filter(&proto::Stage::is_merge)) {
         uint32_t& count = partition_counts[stage.stage_id()];
-        const uint32_t first_hop_count = std::min(count, grid->GetColumnCount());
+        // A join always takes both hops, and fewer columns need fewer calls.
+        const uint32_t partitions_per_column = IsCopartitioned(query.plan, stage) ? grid->GetGroupCount() : 1;
+        const uint32_t first_hop_count = std::clamp(count / partitions_per_column, 1U, grid->GetColumnCount());
         partition_counts[stage.stage_id() - 1] = first_hop_count;
         count = (count + first_hop_count - 1) / first_hop_count * first_hop_count;
     }

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/split_placement.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/digest.hpp"
@@ -11,8 +12,12 @@ namespace {
 constexpr uint64_t kRowGroupOpenWeight = 20'000;
 // A worker's bound is the mean weight plus the larger of these two margins. The absolute margin keeps small scans on
 // their first choices: balancing them saves less time than one cache miss costs.
-constexpr uint64_t kRelativeMarginDivisor = 16;
-constexpr uint64_t kAbsoluteMargin = 1'000'000;
+constexpr double kRelativeMarginDivisor = 16;
+constexpr double kAbsoluteMargin = 1'000'000;
+// A proportional controller; see journal/split-placement.md. The offset makes it ignore a few calls more or less.
+constexpr double kBacklogOffset = 4;
+constexpr double kMinShare = 0.3;
+constexpr double kMaxShare = 1.25;
 
 /// Omits the column ranges, which are most of the cost of copying and parsing a segment.
 void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
@@ -23,6 +28,31 @@ void CopyScannedFields(const proto::Segment& source, proto::Segment& destination
     *destination.mutable_row_group_row_counts() = source.row_group_row_counts();
     *destination.mutable_column_ids() = source.column_ids();
     destination.set_segment_id(source.segment_id());
+}
+
+/// Swaps the choices of row groups whose first worker is above its share.
+void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<const double> shares,
+                    std::vector<WorkerChoices>& choices) {
+    std::vector<double> loads(shares.size());
+    for (size_t index = 0; index < row_groups.size(); ++index) {
+        loads[choices[index].first] += static_cast<double>(GetScanWeight(row_groups[index]));
+    }
+    const double mean_load = std::reduce(loads.begin(), loads.end()) / std::reduce(shares.begin(), shares.end());
+    const double load_bound = mean_load + std::max(mean_load / kRelativeMarginDivisor, kAbsoluteMargin);
+
+    // Visiting in hash order makes overlapping scans move mostly the same row groups.
+    std::vector<size_t> visit_order(row_groups.size());
+    std::iota(visit_order.begin(), visit_order.end(), 0);
+    std::ranges::sort(visit_order, {}, [&](size_t index) { return row_groups[index].placement_hash; });
+    for (const size_t index : visit_order) {
+        auto& [first, second] = choices[index];
+        const auto weight = static_cast<double>(GetScanWeight(row_groups[index]));
+        if (loads[first] / shares[first] > std::max(load_bound, (loads[second] + weight) / shares[second])) {
+            loads[first] -= weight;
+            loads[second] += weight;
+            std::swap(first, second);
+        }
+    }
 }
 
 }  // namespace
@@ -89,31 +119,24 @@ void AddSplits(std::span<const RowGroupReference> row_groups,
     }
 }
 
+std::vector<double> ComputeShares(std::vector<double> backlogs) {
+    const double mean = std::reduce(backlogs.begin(), backlogs.end()) / static_cast<double>(backlogs.size());
+    for (double& value : backlogs) {
+        value = std::clamp(std::cbrt((mean + kBacklogOffset) / (value + kBacklogOffset)), kMinShare, kMaxShare);
+    }
+    return backlogs;
+}
+
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
-                                                           std::span<const uint64_t> worker_hashes) {
+                                                           std::span<const uint64_t> worker_hashes,
+                                                           std::span<const double> shares) {
     std::vector<WorkerChoices> choices;
-    std::vector<uint64_t> loads(worker_hashes.size());
     for (const RowGroupReference& row_group : row_groups) {
         choices.push_back(RankWorkers(row_group, worker_hashes));
-        loads[choices.back().first] += GetScanWeight(row_group);
     }
-    const uint64_t mean_load = SumScanWeights(row_groups) / worker_hashes.size();
-    const uint64_t load_bound = mean_load + std::max(mean_load / kRelativeMarginDivisor, kAbsoluteMargin);
-
-    // Visiting in hash order makes overlapping scans move mostly the same row groups.
-    std::vector<size_t> visit_order(row_groups.size());
-    std::iota(visit_order.begin(), visit_order.end(), 0);
-    std::ranges::sort(visit_order, {}, [&](size_t index) { return row_groups[index].placement_hash; });
-    for (const size_t index : visit_order) {
-        auto& [first, second] = choices[index];
-        const uint64_t weight = GetScanWeight(row_groups[index]);
-        if (loads[first] > load_bound && loads[second] + weight < loads[first]) {
-            loads[first] -= weight;
-            loads[second] += weight;
-            std::swap(first, second);
-        }
+    if (!shares.empty()) {
+        BalanceChoices(row_groups, shares, choices);
     }
-
     std::vector<std::vector<RowGroupReference>> assignments(worker_hashes.size());
     for (size_t index = 0; index < row_groups.size(); ++index) {
         assignments[choices[index].first].push_back(row_groups[index]);

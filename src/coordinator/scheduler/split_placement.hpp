@@ -40,7 +40,12 @@ WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const ui
 ///
 /// A row group goes to the worker that ranks first by rendezvous hashing, or to the second if the first is above its
 /// share of the scan. It is therefore cached on at most two workers, and the second takes over when the first is lost.
+/// If `shares` is empty, every row group goes to its first choice.
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
-                                                           std::span<const uint64_t> worker_hashes);
+                                                           std::span<const uint64_t> worker_hashes,
+                                                           std::span<const double> shares);
+
+/// Returns the relative share of a scan for each worker: 1 at the mean backlog, and less above it.
+std::vector<double> ComputeShares(std::vector<double> backlogs);
 
 }  // namespace splitplan

@@ -32,9 +32,7 @@ StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_
       result_storage_(result_storage),
       listener_(listener),
       routes_(query, worker_pool.GetGrid(WaitForWorkers())),
-      graph_(query.plan,
-             DividePartitionCounts(query.plan, routes_.GetGrid(),
-                                   ChoosePartitionCounts(query, CountThreads(*WaitForWorkers()))),
+      graph_(query.plan, ChooseHopPartitionCounts(query, routes_.GetGrid(), CountThreads(*WaitForWorkers())),
              {.abandon_attempt = [this](uint32_t attempt_id) { dispatcher_.AbandonAttempt(attempt_id); },
               .restart_result =
                   [this] {
@@ -126,7 +124,6 @@ bool StageScheduler::PrepareStage(StageState& stage) {
     if (stage.is_skipped) {
         return false;
     }
-    // Task boundaries depend only on the membership, so that another coordinator can reproduce them.
     TaskGraph::SetTasks(stage, CreateTasks(query_, graph_, *stage.stage, *WaitForWorkers(), routes_, cached_stages_));
     return !stage.IsComplete();
 }

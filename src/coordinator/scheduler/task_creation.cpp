@@ -9,8 +9,9 @@ namespace splitplan {
 namespace {
 
 /// Omits the workers that receive no row group.
-std::vector<PartAssignment> AssignRowGroups(std::span<const RowGroupReference> row_groups, const WorkerList& workers) {
-    auto placement = PlaceRowGroups(row_groups, ListNameHashes(workers));
+std::vector<PartAssignment> AssignRowGroups(std::span<const RowGroupReference> row_groups, const WorkerList& workers,
+                                            std::span<const double> shares) {
+    auto placement = PlaceRowGroups(row_groups, ListNameHashes(workers), shares);
     std::vector<PartAssignment> assignments;
     for (size_t index = 0; index < workers.size(); ++index) {
         if (!placement[index].empty()) {
@@ -33,11 +34,23 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
     return row_count;
 }
 
+/// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
+std::vector<double> ChooseShares(const ExecutableQuery& query, const proto::Stage& stage, const WorkerList& workers) {
+    std::vector<double> backlogs(workers.size());
+    if (std::cmp_less(stage.stage_id() + 1, query.plan.stages_size())) {
+        std::ranges::transform(workers, backlogs.begin(), [now = SchedulerClock::now()](const auto& worker) {
+            return worker->EstimateBacklog(now);
+        });
+    }
+    return ComputeShares(std::move(backlogs));
+}
+
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
-                                       const ScanTaskLimits& limits, const WorkerList& workers) {
+                                       const ScanTaskLimits& limits, const WorkerList& workers,
+                                       std::span<const double> shares) {
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers)) {
+    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, shares)) {
         auto divisions = DivideRowGroups(row_groups, worker->GetDescription().thread_count, limits);
         rounds.resize(std::max(rounds.size(), divisions.size()));
         for (size_t index = 0; index < divisions.size(); ++index) {
@@ -147,7 +160,8 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
-    std::ranges::move(CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers),
+    std::ranges::move(CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
+                                      ChooseShares(query, stage, workers)),
                       std::back_inserter(tasks));
     if (tasks.empty()) {
         tasks = CreatePartitionTasks(query, graph, stage, workers, routes);
@@ -167,7 +181,8 @@ std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerLis
     if (task.row_groups.empty()) {
         return {{.worker = workers[(task.preferred_worker->GetNameHash() + task.task_index) % workers.size()]}};
     }
-    return AssignRowGroups(task.row_groups, workers);
+    // Balancing would send row groups to their third choices, which do not cache them.
+    return AssignRowGroups(task.row_groups, workers, /*shares=*/{});
 }
 
 }  // namespace splitplan

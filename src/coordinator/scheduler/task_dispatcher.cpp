@@ -68,14 +68,15 @@ void TaskDispatcher::RecordOutcome(const TaskOutcome& outcome) {
     if (result.units().empty()) {
         return;
     }
-    const auto finish_attempt = [&](uint32_t attempt_id) {
-        auto worker = std::move(retaining_workers_.at(attempt_id));
-        retaining_workers_.erase(attempt_id);
-        worker->RecordFinishedTask();
+    const auto now = SchedulerClock::now();
+    const auto finish_attempt = [&](const auto& attempt) {
+        auto worker = std::move(retaining_workers_.at(attempt.attempt_id()));
+        retaining_workers_.erase(attempt.attempt_id());
+        worker->RecordFinishedTask(attempt.backlog(), now);
         return worker;
     };
-    std::ranges::for_each(result.merged_attempts(), finish_attempt, &proto::AttemptReference::attempt_id);
-    const auto worker = result.merged_attempts().empty() ? finish_attempt(result.attempt_id()) : outcome.callee;
+    std::ranges::for_each(result.merged_attempts(), finish_attempt);
+    const auto worker = result.merged_attempts().empty() ? finish_attempt(result) : outcome.callee;
     if (!result.units(0).worker_address().empty()) {
         retaining_workers_[result.attempt_id()] = worker;
     }

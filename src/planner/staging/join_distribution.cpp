@@ -56,6 +56,17 @@ double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other
     return gather_cost + (side.row_count * index_cost);
 }
 
+/// A broadcast reaches only the workers that have a task of `plan`, which in a large cluster can be a minority.
+double EstimateRecipientCount(const StagePlannerOptions& options, LogicalOperator& plan) {
+    constexpr uint64_t kRowsPerRowGroup = 1 << 20;
+    uint64_t row_group_count = 0;
+    VisitOperators(plan, [&](LogicalOperator& node) {
+        row_group_count += node.children.empty() ? node.estimated_cardinality / kRowsPerRowGroup : 0;
+    });
+    return static_cast<double>(
+        std::min<uint64_t>(options.worker_count, std::max<uint64_t>(row_group_count, options.max_fan_out)));
+}
+
 /// Returns nullopt if both sides should be shuffled.
 std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOperator& join) {
     const auto& options = builder.GetOptions();
@@ -79,7 +90,8 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     double lowest_cost = kShuffleAndJoinCost * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
     for (const size_t side : {kRightSide, kLeftSide}) {
         const double cost =
-            EstimateBroadcastCost(sides[side], sides[1 - side], GetIndexCost(join) * options.worker_count);
+            EstimateBroadcastCost(sides[side], sides[1 - side],
+                                  GetIndexCost(join) * EstimateRecipientCount(options, *join.children[1 - side]));
         if (sides[side].fits_broadcast && cost < lowest_cost) {
             cheapest_side = side;
             lowest_cost = cost;

@@ -95,7 +95,9 @@ grpc::Status MockWorker::RelayTasks(grpc::ServerContext* context, const proto::R
     if (!WaitUntilRunnable(*context)) {
         return MakeBrokenConnectionStatus();
     }
-    relay_->RelayTasks(*request, *context, *writer);
+    proto::RunTasksRequest forwarded_request = *request;
+    forwarded_request.set_max_inline_bytes(0);  // The relay merges even the smallest outputs.
+    relay_->RelayTasks(std::move(forwarded_request), *context, *writer);
     return grpc::Status::OK;
 }
 

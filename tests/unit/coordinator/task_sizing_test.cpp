@@ -31,11 +31,20 @@ std::vector<uint64_t> MakeWorkerHashes(int worker_count) {
 TEST(SplitPlacementTest, BalancesALargeScan) {
     const auto segments = MakeSegments(240, 4);
     size_t total_count = 0;
-    for (const auto& row_groups : PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(40))) {
+    for (const auto& row_groups : PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(40), std::vector(40, 1.0))) {
         EXPECT_LE(row_groups.size(), 27);  // The mean is 24.
         total_count += row_groups.size();
     }
     EXPECT_EQ(total_count, 960);
+}
+
+TEST(SplitPlacementTest, GivesLessToAWorkerWithABacklog) {
+    const auto segments = MakeSegments(100, 4);
+    std::vector<double> backlogs(10, 2);
+    backlogs[3] = 140;
+    const auto placement = PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(10), ComputeShares(backlogs));
+    EXPECT_LE(placement[3].size(), 20);  // The mean is 40.
+    EXPECT_THAT(placement, testing::Each(testing::SizeIs(testing::Le(47))));
 }
 
 TEST(SplitPlacementTest, UsesAtMostTwoWorkersPerRowGroupAcrossScans) {
@@ -43,7 +52,8 @@ TEST(SplitPlacementTest, UsesAtMostTwoWorkersPerRowGroupAcrossScans) {
     const auto row_groups = ListRowGroups(segments);
     std::map<uint64_t, std::set<size_t>> workers_by_row_group;
     for (size_t first_index = 0; first_index < row_groups.size(); first_index += 7) {
-        const auto placement = PlaceRowGroups(std::span(row_groups).subspan(first_index), MakeWorkerHashes(10));
+        const auto placement =
+            PlaceRowGroups(std::span(row_groups).subspan(first_index), MakeWorkerHashes(10), std::vector(10, 1.0));
         for (size_t worker_index = 0; worker_index < placement.size(); ++worker_index) {
             for (const RowGroupReference& row_group : placement[worker_index]) {
                 workers_by_row_group[row_group.placement_hash].insert(worker_index);
