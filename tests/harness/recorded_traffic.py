@@ -5,18 +5,20 @@ It shares no code with the product, so that it also finds bytes which the produc
 
 import ctypes
 import re
+import struct
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from io import BytesIO
+from itertools import accumulate
 from typing import Any
 
 from harness.proxy import CountingProxy
 
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 HTTP2_DATA_FRAME = 0
-RAW_MODE, REPEATED_MODE, ZSTD_MODE = range(3)
+RAW_MODE, REPEATED_MODE, ZSTD_MODE, TRANSFORM_MODE = range(4)
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 ZSTD = ctypes.CDLL(f"{sys.prefix}/lib/libzstd.so")
 # Field numbers of proto/query.proto.
@@ -51,11 +53,20 @@ class ByteReader(BytesIO):
         assert len(content) == byte_count
         return content
 
+    def read_integers(self, value_count: int, width: int) -> list[int]:
+        """Reads byte planes, which can hold differences from a base or from the preceding value."""
+        is_delta, base = False, 0
+        if value_count and self.getbuffer()[self.tell()] == TRANSFORM_MODE:
+            is_delta, decimal_code, base = struct.unpack("<x?BQ", self.read(11))
+            assert decimal_code == 0
+        planes = [self.read_stream(value_count) for _ in range(width)]
+        offsets = [int.from_bytes(value, "little") for value in zip(*planes, strict=True)]
+        return [base + offset for offset in (accumulate(offsets) if is_delta else offsets)]
+
     def read_column(self, row_count: int, width: int | None) -> list[Any]:
         """Reads integers of `width` bytes, or strings if `width` is None."""
         validity = self.read_stream(row_count)
-        planes = [self.read_stream(row_count - validity.count(0)) for _ in range(width or 4)]
-        values: list[Any] = [int.from_bytes(value, "little") for value in zip(*planes, strict=True)]
+        values: list[Any] = self.read_integers(row_count - validity.count(0), width or 4)
         if width is None:
             characters = BytesIO(self.read_stream(sum(values)))
             values = [characters.read(length).decode() for length in values]

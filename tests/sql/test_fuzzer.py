@@ -8,7 +8,9 @@ QUERY_COUNT = 250
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_random_queries_equal_plain_duckdb(seed):
+def test_random_queries_equal_plain_duckdb(seed, monkeypatch):
+    # glibc overwrites the memory that the cluster's processes free, so that a use after free fails.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0")
     outcomes, failures = run_seed(seed, range(QUERY_COUNT))
     assert not failures, "\n".join(failures)
     assert outcomes["equal"] > 0.8 * QUERY_COUNT
