@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,7 @@ public:
     ~BatchEncoder();
 
     void AppendChunk(duckdb::DataChunk& chunk);
+    void AppendRows(duckdb::DataChunk& chunk, std::span<const uint32_t> rows);
     [[nodiscard]] uint64_t GetRowCount() const;
     /// Returns true once the pending rows take about 1 MiB; the caller must then call FinishBatch.
     [[nodiscard]] bool IsFull() const;

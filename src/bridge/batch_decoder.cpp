@@ -9,6 +9,7 @@
 #include "bridge/batch_codec.hpp"
 #include "bridge/byte_stream.hpp"
 #include "bridge/column_layout.hpp"
+#include "bridge/string_construction.hpp"
 
 namespace splitplan {
 namespace {
@@ -177,7 +178,7 @@ private:
             if (!accepts_all_strings_) {
                 CheckString(bytes, length);
             }
-            std::construct_at(output + row, bytes, length);
+            output[row] = MakeString(bytes, length, std::to_address(strings_->bytes.end()));
         }
         duckdb::StringVector::AddBuffer(vector, strings_);
     }

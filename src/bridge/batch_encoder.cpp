@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <span>
+#include <utility>
 
 #include "base/error.hpp"
 #include "bridge/batch_codec.hpp"
@@ -32,10 +34,11 @@ public:
         if (rows.empty()) {
             return;
         }
-        duckdb::Vector vector(source);
+        std::optional<duckdb::Vector> flat_copy;
         if (width_ == 0) {
-            vector.Flatten(source_size);
+            flat_copy.emplace(source).Flatten(source_size);
         }
+        duckdb::Vector& vector = flat_copy ? *flat_copy : source;
         duckdb::UnifiedVectorFormat format;
         vector.ToUnifiedFormat(source_size, format);
         const auto indexes = AppendValidity(format, rows);
@@ -131,10 +134,29 @@ private:
 
     void AppendStrings(const duckdb::UnifiedVectorFormat& format, std::span<const uint32_t> indexes) {
         const auto* strings = duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format);
+        const size_t values_offset = values_.size();
+        values_.resize(values_offset + (indexes.size() * sizeof(uint32_t)));
+        auto* lengths = duckdb::data_ptr_cast(values_.data()) + values_offset;
+        const size_t begin = string_bytes_.size();
+        size_t end = begin;
         for (const uint32_t index : indexes) {
-            AppendLength(strings[index].GetSize());
-            string_bytes_.append(strings[index].GetData(), strings[index].GetSize());
+            duckdb::Store<uint32_t>(strings[index].GetSize(), std::exchange(lengths, lengths + sizeof(uint32_t)));
+            end += strings[index].GetSize();
         }
+        // Every string has this many readable bytes, and a copy of constant length needs no call.
+        constexpr size_t kInlineLength = duckdb::string_t::INLINE_LENGTH;
+        string_bytes_.resize(end + kInlineLength);
+        char* output = string_bytes_.data() + begin;
+        for (const uint32_t index : indexes) {
+            const duckdb::string_t& text = strings[index];
+            if (text.IsInlined()) {
+                std::memcpy(output, text.GetData(), kInlineLength);
+            } else {
+                std::memcpy(output, text.GetData(), text.GetSize());
+            }
+            output += text.GetSize();
+        }
+        string_bytes_.resize(end);
     }
 
     void AppendLists(duckdb::Vector& vector, const duckdb::UnifiedVectorFormat& format,
@@ -180,10 +202,14 @@ BatchEncoder::~BatchEncoder() = default;
 void BatchEncoder::AppendChunk(duckdb::DataChunk& chunk) {
     std::vector<uint32_t> rows;
     AppendIndexRange(rows, 0, chunk.size());
+    AppendRows(chunk, rows);
+}
+
+void BatchEncoder::AppendRows(duckdb::DataChunk& chunk, std::span<const uint32_t> rows) {
     for (size_t index = 0; index < state_->columns.size(); ++index) {
         state_->columns[index].AppendRows(chunk.data[index], chunk.size(), rows);
     }
-    state_->row_count += chunk.size();
+    state_->row_count += rows.size();
 }
 
 uint64_t BatchEncoder::GetRowCount() const { return state_->row_count; }

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "bridge/batch_codec.hpp"
+#include "bridge/string_construction.hpp"
 #include "scan/vector_memory.hpp"
 
 namespace splitplan {
@@ -93,7 +94,8 @@ void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vect
         if (codes[index] == header_.frame.null_code) {
             duckdb::FlatVector::Validity(output).SetInvalid(index);
         } else if (is_string) {
-            std::construct_at(duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output) + index, bytes, byte_count);
+            duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output)[index] =
+                MakeString(bytes, byte_count, image_.data() + image_.size());
         } else {
             std::memcpy(output.GetData() + (index * byte_count), bytes, byte_count);
         }

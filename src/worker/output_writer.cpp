@@ -1,6 +1,7 @@
 #include "worker/output_writer.hpp"
 
 #include "base/error.hpp"
+#include "bridge/column_layout.hpp"
 #include "bridge/unit_checksum.hpp"
 
 namespace splitplan {
@@ -40,6 +41,7 @@ OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
 
 void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
     if (partition_count_ == 1) {
+        AppendIndexRange(row_indexes_[0], 0, chunk.size());
         AppendToPartition(0, chunk);
     } else {
         ScatterChunk(chunk);
@@ -77,14 +79,10 @@ void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
     for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {
         row_indexes_[GetPartitionIndex(hashes[row_index], partition_count_)].push_back(row_index);
     }
-    duckdb::DataChunk slice;
-    slice.InitializeEmpty(chunk.GetTypes());
+    chunk.Flatten();
     for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
-        auto& row_indexes = row_indexes_[partition_index];
-        if (!row_indexes.empty()) {
-            slice.Slice(chunk, duckdb::SelectionVector(row_indexes.data()), row_indexes.size());
-            AppendToPartition(partition_index, slice);
-            row_indexes.clear();
+        if (!row_indexes_[partition_index].empty()) {
+            AppendToPartition(partition_index, chunk);
         }
     }
 }
@@ -95,7 +93,8 @@ void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk
             chunk.GetTypes(), request_.is_client_output() ? BatchCompression::kCompact : BatchCompression::kFast);
     }
     BatchEncoder& encoder = *encoders_[partition_index];
-    encoder.AppendChunk(chunk);
+    encoder.AppendRows(chunk, row_indexes_[partition_index]);
+    row_indexes_[partition_index].clear();
     if (encoder.IsFull() || encoder.GetRowCount() >= kMaxPendingRowCount / partition_count_) {
         FlushPartition(partition_index);
     }

@@ -9,6 +9,7 @@
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/scan_binding.hpp"
+#include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/output_writer.hpp"
 
 namespace splitplan {
@@ -34,6 +35,17 @@ bool ReadsLocalPartition(const StageContext& stage, const proto::Task& task) {
     return std::ranges::any_of(task.partitioned_inputs(), [&](const proto::TaskInput& input) {
         return std::ranges::count(input.units(), address, &proto::Unit::worker_address) > 0;
     });
+}
+
+/// Returns the row count of each partitioned input, by input_id.
+std::map<uint32_t, uint64_t> CountPartitionedRows(const proto::Task& task) {
+    std::map<uint32_t, uint64_t> row_counts;
+    for (const proto::TaskInput& input : task.partitioned_inputs()) {
+        for (const proto::Unit& unit : input.units()) {
+            row_counts[input.input_id()] += unit.row_count();
+        }
+    }
+    return row_counts;
 }
 
 class TaskExecution {
@@ -86,12 +98,14 @@ private:
             plan = BindScan(context, std::move(plan), scan_task_);
             initial_heap_bytes_ = GetThreadHeapBytes();  // Relations and their indexes have their own budget.
         }
-        BindInputs(plan, [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+        const auto open_input = [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
             return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
                 YieldCpu();
                 return read_chunk(chunk);
             };
-        });
+        };
+        BindShuffleJoinInputs(context, *plan, CountPartitionedRows(task_), open_input);
+        BindInputs(plan, open_input);
         return plan;
     }
 

@@ -61,22 +61,23 @@ struct TestWorker {
         resources.config.internal_address(), resources.config.security(), {&worker_service, &exchange_service});
 };
 
-void ReplaceTableScans(duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+void ReplaceTableScans(duckdb::unique_ptr<duckdb::LogicalOperator>& plan, uint32_t& input_count) {
     if (plan->GetName().starts_with("SEQ_SCAN")) {
-        plan = MakeInputForSubtree(*plan, 0);
+        plan = MakeInputForSubtree(*plan, input_count++);
     }
     for (auto& child : plan->children) {
-        ReplaceTableScans(child);
+        ReplaceTableScans(child, input_count);
     }
 }
 
-/// Returns a request for one task that runs `sql`, in which the table input(key) stands for input_id 0.
+/// Returns a request for one task that runs `sql`, in which the n-th scan of input(key) stands for input_id n.
 proto::RunTasksRequest MakeRequest(uint32_t stage_id, const std::string& sql) {
     static const auto kDatabase = CreatePlanDatabase(64 << 20, "");
     duckdb::Connection connection(*kDatabase);
     connection.Query("CREATE TABLE IF NOT EXISTS input(key UBIGINT)");
     auto plan = connection.ExtractPlan(sql);
-    ReplaceTableScans(plan);
+    uint32_t input_count = 0;
+    ReplaceTableScans(plan, input_count);
     proto::RunTasksRequest request;
     request.set_query_id("query");
     request.set_user("alice");
@@ -135,6 +136,24 @@ TEST_F(WorkerServiceTest, SendsEqualKeysToOnePartition) {
                 distinct_count += ReadValues(result).at(0);
             }
             EXPECT_EQ(distinct_count, key_count);
+        }
+    }
+}
+
+TEST_F(WorkerServiceTest, KeepsEveryMatchOfAShuffledJoin) {
+    for (const auto& [left_count, right_count] : {std::pair(3000, 10'000), {10'000, 3000}, {100'000, 10}, {0, 10}}) {
+        const uint64_t match_count = uint64_t{4} * std::min(left_count, right_count);
+        const uint64_t unmatched_count = uint64_t{2} * std::abs(left_count - right_count);
+        for (const auto& [type, row_count] :
+             {std::pair("INNER", match_count), {"FULL", match_count + unmatched_count}}) {
+            auto request =
+                MakeRequest(1, std::format("SELECT count(*)::UBIGINT FROM input a {} JOIN input b USING (key)", type));
+            for (const int key_count : {left_count, right_count}) {
+                proto::TaskInput& input = *request.mutable_tasks(0)->add_partitioned_inputs();
+                input.set_input_id(request.tasks(0).partitioned_inputs_size() - 1);
+                *input.mutable_units() = ProduceKeys(key_count, 1);
+            }
+            EXPECT_EQ(ReadValues(consumer_.RunTasks(request).at(0)).at(0), row_count) << type << " " << left_count;
         }
     }
 }

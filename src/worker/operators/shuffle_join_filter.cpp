@@ -1,0 +1,196 @@
+#include "worker/operators/shuffle_join_filter.hpp"
+
+#include <hwy/cache_control.h>
+
+#include "base/error.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::DataChunk;
+/// DuckDB builds its hash table on the right child.
+constexpr size_t kProbeSide = staging::kLeftSide;
+constexpr size_t kBuildSide = staging::kRightSide;
+
+/// Limits a filter to 16 MiB.
+constexpr uint64_t kMaxKeyCount = 16 << 20;
+/// With more, buffering the probe side costs more than a smaller hash table saves.
+constexpr uint64_t kMaxProbeRowsPerBuildRow = 4;
+/// A filter that passes more than half of this many rows is no longer applied.
+constexpr uint64_t kSampleRowCount = 1 << 16;
+
+/// A Bloom filter in which each key sets 4 bits of one word.
+class BloomFilter {
+public:
+    explicit BloomFilter(uint64_t key_count) : words_(std::bit_ceil(key_count / kMaxKeysPerWord)) {}
+
+    void InsertKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns) {
+        VisitKeys(chunk, key_columns, [](size_t /*index*/, uint64_t& word, uint64_t bits) { word |= bits; });
+    }
+
+    void RemoveAbsentKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns) {
+        if (tested_row_count_ >= kSampleRowCount && passed_row_count_ > tested_row_count_ / 2) {
+            return;
+        }
+        duckdb::SelectionVector selection(chunk.size());
+        size_t count = 0;
+        VisitKeys(chunk, key_columns, [&, indexes = selection.data()](size_t index, uint64_t word, uint64_t bits) {
+            indexes[count] = index;
+            count += static_cast<size_t>((word & bits) == bits);
+        });
+        tested_row_count_ += chunk.size();
+        passed_row_count_ += count;
+        chunk.Slice(selection, count);
+    }
+
+private:
+    static constexpr uint64_t kMaxKeysPerWord = 8;
+
+    template <typename Function>
+    void VisitKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns, const Function& visit) {
+        constexpr size_t kPrefetchKeyCount = 32;
+        const size_t count = chunk.size();
+        duckdb::Vector hash_vector(duckdb::LogicalTypeId::UBIGINT);
+        chunk.Hash(key_columns, hash_vector);
+        hash_vector.Flatten(count);
+        const auto* hashes = duckdb::FlatVector::GetData<duckdb::hash_t>(hash_vector);
+        const auto get_word = [hashes, words = words_.data(), mask = words_.size() - 1](size_t index) {
+            return words + ((hashes[index] >> 32) & mask);
+        };
+        for (size_t index = 0; index < count; ++index) {
+            hwy::Prefetch(get_word(std::min(index + kPrefetchKeyCount, count - 1)));
+            const auto get_bit = [hash = hashes[index]](int shift) { return uint64_t{1} << ((hash >> shift) % 64); };
+            visit(index, *get_word(index), get_bit(0) | get_bit(6) | get_bit(12) | get_bit(18));
+        }
+    }
+
+    std::vector<uint64_t> words_;
+    uint64_t tested_row_count_ = 0;
+    uint64_t passed_row_count_ = 0;
+};
+
+struct JoinInput {
+    uint32_t input_id = 0;
+    duckdb::vector<duckdb::LogicalType> types;
+    duckdb::vector<duckdb::idx_t> key_columns;
+    uint64_t row_count = 0;
+    bool keeps_unmatched_rows = false;
+};
+
+/// Not thread-safe.
+class FilteredJoinInputs {
+public:
+    FilteredJoinInputs(duckdb::ClientContext& context, JoinInput probe, JoinInput build, const InputOpener& open_input)
+        : probe_(std::move(probe)),
+          build_(std::move(build)),
+          read_probe_(open_input(probe_.input_id, probe_.types)),
+          read_build_(open_input(build_.input_id, build_.types)),
+          probe_rows_(context, probe_.types, duckdb::ColumnDataAllocatorType::BUFFER_MANAGER_ALLOCATOR) {
+        if (!probe_.keeps_unmatched_rows && build_.row_count <= kMaxKeyCount) {
+            build_keys_.emplace(build_.row_count);
+        }
+    }
+
+    bool ReadBuildChunk(DataChunk& chunk) {
+        if (!probe_keys_ && !build_.keeps_unmatched_rows &&
+            probe_.row_count <= std::min(kMaxKeyCount, build_.row_count * kMaxProbeRowsPerBuildRow)) {
+            BufferProbeRows(probe_keys_.emplace(probe_.row_count));
+        }
+        is_build_complete_ = !ReadMatchingRows(read_build_, build_, probe_keys_, chunk);
+        if (build_keys_ && !is_build_complete_) {
+            build_keys_->InsertKeys(chunk, build_.key_columns);
+        }
+        return !is_build_complete_;
+    }
+
+    bool ReadProbeChunk(DataChunk& chunk) {
+        if (!is_build_complete_) {
+            throw Error(ErrorCode::kInternal, "input_id={} was probed before the join was built", probe_.input_id);
+        }
+        return ReadMatchingRows(read_probe_, probe_, build_keys_, chunk);
+    }
+
+private:
+    static bool ReadMatchingRows(const ChunkReader& read_chunk, JoinInput& input, std::optional<BloomFilter>& filter,
+                                 DataChunk& chunk) {
+        while (read_chunk(chunk)) {
+            if (filter) {
+                filter->RemoveAbsentKeys(chunk, input.key_columns);
+            }
+            if (chunk.size() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void BufferProbeRows(BloomFilter& keys) {
+        DataChunk chunk;
+        probe_rows_.InitializeScanChunk(chunk);
+        while (read_probe_(chunk)) {
+            keys.InsertKeys(chunk, probe_.key_columns);
+            probe_rows_.Append(chunk);
+        }
+        probe_rows_.InitializeScan(probe_scan_);
+        read_probe_ = [this](DataChunk& output) { return probe_rows_.Scan(probe_scan_, output); };
+    }
+
+    JoinInput probe_;
+    JoinInput build_;
+    ChunkReader read_probe_;
+    ChunkReader read_build_;
+    std::optional<BloomFilter> probe_keys_;
+    std::optional<BloomFilter> build_keys_;
+    duckdb::ColumnDataCollection probe_rows_;  ///< It can spill.
+    duckdb::ColumnDataScanState probe_scan_;
+    bool is_build_complete_ = false;
+};
+
+std::optional<JoinInput> MatchJoinInput(duckdb::LogicalOperator& join, size_t side,
+                                        const std::map<uint32_t, uint64_t>& row_counts) {
+    const auto* leaf = dynamic_cast<LogicalInput*>(join.children[side].get());
+    if (leaf == nullptr || !row_counts.contains(leaf->input_id)) {
+        return std::nullopt;
+    }
+    JoinInput input{.input_id = leaf->input_id,
+                    .types = leaf->column_types,
+                    .row_count = row_counts.at(leaf->input_id),
+                    .keeps_unmatched_rows = staging::PreservesUnmatchedRows(staging::GetJoinType(join), side)};
+    for (duckdb::JoinCondition* condition : staging::GetKeyConditions(join)) {
+        const auto binding = GetReferencedBinding(*staging::GetOperand(*condition, side));
+        const auto column_index = binding ? FindBinding(leaf->bindings, *binding) : std::nullopt;
+        if (!column_index) {
+            return std::nullopt;
+        }
+        input.key_columns.push_back(*column_index);
+    }
+    return input.key_columns.empty() ? std::nullopt : std::optional(input);
+}
+
+}  // namespace
+
+void BindShuffleJoinInputs(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
+                           const std::map<uint32_t, uint64_t>& row_counts, const InputOpener& open_input) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& join) {
+        if (join.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN ||
+            staging::GetJoinType(join) == duckdb::JoinType::MARK) {
+            return;
+        }
+        const auto probe = MatchJoinInput(join, kProbeSide, row_counts);
+        const auto build = MatchJoinInput(join, kBuildSide, row_counts);
+        if (!probe || !build) {
+            return;
+        }
+        const auto inputs = std::make_shared<FilteredJoinInputs>(context, *probe, *build, open_input);
+        for (const size_t side : {kProbeSide, kBuildSide}) {
+            BindInputs(join.children[side], [=](uint32_t /*input_id*/, const auto& /*types*/) -> ChunkReader {
+                return std::bind_front(
+                    side == kProbeSide ? &FilteredJoinInputs::ReadProbeChunk : &FilteredJoinInputs::ReadBuildChunk,
+                    inputs);
+            });
+        }
+    });
+}
+
+}  // namespace splitplan
