@@ -77,6 +77,10 @@ void ByteKeySet::ReadNumbers(RowSelection selection, uint32_t* numbers) const {
 }
 
 size_t ByteKeySet::SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const {
+    if (GetEntryCount() == 1) {  // A point lookup needs no gather.
+        const uint32_t fingerprint = ComputeFingerprint(column_->GetHeapEntry(0));
+        return SelectValuesInRange(fingerprints, fingerprint, fingerprint, indexes);
+    }
     const uint32_t mask = (fingerprint_bitmap_.size() * 32) - 1;
     for (uint32_t& fingerprint : fingerprints) {
         fingerprint &= mask;
