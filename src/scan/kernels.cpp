@@ -119,7 +119,7 @@ void GatherNarrowCodes(PackedArray array, RowSelection selection, uint32_t* HWY_
     const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
     const auto max_distance = simd::Set(kLanes, ((32 * simd::Lanes(kLanes)) - 8) / array.bit_width);
     // GatherOffset does not require alignment.
-    const auto* base = static_cast<const uint32_t*>(static_cast<const void*>(array.bytes));
+    const auto* base = reinterpret_cast<const uint32_t*>(array.bytes);
     for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
         const uint32_t* byte_offsets = addresses.PrefetchVector(index);
         const uint32_t first_row = selection.rows[index];

@@ -57,6 +57,7 @@ GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHas
     }
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): duckdb::unique_ptr throws only if it is null.
 GroupTable::~GroupTable() {
     for (const Call& call : calls_) {
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
@@ -96,7 +97,7 @@ void GroupTable::ReserveSlots(size_t group_count) {
         return;
     }
     auto memory = state_memory_.GetAllocator().Allocate(slot_count * sizeof(HashSlot));
-    const std::span slots(static_cast<HashSlot*>(static_cast<void*>(memory.get())), slot_count);
+    const std::span slots(reinterpret_cast<HashSlot*>(memory.get()), slot_count);
     std::ranges::uninitialized_fill(slots, HashSlot());
     // Compacting first avoids an unpredictable branch per slot.
     size_t used_slot_count = 0;
