@@ -35,7 +35,7 @@ budget. Allowing one started task per 64 MiB of the limit and purging above 3/4 
   take 1.6% of the profile of a tiny task.
 
 **Remaining limit.** A median of 70 million distinct values fails at 512 MiB, because its window needs 188 MB that
-cannot spill. A sort followed by a streaming running total would remove that.
+cannot spill. A sort followed by a streaming running total [later removed that](ungrouped-median.md).
 
 With the defaults of a 1-core, 4 GiB machine (one thread, 3 GiB), that median finished in 48 s. The peak over it, the
 join, a grouped quantile and a refused `mode`, run one at a time, was 2,397 MiB on the first of two workers.
