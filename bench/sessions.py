@@ -2,28 +2,22 @@
 
 import time
 
-import duckdb
-
 from bench.load_generator import Response
 from bench.peer.duckdb_peer import PeerConnection
 from harness.cluster import connect_warehouse, get_last_query
 from harness.results import fetch_result
 
-CLIENT_THREAD_COUNT = 2
-
-
-def connect_session(
-    endpoint: str, token: str, thread_count: int, uses_result_cache: bool = False
-) -> duckdb.DuckDBPyConnection:
-    connection = connect_warehouse(endpoint, token, threads=thread_count)
-    return connection.execute(f"SET GLOBAL splitplan_result_cache = {uses_result_cache}")
+# With more threads, DuckDB's Python module polls for their tasks, which wastes the cores that all sessions share.
+CLIENT_THREAD_COUNT = 1
 
 
 class ClusterSession:
     """One analyst: a DuckDB instance with the extension, its own token and its own connection to the cluster."""
 
     def __init__(self, endpoint: str, token: str, uses_result_cache: bool = False) -> None:
-        self._connection = connect_session(endpoint, token, CLIENT_THREAD_COUNT, uses_result_cache)
+        self._connection = connect_warehouse(
+            endpoint, token, uses_result_cache=uses_result_cache, threads=CLIENT_THREAD_COUNT
+        )
 
     def run_request(self, response: Response) -> None:
         with self._connection.cursor() as cursor:

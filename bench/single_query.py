@@ -9,8 +9,8 @@ import duckdb
 
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Query, Request, list_queries
 from bench.peer.duckdb_peer import PeerConnection, PeerServer, run_peer
-from bench.sessions import connect_session
 from bench.testbed import Testbed, create_argument_parser, create_testbed, get_cpu_seconds, restrict_cores
+from harness.cluster import connect_warehouse
 from harness.proxy import CountingProxy
 from harness.results import assert_results_equal, compute_download_bound, fetch_result
 
@@ -61,7 +61,7 @@ def measure_queries(testbed: Testbed, repeat_count: int) -> dict[Query, list[Mea
         run_peer(testbed.peer_database_path, testbed.server_cores) as peer,
         closing(PeerConnection(peer.port)) as peer_connection,
         CountingProxy(testbed.cluster.endpoint) as proxy,
-        connect_session(proxy.endpoint, testbed.cluster.token, CLIENT_THREAD_COUNT) as connection,
+        connect_warehouse(proxy.endpoint, testbed.cluster.token, threads=CLIENT_THREAD_COUNT) as connection,
     ):
         peer_connection.load_plans(plan_paths)
         for query in list_queries():

@@ -14,7 +14,6 @@ from bench.freight.dataset import FreightDataset
 from bench.freight.reference import ReferenceDatabase
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.peer.duckdb_peer import copy_peer_database
-from bench.sessions import connect_session
 from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster, wait_until
 
 CLUSTER_OPTIONS = ("--worker-memory", "--worker-cache-memory", "--settings")
@@ -78,7 +77,7 @@ def report_duration(step_name: str) -> Iterator[None]:
 def warm_cluster(cluster: LocalCluster, dataset: FreightDataset) -> None:
     """Returns once the workers have cached both copies of every column that the queries read."""
     plan_paths = dataset.generate_route_plan(0), dataset.generate_daily_plan()
-    with connect_session(cluster.endpoint, cluster.token, thread_count=8) as connection:
+    with cluster.connect_client() as connection:
         for query in list_queries():
             for _ in range(WARM_UP_RUN_COUNT):
                 connection.execute(Request(query, *plan_paths, MAX_DATE_SHIFT_DAYS).render_sql())

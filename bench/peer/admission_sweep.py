@@ -23,6 +23,7 @@ WARMUP_REQUEST_COUNT = 100
 
 def measure_limits(dataset: FreightDataset, database_path: Path, options: argparse.Namespace) -> None:
     server_cores = set(sorted(os.sched_getaffinity(0))[: options.server_cores])
+    dataset.generate_route_plans(range(SESSION_COUNT))
     arrivals = TrafficMix(dataset, SESSION_COUNT).draw_arrivals(options.request_count)
     with run_peer(database_path, server_cores) as peer, closing(PeerConnection(peer.port)) as connection:
         connection.load_plans({arrival.request.route_plan_path for arrival in arrivals})

@@ -8,6 +8,22 @@ namespace splitplan {
 
 using std::chrono::steady_clock;
 
+void ScheduledTask::Thread::PinToCurrentCore() {
+    cpu_set_t allowed_cores{};
+    cpu_set_t current_core{};
+    CPU_SET(sched_getcpu(), &current_core);
+    if (pthread_getaffinity_np(handle.native_handle(), sizeof(cpu_set_t), &allowed_cores) == 0 &&
+        pthread_setaffinity_np(handle.native_handle(), sizeof(cpu_set_t), &current_core) == 0) {
+        saved_affinity = allowed_cores;
+    }
+}
+
+void ScheduledTask::Thread::RestoreAffinity() {
+    if (const auto allowed_cores = std::exchange(saved_affinity, std::nullopt)) {
+        sched_setaffinity(0, sizeof(cpu_set_t), &*allowed_cores);
+    }
+}
+
 bool ScheduledTask::YieldCpu() {
     if (is_blocked_ || steady_clock::now() - slice_start_time_ < scheduler_->options_.time_slice) {
         return false;
@@ -26,7 +42,7 @@ void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     {
         const std::scoped_lock lock(scheduler_->mutex_);
         scheduler_->ReleaseSlot(*this);
-        scheduler_->DispatchTasks();
+        scheduler_->DispatchTasks(thread_);
     }
     is_blocked_ = true;
     const absl::Cleanup reacquire_slot = [this] {
@@ -110,6 +126,7 @@ void CpuScheduler::RunThread(Thread& thread) {
         ScheduledTask& task = *thread.running_task;
         task.slice_start_time_ = steady_clock::now();
         lock.unlock();
+        thread.RestoreAffinity();
         std::exchange(task.function_, nullptr)(task);
         lock.lock();
         ReleaseSlot(task);
@@ -117,12 +134,12 @@ void CpuScheduler::RunThread(Thread& thread) {
         tasks_.erase(task.position_);
         --started_task_count_;
         idle_threads_.push_back(&thread);  // Last in, first out: this thread runs the next task without a switch.
-        DispatchTasks();
+        DispatchTasks(&thread);
         tasks_finished_.notify_one();
     }
 }
 
-void CpuScheduler::DispatchTasks() {
+void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
     while (free_slot_count_ > 0) {
         ScheduledTask* task = nullptr;
         if (cancelled_tasks_.empty()) {
@@ -137,6 +154,9 @@ void CpuScheduler::DispatchTasks() {
         if (task->thread_ == nullptr) {
             task->thread_ = &AcquireThread();
             ++started_task_count_;
+        }
+        if (releasing_thread != nullptr && std::exchange(releasing_thread, nullptr) != task->thread_) {
+            task->thread_->PinToCurrentCore();
         }
         --free_slot_count_;
         task->slice_start_time_ = steady_clock::now();
@@ -172,9 +192,11 @@ void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>
     } else {
         RunQueue::RequeueTask(*task.group_, task);
     }
-    DispatchTasks();
+    DispatchTasks(task.thread_);
     task.thread_->slot_granted.wait(lock, [&] { return task.thread_->running_task != nullptr; });
     task.slice_start_time_ = steady_clock::now();
+    lock.unlock();
+    task.thread_->RestoreAffinity();
 }
 
 }  // namespace splitplan

@@ -1,10 +1,13 @@
 // Runs tasks on a fixed number of CPU slots and preempts them at their yield points.
 #pragma once
 
+#include <sched.h>
+
 #include <condition_variable>
 #include <functional>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "scan/load_queue.hpp"
@@ -28,9 +31,15 @@ private:
     friend class CpuScheduler;
 
     struct Thread {
+        /// Makes the thread wake on the caller's core. The kernel would otherwise queue it behind a running task,
+        /// because no core is idle until the caller sleeps. See journal/traffic-fixed-cost.md.
+        void PinToCurrentCore();
+        void RestoreAffinity();
+
         std::condition_variable slot_granted;
-        ScheduledTask* running_task = nullptr;  ///< Set while the thread is allowed to run.
-        bool is_stalled = false;                ///< The thread runs although its slot was reclaimed.
+        ScheduledTask* running_task = nullptr;    ///< Set while the thread is allowed to run.
+        bool is_stalled = false;                  ///< The thread runs although its slot was reclaimed.
+        std::optional<cpu_set_t> saved_affinity;  ///< Set while the thread is pinned.
         std::jthread handle;
     };
 
@@ -70,7 +79,8 @@ private:
 
     void RunThread(Thread& thread);
     // The caller of these methods holds `mutex_`.
-    void DispatchTasks();
+    /// `releasing_thread` is the calling thread, if it will sleep unless it receives a slot.
+    void DispatchTasks(const Thread* releasing_thread = nullptr);
     Thread& AcquireThread();
     void ReleaseSlot(ScheduledTask& task);
     void WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock);
