@@ -71,8 +71,12 @@ const KeyIndex& InputRelation::GetKeyIndex(const std::vector<uint32_t>& key_colu
 
 const KeyRows& InputRelation::GetKeyRows(const std::vector<uint32_t>& key_columns,
                                          const BuildScheduler& scheduler) const {
+    const KeyIndex& index = GetKeyIndex(key_columns, scheduler);
+    if (const KeyRows* rows = index.FindKeyRows()) {
+        return *rows;
+    }
     return GetKeyStructures(key_columns).rows.GetValue(scheduler, [&] {
-        return std::make_unique<KeyRows>(GetKeyIndex(key_columns, scheduler).GroupRows(scheduler));
+        return std::make_unique<KeyRows>(index.GroupRows(scheduler));
     });
 }
 

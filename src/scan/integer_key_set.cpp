@@ -1,7 +1,6 @@
 #include "scan/integer_key_set.hpp"
 
 #include <hwy/cache_control.h>
-#include <hwy/contrib/sort/vqsort.h>
 #include <duckdb/common/types/hash.hpp>
 
 #include <algorithm>
@@ -63,7 +62,9 @@ std::span<const int64_t> IntegerKeySet::GetSortedKeys() const {
 
 void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler& scheduler) {
     source([&](std::span<const int64_t> keys) { std::ranges::unique_copy(keys, std::back_inserter(sorted_keys_)); });
-    hwy::VQSort(sorted_keys_.data(), sorted_keys_.size(), hwy::SortAscending());
+    if (!std::ranges::is_sorted(sorted_keys_)) {
+        std::ranges::sort(sorted_keys_);
+    }
     sorted_keys_.erase(std::ranges::unique(sorted_keys_).begin(), sorted_keys_.end());
     sorted_keys_.shrink_to_fit();
     key_count_ = sorted_keys_.size();

@@ -1,6 +1,7 @@
 #include "scan/key_index.hpp"
 
 #include <hwy/cache_control.h>
+#include <hwy/contrib/sort/vqsort.h>
 #include <duckdb/function/create_sort_key.hpp>
 
 #include <algorithm>
@@ -17,6 +18,22 @@ namespace {
 constexpr uint64_t kMaxOffsetDigit = 1024;
 constexpr uint64_t kMaxTableElementsPerRow = 2;
 constexpr size_t kPrefetchRowCount = 64;
+/// The bitmap of a wider range exceeds a core's cache, so sorting is cheaper than accessing it at random.
+constexpr uint64_t kMaxUnsortedRange = 1 << 22;
+
+struct KeyedRow {
+    uint64_t key_offset = 0;
+    uint32_t row = 0;
+};
+
+void AppendEntry(std::vector<uint64_t>& entries, KeyedRow entry) {
+    entries.push_back((entry.key_offset << 32) | entry.row);
+}
+void AppendEntry(std::vector<hwy::uint128_t>& entries, KeyedRow entry) {
+    entries.push_back({.lo = entry.row, .hi = entry.key_offset});
+}
+KeyedRow SplitEntry(uint64_t entry) { return {.key_offset = entry >> 32, .row = static_cast<uint32_t>(entry)}; }
+KeyedRow SplitEntry(hwy::uint128_t entry) { return {.key_offset = entry.hi, .row = static_cast<uint32_t>(entry.lo)}; }
 
 /// The keys without NULLs of a chunk. Keys have equal bytes if and only if they are equal in SQL.
 struct KeyBytes {
@@ -107,6 +124,49 @@ void KeyIndex::VisitKeyIds(const BuildScheduler& scheduler, const Function& visi
     });
 }
 
+template <typename Entry>
+void KeyIndex::BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler) {
+    std::vector<Entry> entries;
+    entries.reserve(GetRowCount());
+    VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
+        IntegerVector buffer;
+        const IntegerVector& keys = ReadPackedKeys(selection, buffer);
+        for (size_t index = 0; index < selection.count; ++index) {
+            if (!keys.IsNull(index)) {
+                AppendEntry(entries, {.key_offset = static_cast<uint64_t>(keys.values[index]) - bounds.minimum,
+                                      .row = selection.rows[index]});
+            }
+        }
+    });
+    hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
+    keyed_row_count_ = entries.size();
+    key_rows_.rows.reserve(entries.size() + 1);
+    key_rows_.offsets.reserve(entries.size() + 1);
+    const auto produce_keys = [&](const IntegerKeySet::KeyConsumer& consume) {
+        VisitRows(entries.size(), scheduler, [&](RowSelection positions) {
+            VectorArray<int64_t> keys;
+            size_t key_count = 0;
+            for (const uint32_t position : std::span(positions.rows, positions.count)) {
+                const auto [key_offset, row] = SplitEntry(entries[position]);
+                if (position == 0 || key_offset != SplitEntry(entries[position - 1]).key_offset) {
+                    keys[key_count++] = static_cast<int64_t>(key_offset + bounds.minimum);
+                    key_rows_.offsets.push_back(position);
+                }
+                key_rows_.rows.push_back(row);
+            }
+            consume({keys.data(), key_count});
+        });
+    };
+    integer_keys_ = std::make_unique<IntegerKeySet>(bounds, entries.size(), produce_keys, scheduler);
+    key_count_ = integer_keys_->GetKeyCount();
+    key_id_count_ = IsUnique() ? GetRowCount() : key_count_;
+    key_rows_.offsets.push_back(keyed_row_count_);
+    if (IsUnique()) {
+        unique_rows_ = std::exchange(key_rows_, {}).rows;
+        unique_rows_.insert(unique_rows_.begin(), kNoMatch);
+    }
+}
+
 KeyIndex::KeyIndex(ColumnList key_columns, const ColumnIndexSource& get_column_index, const BuildScheduler& scheduler)
     : columns_(std::move(key_columns)) {
     const auto bounds = ChooseDigits(get_column_index);
@@ -114,6 +174,10 @@ KeyIndex::KeyIndex(ColumnList key_columns, const ColumnIndexSource& get_column_i
         BuildByteKeys(scheduler);
     } else if (columns_.size() > 1 && bounds->GetWidth() <= GetRowCount() * kMaxTableElementsPerRow) {
         BuildRowTable(*bounds, scheduler);
+    } else if (bounds->GetWidth() > UINT32_MAX) {
+        BuildBySorting<hwy::uint128_t>(*bounds, scheduler);
+    } else if (bounds->GetWidth() > kMaxUnsortedRange) {
+        BuildBySorting<uint64_t>(*bounds, scheduler);
     } else {
         BuildIntegerKeys(*bounds, scheduler);
     }
@@ -314,7 +378,8 @@ void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, 
 
 uint64_t KeyIndex::GetMemoryBytes() const {
     return (integer_keys_ ? integer_keys_->GetMemoryBytes() : 0) + (byte_keys_ ? byte_keys_->GetMemoryBytes() : 0) +
-           key_column_bytes_ + std::span(row_table_).size_bytes() + std::span(unique_rows_).size_bytes();
+           key_column_bytes_ + key_rows_.GetMemoryBytes() + std::span(row_table_).size_bytes() +
+           std::span(unique_rows_).size_bytes();
 }
 
 }  // namespace splitplan

@@ -66,6 +66,8 @@ public:
     [[nodiscard]] bool IsEmpty() const { return keyed_row_count_ == 0; }
     [[nodiscard]] bool HasNullKeys() const { return keyed_row_count_ < GetRowCount(); }
     [[nodiscard]] bool IsUnique() const { return key_count_ == keyed_row_count_; }
+    /// Returns the result of GroupRows if building the index produced it, or nullptr.
+    [[nodiscard]] const KeyRows* FindKeyRows() const { return key_rows_.rows.empty() ? nullptr : &key_rows_; }
     /// Requires an index that is not unique.
     [[nodiscard]] KeyRows GroupRows(const BuildScheduler& scheduler) const;
     [[nodiscard]] uint64_t GetMemoryBytes() const;
@@ -80,6 +82,9 @@ private:
     std::optional<ValueRange> ChooseDigits(const ColumnIndexSource& get_column_index);
     void BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler);
     void BuildIntegerKeys(ValueRange bounds, const BuildScheduler& scheduler);
+    /// `Entry` is an integer that holds a key's offset in `bounds` in its upper half and a row in its lower half.
+    template <typename Entry>
+    void BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler);
     void BuildByteKeys(const BuildScheduler& scheduler);
     void BuildUniqueRows(const BuildScheduler& scheduler);
 
@@ -105,6 +110,7 @@ private:
     std::vector<uint32_t> row_table_;  ///< By packed key: its last row or kNoMatch. The last element is kNoMatch.
     /// By key number plus 1, so that element 0 maps kNoMatch to itself. Empty if the numbers are the key ids.
     std::vector<uint32_t> unique_rows_;
+    KeyRows key_rows_;
 };
 
 }  // namespace splitplan
