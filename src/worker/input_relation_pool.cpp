@@ -1,5 +1,8 @@
 #include "worker/input_relation_pool.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace splitplan {
 namespace {
 
@@ -10,6 +13,8 @@ constexpr std::chrono::milliseconds kCancellationPollInterval{50};
 constexpr uint64_t kSmallRelationDivisor = 128;
 /// Estimates are pessimistic, so idle relations always keep this fraction of the capacity.
 constexpr uint64_t kMinIdleDivisor = 4;
+constexpr uint64_t kMinProbationaryBytes = 16 << 20;
+constexpr size_t kMaxProbationaryCount = 3;
 
 }  // namespace
 
@@ -55,9 +60,10 @@ bool InputRelationPool::Entry::TryAddUser(uint64_t estimated_bytes, std::chrono:
         } else {
             relation_ = std::make_unique<LazyValue<InputRelation>>();
             byte_count_ = estimated_bytes;
+            ++decode_count_;
         }
         pool_.used_bytes_ += byte_count_;
-        evicted_relations = pool_.EvictRelations();
+        pool_.EvictRelations(evicted_relations);
     }
     return true;
 }
@@ -76,8 +82,11 @@ void InputRelationPool::Entry::RemoveUser() {
     } else {
         pool_.idle_bytes_ += byte_count_;
         idle_position_ = pool_.idle_entries_.insert(pool_.idle_entries_.end(), this);
+        if (IsProbationary()) {
+            pool_.EvictProbationaryRelations(evicted_relations);
+        }
     }
-    evicted_relations = pool_.EvictRelations();
+    pool_.EvictRelations(evicted_relations);
     pool_.memory_released_.notify_all();
 }
 
@@ -86,13 +95,23 @@ void InputRelationPool::RemoveIdleEntry(Entry& entry) {
     idle_bytes_ -= entry.byte_count_;
 }
 
-InputRelationPool::EvictedRelations InputRelationPool::EvictRelations() {
-    EvictedRelations relations;
+bool InputRelationPool::Entry::IsProbationary() const {
+    return decode_count_ == 1 && byte_count_ >= kMinProbationaryBytes;
+}
+
+void InputRelationPool::EvictProbationaryRelations(EvictedRelations& relations) {
+    if (std::cmp_greater(std::ranges::count_if(idle_entries_, &Entry::IsProbationary), kMaxProbationaryCount)) {
+        Entry& oldest_entry = **std::ranges::find_if(idle_entries_, &Entry::IsProbationary);
+        relations.push_back(std::move(oldest_entry.relation_));
+        RemoveIdleEntry(oldest_entry);
+    }
+}
+
+void InputRelationPool::EvictRelations(EvictedRelations& relations) {
     while (idle_bytes_ > capacity_bytes_ / kMinIdleDivisor && used_bytes_ + idle_bytes_ > capacity_bytes_) {
         relations.push_back(std::move(idle_entries_.front()->relation_));
         RemoveIdleEntry(*idle_entries_.front());
     }
-    return relations;
 }
 
 }  // namespace splitplan

@@ -32,12 +32,15 @@ public:
 
         bool TryAddUser(uint64_t estimated_bytes, std::chrono::milliseconds timeout);
         void RemoveUser();
+        /// Returns true for a large relation that was decoded only once, which suggests that no other query needs it.
+        [[nodiscard]] bool IsProbationary() const;
 
         InputRelationPool& pool_;
         /// Null unless the entry has a user or is in `idle_entries_`.
         std::unique_ptr<LazyValue<InputRelation>> relation_;
         uint64_t byte_count_ = 0;  ///< An estimate until the first user of a decoded relation releases it.
         uint32_t user_count_ = 0;
+        uint32_t decode_count_ = 0;
         std::list<Entry*>::iterator idle_position_;
     };
 
@@ -48,8 +51,10 @@ private:
 
     // The caller of these methods holds `mutex_`.
     void RemoveIdleEntry(Entry& entry);
-    /// The caller destroys the result after it releases `mutex_`.
-    EvictedRelations EvictRelations();
+    /// The caller destroys `relations` after it releases `mutex_`.
+    void EvictRelations(EvictedRelations& relations);
+    /// Keeps the most recent ones. Reusing their memory costs far less than page faults; see journal/key-indexes.md.
+    void EvictProbationaryRelations(EvictedRelations& relations);
 
     uint64_t capacity_bytes_;
     std::mutex mutex_;
