@@ -21,3 +21,26 @@ have 1 to 2,000 rows, and every hundredth up to 100,000.
 
 The first choice was a factor of 4. In the unit test with uneven batches it reached 42 segments; 3 reaches 30, with 4.4
 rewrites per row instead of 3.6. More eager settings save little, and each merge's output is a cache miss for the next query.
+
+## Why a day of real commits fell behind
+
+The first run of 8,640 real commits was stopped at 3,327 with compaction lagging. The guess was that merges were too slow.
+But in a run of 1,000 commits the passes took about half a second, and when everything was idle q03 still read 107 segments
+where a single load gives 4. Its worker CPU time was 2.2 times as high. The policy had nothing left to merge.
+
+The simulation above lets no commit happen during a merge. In a cluster, a merge's output gets its `segment_id` when it
+commits, after the segments that arrived meanwhile. Those few then lie between two larger segments, and never become 8
+similar neighbors. When the partition stops receiving rows, they stay.
+
+| Change | Effect |
+|---|---|
+| Give the output an input's `segment_id` | Not built: ids would no longer be unique, and a merge can have several outputs. |
+| Plan again without the largest remaining segment, until 8 remain | With 5 commits during each merge, at most 20 segments instead of 66, at 5.2 rewrites per row instead of 4.7. With uneven batches, 19 instead of 30. |
+| Merge an idle partition if that rewrites at most 256 Ki rows per eliminated segment | In the unit test, each finished partition ends as one segment. A late row does not rewrite a large partition. |
+| Download a merge's inputs 8 at a time | Not measured by itself. |
+
+A partition is idle after 32 later segments for each partition that could be merged. A fixed count would make every
+partition idle under a writer that appends to thousands of them in each commit.
+
+The [whole day](../docs/benchmarks-storage.md) now ends with 46 segments in q03's 22 partitions. One attempt failed after
+about 7,000 commits because other jobs filled the disk.

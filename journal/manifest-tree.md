@@ -37,6 +37,10 @@ The last two rows grow with the table. Background collection therefore idles for
 prunes nothing copies every segment's description on the coordinator, and the cache holds only part of such a table.
 Streaming segments to the scheduler, and moving the block checksums into the segment objects, would fix that.
 
+A profile with 25,000 segments (3.4 s and 253 MiB to find them all) showed no cheaper fix. A traversal costs Garage about
+2.3 s of CPU for its ranged reads. In our process the kernel takes 28%, libc 24%, the SDK and libcurl 20%, and no function
+more than 5%.
+
 ## Checking the tests
 
 Six safety conditions were removed one at a time, and a unit test failed for each: the writer's lease in the swap, the

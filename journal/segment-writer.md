@@ -36,7 +36,7 @@ and its wall time includes storing the segments in Garage with fsync. The peer i
 | 1,000 files of one row | `load` | 3.7 | 3.8 | 0.1 |
 
 In a profile of the 20 million rows, the calling thread took an eighth of the CPU time, and the largest single cost was
-the kernel clearing new pages (12%). Reusing buffers between row groups is the next thing to try.
+the kernel clearing new pages (12%).
 
 File size for 2 million rows, each setting by itself:
 
@@ -48,6 +48,28 @@ File size for 2 million rows, each setting by itself:
 | Parquet version 2 encodings | 59.7 |
 
 Version 2 is not used yet because its effect on decoding speed has not been measured.
+
+## Attempts to make it faster
+
+With equal Parquet options, a load takes [1.31 times DuckDB's CPU time](../docs/benchmarks-storage.md). The profile of 20
+million rows is flat: kernel 24%, Parquet encoding 20%, sorting 17%, compression 10%, decompression 6%, and no function
+above 5%. Each change below was tried by itself on 10 million rows and 3 threads, at a load average of 60 to 130. Runs of
+unchanged code took 27.5 to 32.5 s, so only the dictionary settings, which halved the time of encoding alone, are a clear
+gain. None was kept.
+
+| Change | CPU, s | Page faults, millions | Remark |
+|---|---|---|---|
+| None | 32.5 | 1.35 | |
+| Dictionaries of at most 8,192 values | 28.4 | 1.18 | Shipments grow by 5.5%, and a column of 50,000 distinct strings 2.7-fold. The limit cannot be set per column. |
+| That, with version 2 encodings | 26.1 | 1.15 | |
+| Enough memory that the sort does not spill | 29.5 | 1.59 | Available as `--memory-limit`. |
+| No allocator flushes | 31.1 | 1.35 | |
+| One jemalloc arena that never returns pages | 31.5 | 1.02 | |
+| Transparent huge pages for every large mapping | 38.5 | 0.35 | Kernel time doubled, but the disk also filled during this run. |
+| Each sorted chunk copied into its row group at once | 28.2, 29.5 | 1.00 | Unchanged code beside it took 27.5 and 28.8. |
+
+Wrong guess: that a quarter fewer page faults would save time. Decoding each finished file costs about a tenth, and stays,
+because compaction replaces its inputs with that file.
 
 ## What failed
 
