@@ -1,0 +1,44 @@
+# Start-up time of `splitplan sql`
+
+**Problem.** A local-only query on a 1.3 MB file took 219 ms through `splitplan sql -c` and 93 ms in DuckDB's shell. The
+bound is 5%. Mean CPU time of 20 runs on a loaded machine:
+
+| Command | CPU, ms |
+|---|--:|
+| DuckDB, `SELECT 1` | 68 |
+| DuckDB, `LOAD` (108 libraries) | 160 |
+| DuckDB, `LOAD` and `ATTACH` | 188 |
+| `splitplan --version` (136 libraries) | 97 |
+| DuckDB, the query | 138 |
+| `splitplan sql -c`, the query | 319 |
+
+## Options
+
+- **Defer only the connection.** It would save 28 ms of 180. Not built.
+- **Load gRPC lazily from the extension.** The generated messages need Protobuf when the extension is loaded, and every
+  module uses them. Static libraries are not available. Not built.
+- **A small entry point (chosen).** `bin/splitplan` links only the C library, runs `sql` itself and executes
+  `libexec/splitplan-main` for the rest. It costs 3 ms instead of 97, for remote queries too. `--as-needed` was not enough:
+  linked against the modules' archives, it still needed DuckDB and gRPC. It lists five objects instead.
+- **Bind the statement, and load the extension if that fails.** A remote query would sniff its files twice and consume a
+  pipe, and `SHOW TABLES` binds without an error. Rejected.
+- **Parse the statement (chosen).** A second extension, which links only DuckDB, loads the main one unless the text is one
+  query whose tables are all regular files or globs. If that query then fails to bind, the shell is started again with the
+  warehouse, which covers a CTE that shadows a remote table, our settings, and the hints for CSV files. `SELECT 1` still
+  connects, because it is the conventional test of credentials.
+
+| State | CPU time relative to DuckDB (95% confidence) |
+|---|---|
+| Before | 2.3 |
+| Entry point and parsing | 1.08 (1.01 to 1.11); in another series of 100 pairs, 7 ms more than 129 |
+| With the [dialect hint](client-cpu.md) | 0.92 (0.85 to 0.97) |
+
+The last step is an unrelated saving that applies only to unquoted CSV files. Other small inputs keep the 7 ms, which is
+at or just over the bound. Scripts and several statements still load the extension.
+
+## Measuring 5%
+
+The machine has no hardware counters, and under load the CPU time of one 2 GB scan varies so much that 30 pairs leave an
+interval of about 8% on each side. Cachegrind's instruction counts are not affected by load. With one thread and the
+extension loaded, a 105 MB file took 3.44 billion instructions against DuckDB's 3.58 billion, after subtracting the
+start-up of 0.43 and 0.11 billion.
