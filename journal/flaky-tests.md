@@ -29,3 +29,11 @@ as 3,000,145 for 3,000,000 rows.
 | A query reaches a killed worker before it restarts | The restart waits for a retry. |
 | A released port stays free | The port stays bound, without listening. |
 | A scan runs once | One cached copy is allowed per hedge. |
+
+## A flaky test that was right
+
+`CREATE TABLE AS` of a 960 MB download sometimes exceeded the test's 4 GiB cap on the client. Its resident memory was
+3.1 GiB, against 1.2 GiB for the same table in plain DuckDB. We first suspected heap fragmentation, but glibc's arena and
+mmap settings changed it by about 10%. A profile of page faults showed `ChunkVectorInfo`: DuckDB's ordered insert keeps 32 KiB
+of version data for each vector that it receives in two parts, and one partial chunk at the end of a batch misaligns all
+later ones. `ChunkCoalescer` now fills the chunks. For 40 million rows, resident memory fell from 1,178 to 678 MiB (one run).

@@ -4,6 +4,7 @@
 #include <duckdb/parallel/pipeline.hpp>
 
 #include "extension/bridge/bridge_upload.hpp"
+#include "extension/bridge/chunk_coalescer.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/fragment_reader.hpp"
 #include "extension/bridge/input_cache.hpp"
@@ -17,6 +18,10 @@ namespace {
 constexpr double kUploadProgressRatio = 0.25;
 
 struct DownloadState final : duckdb::GlobalSourceState {
+    DownloadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
+        : coalescer(context, types) {}
+
+    ChunkCoalescer coalescer;
     std::unique_ptr<FragmentReader> reader;
     std::atomic<bool> has_reader = false;  ///< Publishes `reader` to the thread that draws the progress bar.
 };
@@ -60,7 +65,7 @@ public:
     }
 
     duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext& context) const override {
-        return duckdb::make_uniq<DownloadState>();
+        return duckdb::make_uniq<DownloadState>(context, types);
     }
 
     duckdb::SourceResultType GetData(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
@@ -70,7 +75,8 @@ public:
             state.reader = OpenReader(context.client);
             state.has_reader = true;
         }
-        return state.reader->ReadChunk(chunk, input.interrupt_state);
+        return state.coalescer.ReadChunk(
+            chunk, [&](duckdb::DataChunk& rows) { return state.reader->ReadChunk(rows, input.interrupt_state); });
     }
 
     duckdb::ProgressData GetProgress(duckdb::ClientContext& context,
