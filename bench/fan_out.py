@@ -41,7 +41,9 @@ def read_counters(cluster: LocalCluster) -> Counter[str]:
         if process["role"] == "worker":
             metrics = fetch_metrics(process["metrics_address"])
             for method_name in METHOD_NAMES:
-                counters[method_name] += int(metrics.get(f'splitplan_calls_total{{code="OK",method="{method_name}"}}', 0))
+                counters[method_name] += int(
+                    metrics.get(f'splitplan_calls_total{{code="OK",method="{method_name}"}}', 0)
+                )
     return counters
 
 
@@ -79,7 +81,9 @@ def main() -> None:
     dataset = FreightDataset(arguments.data_directory, row_count, seed=1)
     settings_path = dataset.directory / "settings.json"
     coordinator_settings = {"max_fan_out": arguments.max_fan_out, "row_cost_factor": 1_000_000 // SEGMENT_ROW_COUNT}
-    settings_path.write_text(json.dumps({"coordinator": coordinator_settings, "worker": {"memory_limit_bytes": 3 << 30}}))
+    settings_path.write_text(
+        json.dumps({"coordinator": coordinator_settings, "worker": {"memory_limit_bytes": 3 << 30}})
+    )
     cluster_directory = dataset.directory / "cluster"
     is_loaded = cluster_directory.exists()
     up_arguments = ("--workers", arguments.worker_count, "--worker-threads", 1, "--settings", settings_path)

@@ -31,7 +31,9 @@ QUERIES = {
 def run_configured_cluster(directory, worker_count, settings):
     settings_path = directory / "settings.json"
     settings_path.write_text(json.dumps(settings))
-    return run_cluster(directory / "cluster", "--workers", worker_count, "--worker-threads", 1, "--settings", settings_path)
+    return run_cluster(
+        directory / "cluster", "--workers", worker_count, "--worker-threads", 1, "--settings", settings_path
+    )
 
 
 @pytest.fixture(scope="module")
@@ -74,7 +76,9 @@ def test_shuffle_counts_each_row_once_after_a_worker_is_killed(cluster, client, 
         WHERE md5(repeat(position::VARCHAR, 100)) <> ''"""
     with cluster.connect_client() as connection, ThreadPoolExecutor(1) as executor:
         check = executor.submit(check_query, connection, reference, sql)
-        wait_until(lambda: check.done() or client.execute("FROM splitplan_queries() WHERE completed_task_count > 0").fetchall())
+        wait_until(
+            lambda: check.done() or client.execute("FROM splitplan_queries() WHERE completed_task_count > 0").fetchall()
+        )
         cluster.kill_process("worker-3")
         try:
             check.result()
