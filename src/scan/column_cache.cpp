@@ -20,6 +20,8 @@ uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 32, 64 << 20);
 }
 
+uint64_t GetFooterCacheBytes(const ColumnCacheOptions& options) { return options.memory_capacity_bytes / 128; }
+
 /// A decoder holds a compressed and an uncompressed page, each in a buffer whose size is a power of 2.
 uint64_t GetPageBufferBytes(const ColumnCacheOptions& options) {
     return std::min(options.memory_capacity_bytes / 4, options.thread_count * (uint64_t{48} << 20));
@@ -37,9 +39,9 @@ std::string MakeColumnKey(const proto::Segment& segment, const ColumnChunkId& ch
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
-      segment_reader_(options.thread_count, GetPageBufferBytes(options)),
+      segment_reader_(options.thread_count, GetPageBufferBytes(options), GetFooterCacheBytes(options)),
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
-      columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options)),
+      columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
       disk_cache_(options.directory, options.disk_capacity_bytes),
       is_disk_exclusive_(options.disk_capacity_bytes / kMinInclusiveDiskFactor < options.memory_capacity_bytes),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),

@@ -12,6 +12,16 @@
 #include "scan/pooling_allocator.hpp"
 
 namespace splitplan {
+
+struct SegmentFooter {
+    duckdb::shared_ptr<duckdb::ParquetFileMetadataCache> content;
+
+    [[nodiscard]] uint64_t GetMemoryBytes() const {
+        constexpr uint64_t kBytesPerColumnChunk = 1024;
+        return content->metadata->row_groups.size() * content->metadata->schema.size() * kBytesPerColumnChunk;
+    }
+};
+
 namespace {
 
 /// All segments share one path, because an instance never frees its per-path state.
@@ -57,13 +67,17 @@ protected:
 };
 
 std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& context, SegmentFile& file,
-                                                         size_t column_index) {
+                                                         size_t column_index, MemoryCache<SegmentFooter>& footers) {
     duckdb::OpenFileInfo info(kSegmentPath);
     info.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
     info.extended_info->options[kFileOption] = duckdb::Value::POINTER(std::bit_cast<uintptr_t>(&file));
-    auto reader = std::make_unique<duckdb::ParquetReader>(context, info, duckdb::ParquetOptions());
-
     const proto::Segment& segment = file.GetSegment();
+    const auto footer = footers.GetValue(segment.object_key(), [&] {
+        return std::make_shared<SegmentFooter>(
+            SegmentFooter{duckdb::ParquetReader(context, info, duckdb::ParquetOptions()).metadata});
+    });
+    auto reader = std::make_unique<duckdb::ParquetReader>(context, info, duckdb::ParquetOptions(), footer->content);
+
     if (std::ssize(reader->columns) != segment.column_ids_size() ||
         !std::ranges::equal(reader->GetFileMetadata()->row_groups, segment.row_group_row_counts(), {},
                             &duckdb_parquet::RowGroup::num_rows)) {
@@ -118,7 +132,8 @@ ColumnImage EncodeNullColumn(const duckdb::LogicalType& type, uint32_t row_count
 
 }  // namespace
 
-SegmentReader::SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes) : free_decoder_count_(decoder_count) {
+SegmentReader::SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes, uint64_t footer_cache_bytes)
+    : footers_(footer_cache_bytes, EvictionOrder::kLeastRecent), free_decoder_count_(decoder_count) {
     duckdb::DBConfig config;
     config.allocator = CreatePoolingAllocator(page_buffer_bytes);
     config.options.maximum_threads = 1;
@@ -139,7 +154,8 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
     }
     try {
         duckdb::Connection connection(*database_);
-        const auto reader = OpenParquetReader(*connection.context, file, column - segment.column_ids().begin());
+        const auto reader =
+            OpenParquetReader(*connection.context, file, column - segment.column_ids().begin(), footers_);
         FetchColumnChunks(*reader, chunk_id.row_group_index, file);
         AcquireDecoder();
         const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };

@@ -18,12 +18,14 @@ struct ColumnChunkId {
     duckdb::LogicalType type;  ///< The Parquet values are cast to it.
 };
 
+struct SegmentFooter;
+
 /// Runs DuckDB's Parquet reader on a private instance. Thread-safe.
 class SegmentReader {
 public:
     /// At most `decoder_count` calls decode at a time; any number can wait for the object store. Up to
-    /// `page_buffer_bytes` of their buffers are kept for later calls.
-    SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes);
+    /// `page_buffer_bytes` of their buffers and `footer_cache_bytes` of parsed footers are kept for later calls.
+    SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes, uint64_t footer_cache_bytes);
 
     /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore.
     ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id);
@@ -33,6 +35,7 @@ private:
     void ReleaseDecoder();
 
     std::unique_ptr<duckdb::DuckDB> database_;
+    MemoryCache<SegmentFooter> footers_;
     std::mutex mutex_;
     std::condition_variable decoder_released_;
     uint32_t free_decoder_count_;
