@@ -21,7 +21,16 @@ Task CPU milliseconds, median and range of 9 runs on an oversubscribed machine: 
 1,149 (959 to 1,264), which is within the noise.
 
 I expected 15 ns per lookup and got about 40. The samples are on the prefetch instructions themselves, which suggests page
-table walks; the table is on 4 KiB pages. It stays there, because DuckDB's allocator counts it toward the task's limit.
+table walks; the table is on 4 KiB pages. But `MADV_HUGEPAGE` on its slots gained nothing: 1,253 and 1,246 ms against
+1,237 and 1,369, alternating. Once the table is full, a row of another group pays for both tables; that was not measured.
+
+## String keys lose
+
+The table represents a string by its number in a dictionary, so a row makes two dependent lookups. On 3 million rows with
+several hundred thousand unsorted strings, the task took 888 ms against 457 for DuckDB on its own storage. Putting strings
+of up to 12 bytes into the key only reached DuckDB's time (460 against 445 ms, one run), and for longer ones the table was
+a fifth of the profile on top of DuckDB's operator. String keys therefore stay with DuckDB, except in the partial step of
+[value summaries](value-summaries.md), which needs the table to bound its memory.
 
 ## A bug
 

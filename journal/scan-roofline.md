@@ -70,6 +70,9 @@ third adds one state update per run and the [new hash table](hash-aggregate.md).
 
 q07 gains because a row group within one month no longer reads its timestamps. With short runs, q01 shows no gain.
 
+A point lookup on a string column compares each dictionary entry's fingerprint with the one key, instead of testing a
+bitmap, which was 41% of its profile. On 100 million rows its tasks now take 89 ms (77 to 109); the workers took 324 before.
+
 ## Wrong guesses and options not built
 
 - *q05 costs 120 ms because of its anti join.* It cost 18. The rest was the cache warmer transcoding second copies, which
@@ -77,7 +80,8 @@ q07 gains because a row group within one month no longer reads its timestamps. W
   DuckDB join, an eighth of the profile, so it was not built.
 - *Fusing the accumulator loops will pay.* For q10's count and sum over 6,500 skewed groups, per row: separate loops
   1.60 ns, states indexed by cell 1.38, one loop 1.18, adjacent states 1.43, one 128-bit add 1.48, and both packed in one
-  word 0.81. Only the last is a real gain: an estimated 13% of q10, for one count and one small sum without NULLs.
+  word 0.81. I built the last. It took these loops from 29% to 23% of q10's profile, but the query measured 629 and 616 ms
+  against 606 and 653, alternating, so I removed it.
 - *`madvise` on what `malloc` returns will give huge pages.* A column of 0.4 to 3 MB rarely contains an aligned 2 MiB
   page, hence the allocator with its own regions.
 - Statistics of Parquet row groups are not read. A cached column has exact bounds, so they would help only a cold scan.

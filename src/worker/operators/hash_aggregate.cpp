@@ -188,8 +188,12 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
                             [](const auto* call) { return IsPartialSummary(*call); })) {
         return plan.Make<FlushingAggregate>(*aggregate);
     }
+    // With many distinct strings, DuckDB's table is faster; see journal/hash-aggregate.md.
+    const bool has_string_key = std::ranges::any_of(
+        aggregate->grouped_aggregate_data.group_types,
+        [](const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::VARCHAR; });
     // With force_external, the task has already run out of memory once.
-    return context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
+    return has_string_key || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
 }
 
 }  // namespace

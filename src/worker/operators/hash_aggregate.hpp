@@ -5,7 +5,8 @@
 
 namespace splitplan {
 
-/// Replaces the hash aggregates of `plan` that a GroupTable supports. The plan must then run on one thread.
+/// Replaces the hash aggregates of `plan` for which a GroupTable is faster or bounds memory. The plan must then run
+/// on one thread.
 void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan);
 
 }  // namespace splitplan

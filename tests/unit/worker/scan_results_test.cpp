@@ -172,7 +172,7 @@ TEST_P(ScanResultsTest, SumsBeyond64Bits) {
 
 TEST_P(ScanResultsTest, AggregatesMoreGroupsThanFitInMemory) {
     LimitTaskMemory();
-    for (const auto* keys : {"id % 9000, n", "token || n", "id % 5000, n, uuid, label, flag, wide, g"}) {
+    for (const auto* keys : {"id % 9000, n", "id % 5000, n, uuid, day, flag, wide, g"}) {
         ExpectCorrectResult(
             std::format("SELECT count(*), sum(hash(t)) FROM (SELECT {}, count(*), sum(v) FILTER (flag), max(code) "
                         "FROM (SELECT *, unnest(range(16)) AS n FROM facts) GROUP BY ALL) t",
