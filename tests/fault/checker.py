@@ -1,4 +1,4 @@
-"""Checks each operation of a history against promises P1 to P5. Exits with status 1 if any is violated."""
+"""Checks each operation of a history against promises P1 to P6. Exits with status 1 if any is violated."""
 
 import argparse
 import bisect
@@ -20,6 +20,7 @@ OPERATION_TIMEOUT_SECONDS = 180
 # A lease that was not renewed during a fault can expire until the node has reconnected.
 RECONNECT_SECONDS = 10
 OBJECT_FAULT_NAMES = ("corrupt_segment", "delete_segment")
+LARGE_UPLOAD_BYTES = 1 << 20
 READ_KINDS = ("read", "final_read")
 CLIENT_KINDS = ("write", *READ_KINDS, "maintenance")
 
@@ -82,11 +83,11 @@ def check_results(history: list[Operation]) -> Iterator[Violation]:
                 apply_batch(connection, pending_commits.popleft()[0])
                 expected_results.clear()
             query_name = read.request["query_name"]
-            if query_name not in expected_results:
-                result = fetch_result(connection, workload.format_query(query_name, read.request["table_prefix"]))
-                expected_results[query_name] = workload.summarize_result(query_name, result)
-            if read.response["result"] != expected_results[query_name]:
-                yield Violation("P2" if read.kind == "read" else "P1", f"expected {expected_results[query_name]}", read)
+            sql = workload.format_query(query_name, read.request["table_prefix"], read.request["parameter"])
+            if sql not in expected_results:
+                expected_results[sql] = workload.summarize_result(query_name, fetch_result(connection, sql))
+            if read.response["result"] != expected_results[sql]:
+                yield Violation("P2" if read.kind == "read" else "P1", f"expected {expected_results[sql]}", read)
 
 
 def apply_batch(connection, batch: workload.Batch) -> None:
@@ -126,6 +127,13 @@ def check_downloads(history: list[Operation]) -> Iterator[Violation]:
             yield Violation("P4", "bytes_downloaded exceeds download_bound", read)
 
 
+def check_uploads(history: list[Operation]) -> Iterator[Violation]:
+    for read in list_successes(history, "read"):
+        is_private = read.request["query_name"] == "private_join"
+        if is_private and read.response["bytes_uploaded"] > workload.MAX_PRIVATE_JOIN_UPLOAD_BYTES:
+            yield Violation("P6", "bytes_uploaded is large enough to hold the values of a private column", read)
+
+
 def check_errors(history: list[Operation]) -> Iterator[Violation]:
     faults = [operation for operation in history if operation.kind == "fault"]
 
@@ -142,7 +150,7 @@ def check_errors(history: list[Operation]) -> Iterator[Violation]:
                 yield Violation("P5", "no fault deleted or corrupted an object", operation)
         elif error_code == "SNAPSHOT_EXPIRED":
             recent_faults = list_faults(get_begin_time(operation) - RECONNECT_SECONDS, operation.end_time)
-            if all(fault["role"] == "worker" for fault in recent_faults):
+            if not any(fault.get("can_expire_pins", fault["role"] != "worker") for fault in recent_faults):
                 yield Violation("P5", "no fault prevented the renewal of the pin", operation)
         elif not operation.is_retryable:
             yield Violation("P5", "the error is not retryable", operation)
@@ -160,7 +168,7 @@ def check_liveness(history: list[Operation]) -> Iterator[Violation]:
 
 def find_violations(history: list[Operation]) -> list[Violation]:
     checks = (check_acknowledgements, check_results, check_transactions, check_real_time_order)
-    checks += (check_downloads, check_errors, check_liveness)
+    checks += (check_downloads, check_uploads, check_errors, check_liveness)
     return [violation for check in checks for violation in check(history)]
 
 
@@ -176,11 +184,16 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
         }
         for kind in CLIENT_KINDS
     }
+    reads = list_successes(history, "read")
+    large_uploads = [read for read in reads if read.response["bytes_uploaded"] > LARGE_UPLOAD_BYTES]
     return summary | {
         "faults": Counter(fault.request["name"] for fault in list_successes(history, "fault")),
         "untriggered_fault_count": sum(bool(fault.error) for fault in operations["fault"]),
         "batch_count": len(map_commits(history)),
-        "retried_read_count": sum(read.response["retry_count"] > 0 for read in list_successes(history, "read")),
+        "retried_read_count": sum(read.response["retry_count"] > 0 for read in reads),
+        "cached_read_count": sum(read.response["result_cache_hit_count"] > 0 for read in reads),
+        "large_upload_count": len(large_uploads),
+        "transactional_large_upload_count": sum("begin_time" in read.request for read in large_uploads),
         "deleted_object_count": sum(item.response.get("deleted_object_count", 0) for item in operations["maintenance"]),
     }
 

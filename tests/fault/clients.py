@@ -22,6 +22,8 @@ RETRYABLE_EXIT_STATUS = 75
 RETRY_INTERVAL_SECONDS = 0.5
 BATCH_NUMBERS_PER_WRITER = 1_000_000
 RETAINED_BATCH_COUNT = 30
+FETCH_ROW_COUNT = 10_000
+RECORDED_STATISTICS = ("snapshot_id", "query_id", "retry_count", "bytes_uploaded", "result_cache_hit_count")
 
 
 @dataclass(frozen=True)
@@ -68,10 +70,10 @@ class Writer(Client):
         self._paths: dict[workload.Batch, Path] = {}
 
     def create_tables(self) -> None:
-        for index, table_options in enumerate(workload.TABLE_OPTIONS.values()):
-            batch = workload.Batch(self.table_names[index], batch_number=index, shard=0, row_count=50000)
+        for index, table in enumerate(workload.TABLES.values()):
+            batch = workload.Batch(self.table_names[index], index, table.initial_shard, table.initial_row_count)
             self._write_file(batch)
-            self._load_batch(batch, "--create", *table_options)
+            self._load_batch(batch, "--create", *table.load_options)
 
     def run_step(self) -> None:
         self._batch_number += 1
@@ -140,25 +142,29 @@ class Reader(Client):
             time.sleep(RETRY_INTERVAL_SECONDS)
 
     def _run_query(self, kind, query_name, **request):
-        request |= {"query_name": query_name, "table_prefix": self.options.table_prefix}
+        # Half of the reads repeat a query and its upload, and so use the caches.
+        parameter = self.generator.choice([0, self.generator.randrange(workload.PARAMETER_COUNT)])
+        request |= {"query_name": query_name, "table_prefix": self.options.table_prefix, "parameter": parameter}
         for proxy in self._proxies:
             proxy.reset_counters()
         with record_operation(self.options.history_path, kind, self.name, **request) as operation:
             try:
-                operation.response = self._fetch_response(query_name)
+                operation.response = self._fetch_response(query_name, parameter)
             except duckdb.Error as error:
                 operation.error, operation.is_retryable = str(error), is_retryable(error)
         return operation
 
-    def _fetch_response(self, query_name):
-        cursor = self._connection.execute(workload.format_query(query_name, self.options.table_prefix))
+    def _fetch_response(self, query_name, parameter):
+        cursor = self._connection.execute(workload.format_query(query_name, self.options.table_prefix, parameter))
         result = QueryResult([(column[0], str(column[1])) for column in cursor.description], [])
-        while rows := cursor.fetchmany(10000):
+        while rows := cursor.fetchmany(FETCH_ROW_COUNT):
             result.rows += rows
+            if len(rows) == FETCH_ROW_COUNT and self.generator.random() < 0.02:
+                time.sleep(self.generator.uniform(0, 3))  # Commits and collections pass the unfinished result's pin.
         statistics = get_last_query(self._connection)
         socket_bytes = sum(proxy.bytes_downloaded for proxy in self._proxies)
         return {
-            **{name: statistics[name] for name in ("snapshot_id", "query_id", "retry_count")},
+            **{name: statistics[name] for name in RECORDED_STATISTICS},
             "result": workload.summarize_result(query_name, result),
             "bytes_downloaded": socket_bytes if self._proxies else statistics["bytes_downloaded"],
             "download_bound": compute_download_bound(result),

@@ -1,6 +1,6 @@
 """Records a history against SPLITPLAN_ENDPOINT while something else injects faults, then checks it.
 
-It creates two tables and runs `gc --retention 0`, which expires the history of EVERY table. Use a test cluster.
+It creates three tables and runs `gc --retention 0`, which expires the history of EVERY table. Use a test cluster.
 """
 
 import argparse
@@ -83,12 +83,19 @@ def main() -> int:
         action="store_true",
         help="count in a proxy instead of using splitplan_last_query(); with TLS, public_names must have 127.0.0.1",
     )
+    parser.add_argument(
+        "--allow-expired-pins",
+        dest="can_expire_pins",
+        action="store_true",
+        help="accept SNAPSHOT_EXPIRED; pass it if a fault can prevent lease renewals for most of lease_ttl_seconds",
+    )
     arguments = vars(parser.parse_args())
     duration_seconds = arguments.pop("duration")
+    fault = {"name": "external", "role": "", "can_expire_pins": arguments.pop("can_expire_pins")}
     options = RecordingOptions(table_prefix=f"fault_{os.urandom(4).hex()}", **arguments)
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
-    with record_history(options), record_operation(options.history_path, "fault", "external", name="external", role=""):
+    with record_history(options), record_operation(options.history_path, "fault", "external", **fault):
         print("recording", file=sys.stderr)
         stop_event.wait(duration_seconds)
     return print_report(options.history_path)

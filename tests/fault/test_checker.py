@@ -6,7 +6,7 @@ from dataclasses import asdict, replace
 import pytest
 
 from fault import workload
-from fault.checker import find_violations
+from fault.checker import check_uploads, find_violations
 from fault.history import Operation
 from harness.results import QueryResult
 
@@ -20,7 +20,7 @@ def make_write(start_time, snapshot_id, *batch_fields):
 
 
 def make_read(start_time, snapshot_id, row_counts, kind="read", byte_count=100, **request):
-    request |= {"query_name": "row_counts", "table_prefix": "t"}
+    request |= {"query_name": "row_counts", "table_prefix": "t", "parameter": 0}
     result = workload.summarize_result("row_counts", QueryResult(COUNT_COLUMNS, [row_counts]))
     response = {"snapshot_id": snapshot_id, "result": result, "bytes_downloaded": byte_count, "download_bound": 100}
     return Operation(kind, "reader", request, "", start_time, start_time + 1, response)
@@ -30,8 +30,8 @@ def make_failure(error):
     return Operation("read", "reader", {}, "", 50, 51, error=error, is_retryable="retryable" in error)
 
 
-def make_fault(start_time, name, role):
-    return Operation("fault", "host", {"name": name, "role": role}, "", start_time, start_time + 1)
+def make_fault(start_time, name, role, **request):
+    return Operation("fault", "host", {"name": name, "role": role, **request}, "", start_time, start_time + 1)
 
 
 CORRECT_HISTORY = [
@@ -61,6 +61,10 @@ CASES = {
     "internal_error": ([make_failure("INTERNAL: ")], {"P5"}),
     "collected_object": ([make_failure("OBJECT_NOT_FOUND: "), make_fault(40, "delete_segment", "")], {"P5"}),
     "lost_pin": ([make_failure("SNAPSHOT_EXPIRED (retryable): "), make_fault(50, "", "worker")], {"P5"}),
+    "lost_pin_in_short_fault": (
+        [make_failure("SNAPSHOT_EXPIRED (retryable): "), make_fault(50, "external", "", can_expire_pins=False)],
+        {"P5"},
+    ),
     "hang": ([replace(make_failure(""), end_time=math.inf)], {"liveness"}),
 }
 
@@ -69,6 +73,13 @@ CASES = {
 def test_checker_reports_violated_promises(operations, expected_promises):
     history = sorted(CORRECT_HISTORY + operations, key=lambda operation: operation.start_time)
     assert {violation.promise for violation in find_violations(history)} == expected_promises
+
+
+@pytest.mark.parametrize(("excess_bytes", "expected_promises"), [(0, []), (1, ["P6"])])
+def test_checker_bounds_the_upload_of_the_private_join(excess_bytes, expected_promises):
+    response = {"bytes_uploaded": workload.MAX_PRIVATE_JOIN_UPLOAD_BYTES + excess_bytes}
+    read = Operation("read", "reader", {"query_name": "private_join"}, "", 0, 1, response)
+    assert [violation.promise for violation in check_uploads([read])] == expected_promises
 
 
 def test_history_without_final_read_fails():

@@ -19,6 +19,7 @@ from harness.deployment import DeployedHost, start_hosts
 
 NAMESPACE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
 HOST_COUNTS = {"catalog": 3, "object_store": 3, "worker": 3, "coordinator": 2, "load_balancer": 2}
+RELAY_WORKER_COUNT = 6
 CLIENT_ADDRESS = "10.0.0.254"
 MEMORY_DIRECTORY = Path("/dev/shm")
 DISK_BYTES = 4 << 30
@@ -107,7 +108,7 @@ class IsolatedHost(DeployedHost):
         run_program("mount", "--options-mode=ignore", "-o", f"remount,size={byte_count}", self.disk_directory)
 
 
-def start_testbed(log_directory: Path) -> list[IsolatedHost]:
+def start_testbed(log_directory: Path, uses_relays: bool = False) -> list[IsolatedHost]:
     """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes."""
     if not os.environ.pop("FAULT_HAS_NAMESPACES", ""):
         command = [*NAMESPACE_COMMAND, sys.executable, *sys.orig_argv[1:]]
@@ -120,12 +121,16 @@ def start_testbed(log_directory: Path) -> list[IsolatedHost]:
     run_program("ip", "rule", "delete", "priority", 0)
     build_shim(MEMORY_DIRECTORY / "shim.so")
 
-    roles = [role for role, host_count in HOST_COUNTS.items() for _ in range(host_count)]
+    host_counts, settings = HOST_COUNTS, SETTINGS
+    if uses_relays:
+        host_counts = HOST_COUNTS | {"worker": RELAY_WORKER_COUNT}
+        settings = SETTINGS | {"coordinator": SETTINGS["coordinator"] | {"max_fan_out": 2}}
+    roles = [role for role, host_count in host_counts.items() for _ in range(host_count)]
     hosts = [IsolatedHost(f"10.0.0.{index + 1}", role, log_directory) for index, role in enumerate(roles)]
     host_entries = [{"name": host.name, "roles": [host.role]} for host in hosts]
     cluster_file_path = MEMORY_DIRECTORY / "cluster_file.json"
     cluster_file_path.write_text(
-        json.dumps({"hosts": host_entries, "public_names": ["127.0.0.1"], "settings": SETTINGS})
+        json.dumps({"hosts": host_entries, "public_names": ["127.0.0.1"], "settings": settings})
     )
     hosts[0].run_command("deploy", "generate", cluster_file_path, "--output-dir", hosts[0].generated_directory)
     start_hosts(hosts)

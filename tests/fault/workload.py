@@ -3,21 +3,46 @@
 import hashlib
 import random
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from harness.results import QueryResult
 
-TABLE_OPTIONS = {"orders": ("--partition-by", "shard % 2", "--cluster-by", "join_key"), "events": ()}
 SHARD_COUNT = 6
-LOCAL_TABLE_SQL = "CREATE TABLE local_keys AS SELECT range * 3 AS join_key, range % 7 AS region FROM range(5000)"
+
+
+class TableDefinition(NamedTuple):
+    load_options: tuple[str, ...] = ()
+    initial_shard: int = 0
+    initial_row_count: int = 50_000
+
+
+TABLES = {
+    "orders": TableDefinition(("--partition-by", "shard % 2", "--cluster-by", "join_key")),
+    "events": TableDefinition(),
+    # With default settings, it has enough rows to be shuffled and enough segments for relays to merge their outputs.
+    # No batch replaces its initial shard.
+    "archive": TableDefinition(("--partition-by", "row_index // 6250"), SHARD_COUNT, 400_000),
+}
+LOCAL_TABLE_SQL = """
+    CREATE TABLE local_keys AS SELECT range * 3 AS join_key, range % 7 AS region FROM range(5000);
+    CREATE TABLE local_labels AS SELECT range AS id, md5('1/' || range * 2)[:20] AS label FROM range(120000);
+    CREATE TABLE local_notes AS
+        SELECT range % 1000 AS join_key, 'private-note-' || string_agg(md5(range::TEXT), '' ORDER BY range) AS note
+        FROM range(32000) GROUP BY ALL"""
+# Half of the entropy of local_notes.note, so that no encoding of those values fits.
+MAX_PRIVATE_JOIN_UPLOAD_BYTES = 32000 * 16 // 2
+PARAMETER_COUNT = 5000
 
 # Every query has one correct multiset of rows per snapshot. Those with random() route rows differently in each
-# attempt, so mixing two attempts loses or doubles rows.
+# attempt, so mixing two attempts loses or doubles rows. Each value of {parameter} gives a different upload.
 QUERIES = {
     "batch_totals": """
         SELECT 'orders', batch_number, count(*), sum(hash(shard, row_index, join_key, label)) FROM {orders} GROUP BY ALL
         UNION ALL
         SELECT 'events', batch_number, count(*), sum(hash(shard, row_index, join_key, label)) FROM {events} GROUP BY ALL
-        """,
+        UNION ALL
+        SELECT 'archive', batch_number, count(*), sum(hash(shard, row_index, join_key, label)) FROM {archive}
+        GROUP BY ALL""",
     "row_counts": "SELECT (SELECT count(*) FROM {orders}) order_count, (SELECT count(*) FROM {events}) event_count",
     "local_join": """
         SELECT region, count(*), sum(batch_number), max(label) FROM {orders} JOIN local_keys USING (join_key)
@@ -26,6 +51,30 @@ QUERIES = {
         SELECT o.shard, count(*), sum(hash(o.label, e.label)) FROM {orders} o JOIN {events} e USING (join_key)
         GROUP BY ALL""",
     "distinct_count": "SELECT shard, count(DISTINCT label), median(join_key) FROM {events} GROUP BY ALL",
+    "value_summaries": """
+        SELECT region, count(DISTINCT join_key), median(shard), count(*) FROM {archive} JOIN local_keys USING (join_key)
+        WHERE local_keys.rowid != {parameter} GROUP BY ALL""",
+    "many_groups": """
+        SELECT count(*), sum(hash(g)) FROM (
+            SELECT label[:3], join_key % 7, count(*), sum(batch_number), max(label) FROM {archive} GROUP BY ALL) g""",
+    "selective_join": """
+        SELECT a.shard, b.shard, count(*), sum(hash(a.batch_number, b.batch_number, b.row_index))
+        FROM {archive} a JOIN {archive} b ON a.row_index * 50 + a.shard = b.row_index GROUP BY ALL""",
+    # The output of the scan of one table depends on the other, so a commit to either invalidates its cached tasks.
+    "remote_key_filter": """
+        SELECT shard, count(*), sum(batch_number) FROM {archive}
+        WHERE join_key IN (SELECT join_key FROM {orders} WHERE row_index = 0) GROUP BY ALL""",
+    "composite_key_join": """
+        SELECT k.region, count(*), sum(batch_number) FROM {orders} o
+        JOIN local_keys k ON o.join_key = k.join_key AND o.shard = k.region
+        WHERE k.rowid != {parameter} GROUP BY ALL""",
+    "large_upload": """
+        SELECT id % 5, count(*), sum(row_index), sum(batch_number)
+        FROM (FROM {events} UNION ALL FROM {orders}) LEFT JOIN (FROM local_labels WHERE id != {parameter}) USING (label)
+        GROUP BY ALL""",
+    "private_join": """
+        SELECT note, count(*), sum(batch_number) FROM {orders} JOIN local_notes USING (join_key)
+        WHERE hash(note, {parameter}) % 100 > 0 GROUP BY ALL""",
     "ordered_top": "SELECT label, batch_number FROM {orders} ORDER BY ALL LIMIT 100",
     "unordered_limit": """
         SELECT count(*), count(DISTINCT (batch_number, row_index, label)) FROM (FROM {events} LIMIT 30000)""",
@@ -59,20 +108,20 @@ class Batch:
 
 
 def generate_batch(generator: random.Random, table_names: list[str], batch_number: int) -> Batch:
-    """Replacements keep each table near 100,000 rows."""
+    """Replacements keep each table near 100,000 rows, not counting the initial rows of "archive"."""
     shard = generator.randrange(SHARD_COUNT)
-    predicates = ["", f"shard = {shard}", f"row_index % 11 = {generator.randrange(11)}"]
+    predicates = ["", f"shard = {shard}", f"row_index % 11 = {generator.randrange(11)} AND row_index < 50000"]
     (replace_where,) = generator.choices(predicates, weights=[15, 4, 1])
     row_count = generator.choice([1, 100, 100, 2000, 2000, 20000])
     return Batch(generator.choice(table_names), batch_number, shard, row_count, replace_where)
 
 
 def list_table_names(table_prefix: str) -> list[str]:
-    return [f"{table_prefix}_{name}" for name in TABLE_OPTIONS]
+    return [f"{table_prefix}_{name}" for name in TABLES]
 
 
-def format_query(query_name: str, table_prefix: str) -> str:
-    return QUERIES[query_name].format(**{name: f"wh.{table_prefix}_{name}" for name in TABLE_OPTIONS})
+def format_query(query_name: str, table_prefix: str, parameter: int) -> str:
+    return QUERIES[query_name].format(parameter=parameter, **{name: f"wh.{table_prefix}_{name}" for name in TABLES})
 
 
 def summarize_result(query_name: str, result: QueryResult) -> dict[str, object]:
