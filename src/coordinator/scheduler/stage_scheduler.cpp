@@ -162,7 +162,8 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
             continue;
         }
         Attempt attempt{.start_time = SchedulerClock::now()};
-        for (const auto& [worker, row_groups] : AssignAttempt(*task, task->has_started ? candidates : workers)) {
+        for (const auto& [worker, row_groups] :
+             AssignAttempt(*task, task->has_started ? candidates : workers, routes_.GetGrid())) {
             const uint32_t attempt_id = next_attempt_id_++;
             // Repeated failures can be caused by the relay.
             const auto relay = task->failure_count < kMaxRelayedFailureCount ? routes_.SelectRelay(worker) : worker;

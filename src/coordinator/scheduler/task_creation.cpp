@@ -174,12 +174,18 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     return tasks;
 }
 
-std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers) {
+std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers, const WorkerGrid* grid) {
     if (std::ranges::find(workers, task.preferred_worker) != workers.end()) {
         return {{.worker = task.preferred_worker, .row_groups = task.row_groups}};
     }
     if (task.row_groups.empty()) {
-        return {{.worker = workers[(task.preferred_worker->GetNameHash() + task.task_index) % workers.size()]}};
+        // A substitute from the same group already has most of the connections that the task needs.
+        WorkerList group;
+        std::ranges::copy_if(workers, std::back_inserter(group), [&](const auto& worker) {
+            return grid != nullptr && grid->GetGroupIndex(*worker) == task.group_index;
+        });
+        const WorkerList& substitutes = group.empty() ? workers : group;
+        return {{.worker = substitutes[(task.preferred_worker->GetNameHash() + task.task_index) % substitutes.size()]}};
     }
     // Balancing would send row groups to their third choices, which do not cache them.
     return AssignRowGroups(task.row_groups, workers, /*shares=*/{});

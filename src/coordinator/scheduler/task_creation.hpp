@@ -15,6 +15,6 @@ struct PartAssignment {
 };
 
 /// Returns the parts of a new attempt of `task` on `workers`, which must not be empty.
-std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers);
+std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers, const WorkerGrid* grid);
 
 }  // namespace splitplan
