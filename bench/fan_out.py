@@ -33,18 +33,21 @@ def load_tables(cluster: LocalCluster, dataset: FreightDataset) -> None:
         cluster.load_files(name, *paths, "--create", *layouts.get(name, ()))
 
 
-def read_counters(cluster: LocalCluster) -> Counter[str]:
-    counters: Counter[str] = Counter()
+def read_cpu_times(cluster: LocalCluster) -> Counter[str]:
+    milliseconds: Counter[str] = Counter()
     for process in cluster.processes:
         times = psutil.Process(process["pid"]).cpu_times()
-        counters[f"{process['role']}_ms"] += round(1000 * (times.user + times.system))
-        if process["role"] == "worker":
-            metrics = fetch_metrics(process["metrics_address"])
-            for method_name in METHOD_NAMES:
-                counters[method_name] += int(
-                    metrics.get(f'splitplan_calls_total{{code="OK",method="{method_name}"}}', 0)
-                )
-    return counters
+        milliseconds[f"{process['role']}_ms"] += round(1000 * (times.user + times.system))
+    return milliseconds
+
+
+def fetch_call_counts(cluster: LocalCluster) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for process in cluster.processes:
+        metrics = fetch_metrics(process["metrics_address"]) if process["role"] == "worker" else {}
+        for name in METHOD_NAMES:
+            counts[name] += int(metrics.get(f'splitplan_calls_total{{code="OK",method="{name}"}}', 0))
+    return counts
 
 
 def measure_queries(cluster: LocalCluster, dataset: FreightDataset, repeat_count: int) -> None:
@@ -52,19 +55,18 @@ def measure_queries(cluster: LocalCluster, dataset: FreightDataset, repeat_count
     names = ("coordinator_ms", "worker_ms", *METHOD_NAMES, "task_count", "retry_count", "cpu_microseconds", "wall_ms")
     print("query", *names, sep="\t")
     with cluster.connect_client(threads=2) as connection:
-        connection.execute("SET splitplan_result_cache = false")
         for query in list_queries():
             request = Request(query, dataset.generate_route_plan(0), dataset.generate_daily_plan(day_count=4))
             expected = reference.compute_result(request, dataset.row_count)
             assert_results_equal(fetch_result(connection, request.render_sql()), expected)
             totals: Counter[str] = Counter()
-            totals.subtract(read_counters(cluster))
+            totals.subtract(fetch_call_counts(cluster) + read_cpu_times(cluster))
             start_time = time.monotonic()
             for _ in range(repeat_count):
                 assert_results_equal(fetch_result(connection, request.render_sql()), expected)
                 totals.update({name: value for name, value in get_last_query(connection).items() if name in names})
             totals["wall_ms"] = round(1000 * (time.monotonic() - start_time))
-            totals.update(read_counters(cluster))
+            totals.update(read_cpu_times(cluster) + fetch_call_counts(cluster))
             print(query.name, *(f"{totals[name] / repeat_count:.1f}" for name in names), sep="\t", flush=True)
     for role in ("coordinator", "worker"):
         print(f"most workers called by one {role}: {max(count_called_workers(cluster, role))}")

@@ -54,6 +54,7 @@ SchedulerClock::duration WorkerClient::GetUnresponsiveDuration(SchedulerClock::t
 }
 
 void WorkerClient::MarkUnresponsive() {
+    scanned_row_groups_.ClearRowGroups();  // The worker may be restarting.
     const std::scoped_lock lock(mutex_);
     unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now());
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/membership.hpp"
+#include "dispatch/block_checksum_cache.hpp"
 #include "proto/task.grpc.pb.h"
 
 namespace splitplan {
@@ -27,6 +28,7 @@ public:
     [[nodiscard]] const NodeDescription& GetDescription() const { return description_; }
     [[nodiscard]] uint64_t GetNameHash() const { return name_hash_; }
     [[nodiscard]] proto::WorkerService::Stub& GetStub() const { return *stub_; }
+    [[nodiscard]] ScannedRowGroups& GetScannedRowGroups() { return scanned_row_groups_; }
     [[nodiscard]] bool IsConnected() const;
 
     /// Returns zero for a responsive worker.
@@ -66,6 +68,7 @@ private:
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
+    ScannedRowGroups scanned_row_groups_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
     std::atomic<SchedulerClock::time_point> last_task_time_;
     std::atomic<double> backlog_ = 0;

@@ -19,11 +19,16 @@ constexpr uint64_t kMaxForwardedInlineBytes = 16 << 10;
 /// One RunTasks call. Tasks refer to it, so RunTasks returns only after each has queued its result.
 class RunTasksCall {
 public:
-    RunTasksCall(WorkerResources& worker, const proto::RunTasksRequest& request)
+    RunTasksCall(WorkerResources& worker, const proto::RunTasksRequest& request, BlockChecksumCache& block_checksums)
         : stage_{.worker = worker,
                  .request = request,
                  .stop_token = stop_source_.get_token(),
-                 .outputs = worker.units.OpenQuery(request.query_id())} {}
+                 .outputs = worker.units.OpenQuery(request.query_id())},
+          tasks_(request.tasks()) {
+        for (proto::Task& task : tasks_) {
+            block_checksums.CompleteTask(task);
+        }
+    }
 
     void RunTasks(const std::atomic<uint32_t>& call_count, grpc::ServerWriter<proto::TaskResult>& writer) {
         if (const auto failure = LoadCompleteInputs(stage_)) {
@@ -55,7 +60,7 @@ private:
     void SubmitTasks() {
         const proto::RunTasksRequest& request = stage_.request;
         std::vector<CpuScheduler::TaskFunction> functions;
-        for (const proto::Task& task : request.tasks()) {
+        for (const proto::Task& task : tasks_) {
             functions.emplace_back([this, &task](ScheduledTask& scheduled_task) {
                 QueueResult(task, RunTask(stage_, task, scheduled_task));
             });
@@ -89,6 +94,7 @@ private:
 
     std::stop_source stop_source_;
     StageContext stage_;
+    google::protobuf::RepeatedPtrField<proto::Task> tasks_;
     std::mutex mutex_;
     std::condition_variable result_queued_;
     std::vector<proto::TaskResult> results_;
@@ -159,7 +165,7 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
                                      grpc::ServerWriter<proto::TaskResult>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
-        RunTasksCall call(worker_, *request);
+        RunTasksCall call(worker_, *request, block_checksums_);
         const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
                                                              [&] { call.CancelTasks(); });
         ++task_call_count_;

@@ -26,6 +26,7 @@ public:
 private:
     WorkerResources& worker_;
     TaskRelay relay_;
+    BlockChecksumCache block_checksums_;
     CancellationMonitor cancellation_monitor_;
     std::atomic<uint32_t> task_call_count_ = 0;
     std::mutex warming_mutex_;  ///< Limits cache warming to one core.

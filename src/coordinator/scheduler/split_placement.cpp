@@ -19,12 +19,11 @@ constexpr double kBacklogOffset = 4;
 constexpr double kMinShare = 0.3;
 constexpr double kMaxShare = 1.25;
 
-/// Omits the column ranges, which are most of the cost of copying and parsing a segment.
+/// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
 void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
     destination.set_object_key(source.object_key());
     destination.set_row_count(source.row_count());
     destination.set_byte_count(source.byte_count());
-    *destination.mutable_block_checksums() = source.block_checksums();
     *destination.mutable_row_group_row_counts() = source.row_group_row_counts();
     *destination.mutable_column_ids() = source.column_ids();
     destination.set_segment_id(source.segment_id());
@@ -103,8 +102,8 @@ uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups) {
     return std::transform_reduce(row_groups.begin(), row_groups.end(), uint64_t{0}, std::plus(), GetScanWeight);
 }
 
-void AddSplits(std::span<const RowGroupReference> row_groups,
-               google::protobuf::RepeatedPtrField<proto::Split>& splits) {
+void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits,
+               ScannedRowGroups* scanned_row_groups) {
     const proto::Segment* segment = nullptr;
     proto::Split* split = nullptr;
     for (const RowGroupReference& row_group : row_groups) {
@@ -113,6 +112,9 @@ void AddSplits(std::span<const RowGroupReference> row_groups,
             segment = row_group.segment;
             split = splits.Add();
             CopyScannedFields(*segment, *split->mutable_segment());
+            if (scanned_row_groups == nullptr || !scanned_row_groups->ContainsRowGroup(row_group.placement_hash)) {
+                *split->mutable_segment()->mutable_block_checksums() = segment->block_checksums();
+            }
             split->set_first_row_group(row_group.row_group_index);
         }
         split->set_row_group_count(split->row_group_count() + 1);

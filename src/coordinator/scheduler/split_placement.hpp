@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "proto/task.pb.h"
+#include "dispatch/block_checksum_cache.hpp"
 
 namespace splitplan {
 
@@ -23,8 +23,9 @@ std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& 
 uint64_t GetScanWeight(const RowGroupReference& row_group);
 uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups);
 
-/// Appends `row_groups` to `splits`, merging adjacent ones.
-void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits);
+/// Appends `row_groups` to `splits`, merging adjacent ones. Omits the block checksums of `scanned_row_groups`.
+void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits,
+               ScannedRowGroups* scanned_row_groups = nullptr);
 
 uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash);
 

@@ -23,6 +23,18 @@ constexpr size_t kMaxRunningStageCount = 32;
 constexpr uint32_t kMaxRelayedFailureCount = 2;
 constexpr size_t kRowLimitGrowthFactor = 3;
 
+void RecordScannedRowGroups(const StageState& stage) {
+    for (const TaskState& task : stage.tasks) {
+        // Only an attempt on the preferred worker is merged.
+        if (task.merged_task_index ||
+            (task.has_started && task.output.size() == 1 && task.output[0].worker == task.preferred_worker)) {
+            for (const RowGroupReference& row_group : task.row_groups) {
+                task.preferred_worker->GetScannedRowGroups().AddRowGroup(row_group.placement_hash);
+            }
+        }
+    }
+}
+
 }  // namespace
 
 StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_pool, BatchStorage& result_storage,
@@ -62,6 +74,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
     }
     summary_.set_row_count(result_stage.committed_row_count);
     summary_.mutable_statistics()->set_task_count(GetProgress().completed_task_count);
+    std::ranges::for_each(graph_.GetStages(), RecordScannedRowGroups);
     cached_stages_.StoreOutputs(graph_);
     return summary_;
 }
@@ -167,8 +180,11 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
             const uint32_t attempt_id = next_attempt_id_++;
             // Repeated failures can be caused by the relay.
             const auto relay = task->failure_count < kMaxRelayedFailureCount ? routes_.SelectRelay(worker) : worker;
+            if (relay == worker && !worker->IsConnected()) {
+                worker->GetScannedRowGroups().ClearRowGroups();  // The worker may have restarted.
+            }
             attempt.parts.push_back({.attempt_id = attempt_id, .worker = worker, .relay = relay});
-            dispatches.push_back({.task = BuildTask(graph_, *stage.stage, *task, attempt_id, row_groups),
+            dispatches.push_back({.task = BuildTask(graph_, *stage.stage, *task, attempt_id, row_groups, *worker),
                                   .worker = worker,
                                   .relay = relay,
                                   .is_mergeable = !task->has_started && worker == task->preferred_worker});
@@ -211,6 +227,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
 void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const AttemptPart& part,
                                    const TaskOutcome& outcome) {
     const auto failed_worker = outcome.is_call_failure ? part.relay : part.worker;
+    failed_worker->GetScannedRowGroups().ClearRowGroups();
     const NodeDescription& worker = failed_worker->GetDescription();
     const std::string& text = outcome.result.error();
     const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));

@@ -100,11 +100,11 @@ void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& precedin
 }
 
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskState& task, uint32_t attempt_id,
-                      std::span<const RowGroupReference> row_groups) {
+                      std::span<const RowGroupReference> row_groups, WorkerClient& worker) {
     proto::Task message;
     message.set_task_index(task.task_index);
     message.set_attempt_id(attempt_id);
-    AddSplits(row_groups, *message.mutable_splits());
+    AddSplits(row_groups, *message.mutable_splits(), task.has_started ? nullptr : &worker.GetScannedRowGroups());
     for (const proto::StageInput& stage_input : stage.inputs()) {
         if (stage_input.is_partitioned()) {
             proto::TaskInput& input = *message.add_partitioned_inputs();

@@ -13,8 +13,8 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
 void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& preceding_workers,
                         proto::RunTasksRequest& request);
 
-/// Returns the message for the part of `task` that scans `row_groups`.
+/// Returns the message for the part of `task` that scans `row_groups` on `worker`.
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskState& task, uint32_t attempt_id,
-                      std::span<const RowGroupReference> row_groups);
+                      std::span<const RowGroupReference> row_groups, WorkerClient& worker);
 
 }  // namespace splitplan

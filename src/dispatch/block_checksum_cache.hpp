@@ -1,0 +1,41 @@
+// Lets a coordinator omit a segment's block checksums, most of the bytes of a task, once a worker has received them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
+
+#include "proto/task.pb.h"
+
+namespace splitplan {
+
+/// A coordinator's record of the row groups that one worker has scanned, by placement hash. Thread-safe.
+class ScannedRowGroups {
+public:
+    void AddRowGroup(uint64_t placement_hash);
+    bool ContainsRowGroup(uint64_t placement_hash);
+    void ClearRowGroups();
+
+private:
+    std::mutex mutex_;
+    absl::flat_hash_set<uint64_t> placement_hashes_;
+};
+
+/// A worker's checksums of recently scanned segments. Thread-safe.
+class BlockChecksumCache {
+public:
+    /// Stores the checksums that the splits of `task` have, and fills in those that they omit. Throws UNAVAILABLE if it
+    /// cannot; a repeated attempt omits none.
+    void CompleteTask(proto::Task& task);
+
+private:
+    /// By object_key, which is never reused.
+    using Generation = absl::flat_hash_map<std::string, google::protobuf::RepeatedField<uint64_t>>;
+
+    std::mutex mutex_;
+    Generation current_generation_;
+    Generation previous_generation_;
+};
+
+}  // namespace splitplan
