@@ -20,7 +20,7 @@ struct SchedulerOptions {
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
     std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
     /// On a saturated worker, a large query waits this many times as long as a typical one.
-    uint32_t large_query_delay_factor = 20;
+    uint32_t large_query_delay_factor = 6;
     /// One slice in this many goes to a background group, which prevents starvation.
     uint32_t background_interval = 20;
 };
