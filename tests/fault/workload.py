@@ -56,7 +56,8 @@ QUERIES = {
         WHERE local_keys.rowid != {parameter} GROUP BY ALL""",
     "many_groups": """
         SELECT count(*), sum(hash(g)) FROM (
-            SELECT label[:3], join_key % 7, count(*), sum(batch_number), max(label) FROM {archive} GROUP BY ALL) g""",
+            SELECT hash(label) % 4099, join_key % 7, count(*), sum(batch_number), max(label)
+            FROM {archive} GROUP BY ALL) g""",
     "selective_join": """
         SELECT a.shard, b.shard, count(*), sum(hash(a.batch_number, b.batch_number, b.row_index))
         FROM {archive} a JOIN {archive} b ON a.row_index * 50 + a.shard = b.row_index GROUP BY ALL""",
