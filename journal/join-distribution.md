@@ -32,6 +32,8 @@ estimate chose that plan by accident: it took a timestamp's range in microsecond
 200 ns per worker to index a composite key, and 80 ns to probe in one task. Two are estimates that were not measured by
 themselves: 60 ns per worker to index a single key, and 100 ns to gather. With them q09 broadcasts up to five workers.
 
+The two index costs were later replaced, and q08 is broadcast again; see [key-indexes.md](key-indexes.md).
+
 Not built: choosing after the smaller side has run, when its size is known.
 
 ## NOT EXISTS (q05)

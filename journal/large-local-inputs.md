@@ -46,3 +46,30 @@ them eager aggregation), and the only differing results were in queries with ASO
 too.
 
 Not built: eager aggregation of `sum(p.x)` or `sum(s.y * p.x)`, which needs multiplication with DuckDB's overflow rules.
+
+## Client memory
+
+The client held every row with its strings, built the id dictionary on one thread, kept 4 bytes per row for it, and
+decoded the whole upload again for each local plan. Peak resident MiB with all 27 million rows, 4 threads, one run each
+of `python -m bench.large_input --seed 1 --uplink-mbit 10000 --repeat-count 1`:
+
+| Query | First parse, before | After | Cached file, before | After |
+|---|---|---|---|---|
+| Totals by vehicle | 1,212 | 840 | 1,105 | 538 |
+| Unique keys | 1,652 | 911 | 1,657 | 633 |
+| Membership | 625 | 640 | 404 | 360 |
+| Small remote side | 1,140 | 852 | 843 | 602 |
+| Every column, with 27 million distinct notes | 7,218 | 1,714 | not measured | 1,527 |
+
+- Threads replace opaque values with numbers as rows arrive. Alone (totals by vehicle without rewrites): 975 to 527 MiB
+  and 15.6 to 9.2 s of CPU. A last pass renumbers them by first occurrence, so that the digest is repeatable.
+- Values are kept in compressed blocks, and a column that is only carried stops being deduplicated after a million
+  values. With the first change, the last query went from 183 to 43 s of CPU.
+- The client estimates the distinct keys first, and deduplicates only if that halves the rows. Rejected rewrites used to
+  add 569 MiB and 12 s of CPU to the unique keys; now they add no memory and 0.7 s. The loss is eager aggregation of
+  nearly unique keys with wide other columns.
+- Local plans read the encoded batches and use them as the probe side. This was not measured by itself.
+
+With 16 threads the first parse peaks at 1,350 MiB for the totals and 2,178 MiB for every column, which misses the
+2 GiB target. Flushing DuckDB's allocator after the parse did not help (2,332 MiB). The next step would be to compress
+the buffered rows, which take 864 MB there.

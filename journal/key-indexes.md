@@ -1,0 +1,65 @@
+# Decoding and indexing large inputs on workers
+
+## Problem
+
+q08 uploads 4.6 to 6.1 million rows with the key (route, date) and cost a quarter of the traffic's CPU. Indexing was so
+expensive that the planner avoided it: one task probed a DuckDB hash table of the filtered scan with the whole upload.
+That plan reused nothing, so a repeat still cost over 500 ms. Inputs were decoded outside the CPU scheduler, and every
+queued call held its decoded inputs.
+
+All figures are from a virtual machine with a load average of 60 to 110 on 32 cores. Equal runs differed by up to 50%.
+
+## Result
+
+q08 on 100 million rows and two workers. Each cell has the medians of three alternating runs, in milliseconds.
+
+| | Workers' CPU, before | After | Latency, before | After |
+|---|---|---|---|---|
+| New upload | 967, 820, 921 | 540, 567, 610 | 2,529, 1,552, 2,103 | 724, 1,194, 1,871 |
+| Cached upload | 580, 536, 517 | 40, 45, 44 | 645, 545, 577 | 39, 51, 63 |
+
+## Each change
+
+One thread, without a cluster, building the indexes that a join and its key filter need. Medians, in milliseconds.
+
+| Change | Input | Before | After | Index MB, before | After |
+|---|---|---|---|---|---|
+| Decode byte planes straight into vectors; DuckDB's bit packer | q08, decoding | 94 | 79 | | |
+| A composite key's digits are key ids, and address a row table | q08, indexing | 95 | 54 | 92 | 22 |
+| The same digits, instead of sort keys | 5 million (string, integer) | 4,388 | 560 | 231 | 87 |
+| Index a column's strings in place, presized, with prefetching | 5 million strings | 3,296 | 565 | 242 | 144 |
+| Vectorized sort, and the strings' hash index instead of Abseil's map | 5 million 63-bit integers | 2,856 | 1,522 | 236 | 174 |
+| Sort (key, row) pairs instead of five passes of random accesses | The same | 1,522 | 1,098 | 174 | 174 |
+| | q09's 2 million claims | 270 | 92 | 57 | 57 |
+
+A route takes 1 million values but only 50,000 key ids, so q08's key space shrinks twentyfold and becomes dense. A new
+50,000-key plan was never a problem for workers: 0.6 ms before and 0.5 ms after. Its cost was [bytes](batch-format.md).
+
+With these costs the planner broadcasts q08, which is the whole gain for a cached upload. It assumes 15 ns per row and
+worker for integer keys and 60 ns for others. The loaded machine measured 25 (q08), 52 (claims) and over 200 (sparse
+integers and strings), so it errs toward broadcasting, whose index a later query can reuse.
+
+## Roofline
+
+Per worker, q08 needs about 5 ms of SHA-256, 20 ms to decompress 21 million values (measured), and an estimated 30 ms to
+write 53 MB of columns and index: 55 ms. In a cluster it takes about 200 ms. The rest is page faults on new memory, bit
+packing each column twice because its range is known only at the end, and the row table's TLB misses.
+
+Not built: column ranges in the upload's description, which would remove one packing; and a globally sorted upload of
+which a worker decodes only the batches within its row groups' key ranges. Only the second stops the total from growing
+with the worker count.
+
+## Memory
+
+The first task that scans now decodes an input, and yields for every vector. Only running tasks hold it. A worker with
+one thread and a 3 GiB limit ran 16 different q08 uploads at once in 3.8 and 4.6 s, with a peak of 1.26 GiB. Meanwhile q01
+took a median of 124 and 130 ms and at most 277 ms, against 47 ms alone.
+
+## What failed
+
+- **`MADV_HUGEPAGE` on every allocation of 4 MiB.** Clearing new huge pages took 30% of the workers' CPU, and q08 rose
+  from 665 to 922 ms. The likely cause is that the hypervisor takes free huge pages back. Indexes on the column cache's
+  huge-page pool were up to a fifth faster in isolation, which is within the noise.
+- **Keeping every decoded input until the budget is full.** Each new upload then touches new memory: 34% of the workers'
+  samples cleared pages. Keeping only the last three large inputs that were decoded once brought that to 9%. An input
+  that is needed again is decoded a second time and then stays.
