@@ -71,11 +71,7 @@ Command GarageNode::PrepareServer() const {
     return CreateCommand({"server"});
 }
 
-void GarageNode::InitializeServer() const {
-    if (stores_.size() > 1 && CallAdminApi(node_, "GetClusterHealth", nullptr).at("connectedNodes") < stores_.size()) {
-        // Garage itself retries a peer that was not yet listening only after 30 s or more.
-        CallAdminApi(node_, "ConnectClusterNodes", ListOtherPeers());
-    }
+void GarageNode::InitializeServer() {
     ReconnectPeers();
     if (node_.name() == stores_.front().name()) {
         UpdateLayout();
@@ -87,16 +83,29 @@ void GarageNode::InitializeServer() const {
     File(directory_ / "metadata" / "cluster_layout", O_RDONLY).Sync();
 }
 
-/// Connections are one-way, and a peer that failed to reach this node while it was down waits 30 s or more to retry.
-void GarageNode::ReconnectPeers() const {
-    if (stores_.size() == 1) {
+/// Connections are one-way, and Garage retries a peer that was not listening only after 30 s or more. Connecting again
+/// would break the calls in flight, so this adds only missing connections, and visits each peer until it succeeds once.
+void GarageNode::ReconnectPeers() {
+    if (connected_peer_names_.size() + 1 == stores_.size()) {
         return;
     }
-    json live_nodes = CallAdminApi(node_, "GetClusterStatus", nullptr).at("nodes");
-    std::erase_if(live_nodes.get_ref<json::array_t&>(), [](const json& node) { return !node.at("isUp").get<bool>(); });
+    const auto list_live_nodes = [&](const proto::Node& node) {
+        json nodes = CallAdminApi(node, "GetClusterStatus", nullptr).at("nodes");
+        std::erase_if(nodes.get_ref<json::array_t&>(), [](const json& item) { return !item.at("isUp").get<bool>(); });
+        return nodes;
+    };
+    const auto connect_node = [&](const proto::Node& source, const json& live_nodes, const proto::Node& target) {
+        return ContainsId(live_nodes, GetNodeId(target)) ||
+               CallAdminApi(source, "ConnectClusterNodes", json::array({GetPeerAddress(target)}))
+                   .at(0)
+                   .at("success")
+                   .get<bool>();
+    };
+    const json live_nodes = list_live_nodes(node_);
     for (const auto& store : stores_) {
-        if (store.name() != node_.name() && ContainsId(live_nodes, GetNodeId(store))) {
-            CallAdminApi(store, "ConnectClusterNodes", json::array({GetPeerAddress(node_)}));
+        if (store.name() != node_.name() && !connected_peer_names_.contains(store.name()) &&
+            connect_node(node_, live_nodes, store) && connect_node(store, list_live_nodes(store), node_)) {
+            connected_peer_names_.insert(store.name());
         }
     }
 }

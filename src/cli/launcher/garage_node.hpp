@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,7 @@ public:
 
     /// Connects the running server to its peers. The topology's first object store also adds new nodes to the layout
     /// and creates the access key and the bucket. Idempotent; throws until the nodes that it needs are running.
-    void InitializeServer() const;
+    void InitializeServer();
 
 private:
     [[nodiscard]] std::string DeriveKeyPair(const proto::Node& node) const;
@@ -33,7 +34,7 @@ private:
     [[nodiscard]] Command CreateCommand(const std::vector<std::string>& arguments) const;
     nlohmann::json CallAdminApi(const proto::Node& node, const std::string& method,
                                 const nlohmann::json& request) const;
-    void ReconnectPeers() const;
+    void ReconnectPeers();
     void UpdateLayout() const;
     [[nodiscard]] bool HasAnyNodeBucket() const;
     void CreateKeyAndBucket() const;
@@ -42,6 +43,7 @@ private:
     const proto::Node& node_;
     std::filesystem::path directory_;
     std::vector<proto::Node> stores_;
+    std::set<std::string> connected_peer_names_;
 };
 
 }  // namespace splitplan

@@ -37,7 +37,7 @@ public:
         // The object store comes first, so that its initialization overlaps with the catalog's election.
         for (const auto& node : nodes) {
             if (node.role() == proto::Node::object_store) {
-                const GarageNode garage(topology_, node, processes_.GetDataDirectory() / node.name());
+                GarageNode garage(topology_, node, processes_.GetDataDirectory() / node.name());
                 RetryUntilReady(node.name(), nodes, [&] { garage.InitializeServer(); });
             }
         }
