@@ -30,10 +30,15 @@ as 3,000,145 for 3,000,000 rows.
 | A released port stays free | The port stays bound, without listening. |
 | A scan runs once | One cached copy is allowed per hedge. |
 
-## A flaky test that was right
+## Flaky tests that were right
 
 `CREATE TABLE AS` of a 960 MB download sometimes exceeded the test's 4 GiB cap on the client. Its resident memory was
 3.1 GiB, against 1.2 GiB for the same table in plain DuckDB. We first suspected heap fragmentation, but glibc's arena and
 mmap settings changed it by about 10%. A profile of page faults showed `ChunkVectorInfo`: DuckDB's ordered insert keeps 32 KiB
 of version data for each vector that it receives in two parts, and one partial chunk at the end of a batch misaligns all
 later ones. `ChunkCoalescer` now fills the chunks. For 40 million rows, resident memory fell from 1,178 to 678 MiB (one run).
+
+The backpressure test failed once on a loaded machine. A client that had read one row then received 8 to 76 MiB of a
+90 MiB result (8 runs): gRPC sizes its window by the bytes that arrive during a ping, and scheduling delays lengthen
+pings. With a fixed window of 8 MiB it receives 9 to 13 MiB (4 runs, 45 MiB result). The window limits one download to
+8 MiB per round trip, which is 1.7 Gbit/s at 40 ms.

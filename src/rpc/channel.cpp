@@ -62,8 +62,8 @@ private:
 
 std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& address,
                                                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                                                          Header header, const KeepalivePolicy& keepalive) {
-    grpc::ChannelArguments arguments;
+                                                          Header header, const KeepalivePolicy& keepalive,
+                                                          grpc::ChannelArguments arguments = {}) {
     for (const auto& [name, value] : GetTransportArguments(keepalive)) {
         arguments.SetInt(name, value);
     }
@@ -79,6 +79,15 @@ std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& add
     interceptors.push_back(std::make_unique<HeaderInterceptorFactory>(std::move(header)));
     return grpc::experimental::CreateCustomChannelWithInterceptors("dns:///" + address, credentials, arguments,
                                                                    std::move(interceptors));
+}
+
+/// gRPC's adaptive window grows with scheduling delays, so a paused reader could receive most of a large result.
+grpc::ChannelArguments CreateFixedWindowArguments() {
+    constexpr int kDownloadWindowBytes = 8 << 20;
+    grpc::ChannelArguments arguments;
+    arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+    arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kDownloadWindowBytes);
+    return arguments;
 }
 
 Header CreateAuthorizationHeader(const std::string& token) {
@@ -116,7 +125,8 @@ ClusterConnection::ClusterConnection(const ClientOptions& partial_options) {
     const std::string ca_file = options.ca_file;
     for (const auto& address : addresses) {
         const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
-        endpoints_.emplace_back(address, CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive));
+        endpoints_.emplace_back(address, CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive,
+                                                                    CreateFixedWindowArguments()));
     }
     // A random first endpoint spreads clients over the coordinators.
     endpoint_index_ = std::random_device()() % endpoints_.size();
