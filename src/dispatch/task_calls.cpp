@@ -147,18 +147,18 @@ SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed) {
                                                 std::chrono::milliseconds(250));
 }
 
-bool WriteTaskResults(const std::vector<proto::TaskResult>& results, bool is_last,
-                      grpc::ServerWriter<proto::TaskResult>& writer) {
+bool TaskResultWriter::WriteResults(const std::vector<proto::TaskResult>& results, bool is_last) {
+    bool is_open = true;
     for (const proto::TaskResult& result : results) {
-        if (&result != &results.back()) {
-            writer.Write(result, grpc::WriteOptions().set_buffer_hint());
-        } else if (is_last) {
-            writer.WriteLast(result, {});
+        // The first write waits until the call's headers are sent. If it is buffered, only other traffic sends them.
+        const bool can_buffer = std::exchange(has_written_, true) && &result != &results.back();
+        if (is_last && &result == &results.back()) {
+            writer_.WriteLast(result, {});
         } else {
-            return writer.Write(result);
+            is_open = writer_.Write(result, can_buffer ? grpc::WriteOptions().set_buffer_hint() : grpc::WriteOptions());
         }
     }
-    return true;
+    return is_open;
 }
 
 void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum) {

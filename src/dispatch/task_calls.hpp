@@ -51,9 +51,18 @@ private:
 /// The interval grows because waking the queued queries of a saturated cluster otherwise takes much of the CPU.
 SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed);
 
-/// Sends `results` in one socket write, with the call's status if `is_last`. Returns false if the caller is gone.
-bool WriteTaskResults(const std::vector<proto::TaskResult>& results, bool is_last,
-                      grpc::ServerWriter<proto::TaskResult>& writer);
+/// The server's end of a RunTasks or RelayTasks call. Not thread-safe.
+class TaskResultWriter {
+public:
+    explicit TaskResultWriter(grpc::ServerWriter<proto::TaskResult>& writer) : writer_(writer) {}
+
+    /// Sends `results` in few socket writes, with the call's status if `is_last`. Returns false if the caller is gone.
+    bool WriteResults(const std::vector<proto::TaskResult>& results, bool is_last);
+
+private:
+    grpc::ServerWriter<proto::TaskResult>& writer_;
+    bool has_written_ = false;
+};
 
 void AddStatistics(const proto::ExecutionStatistics& addend, proto::ExecutionStatistics& sum);
 

@@ -27,7 +27,7 @@ class TaskRelay::Call {
 public:
     Call(TaskRelay& relay, proto::RunTasksRequest request) : relay_(relay), request_(std::move(request)) {}
 
-    void RelayTasks(const grpc::ServerContext& context, grpc::ServerWriter<proto::TaskResult>& writer) {
+    void RelayTasks(const grpc::ServerContext& context, TaskResultWriter writer) {
         ForwardTasks();
         auto next_check_time = start_time_ + GetCheckInterval({});
         while (calls_.HasUnfinishedAttempts()) {
@@ -45,7 +45,7 @@ public:
             if (!merge_inputs_.empty() && (awaited_tasks_.empty() || now >= merge_deadline_)) {
                 StartMerge();
             }
-            WriteResults(writer);
+            writer.WriteResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts());
         }
     }
 
@@ -163,10 +163,6 @@ private:
         std::ranges::move(std::views::values(results), std::back_inserter(unsent_results_));
     }
 
-    void WriteResults(grpc::ServerWriter<proto::TaskResult>& writer) {
-        WriteTaskResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts(), writer);
-    }
-
     TaskRelay& relay_;
     proto::RunTasksRequest request_;
     uint64_t max_inline_bytes_ = request_.max_inline_bytes();  ///< Per task, in results for the coordinator.
@@ -186,7 +182,7 @@ TaskRelay::TaskRelay(ChannelPool& channels, std::string local_address, std::chro
 
 void TaskRelay::RelayTasks(proto::RunTasksRequest request, const grpc::ServerContext& context,
                            grpc::ServerWriter<proto::TaskResult>& writer) {
-    Call(*this, std::move(request)).RelayTasks(context, writer);
+    Call(*this, std::move(request)).RelayTasks(context, TaskResultWriter(writer));
 }
 
 void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request) {

@@ -30,7 +30,7 @@ public:
         }
     }
 
-    void RunTasks(const std::atomic<uint32_t>& call_count, grpc::ServerWriter<proto::TaskResult>& writer) {
+    void RunTasks(const std::atomic<uint32_t>& call_count, TaskResultWriter writer) {
         if (const auto failure = LoadCompleteInputs(stage_)) {
             for (const proto::Task& task : stage_.request.tasks()) {
                 QueueResult(task, *failure);
@@ -44,7 +44,7 @@ public:
                 result.set_backlog(call_count - 1);
             }
             unsent_count -= static_cast<int>(results.size());
-            if (!WriteTaskResults(results, unsent_count == 0, writer)) {
+            if (!writer.WriteResults(results, unsent_count == 0)) {
                 CancelTasks();
             }
         }
@@ -170,7 +170,7 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
                                                              [&] { call.CancelTasks(); });
         ++task_call_count_;
         const absl::Cleanup end_call = [this] { --task_call_count_; };
-        call.RunTasks(task_call_count_, *writer);
+        call.RunTasks(task_call_count_, TaskResultWriter(*writer));
     });
 }
 

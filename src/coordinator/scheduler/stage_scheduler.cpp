@@ -232,8 +232,10 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
     const std::string& text = outcome.result.error();
     const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));
     const bool is_connection_lost = outcome.result.worker_state() == proto::TaskResult::DISCONNECTED;
-    RecordTaskFailure(stage, task, error, is_connection_lost && failed_worker == part.worker,
-                      worker_pool_.ListRegisteredWorkers()->size());
+    // A relay that is cut off from its group reports a lost connection for every worker, so only one report counts.
+    const bool is_crash =
+        is_connection_lost && failed_worker == part.worker && (outcome.is_call_failure || task.crash_count == 0);
+    RecordTaskFailure(stage, task, error, is_crash, worker_pool_.ListRegisteredWorkers()->size());
     spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
                  query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,
                  error.GetCodeName());
