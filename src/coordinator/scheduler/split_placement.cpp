@@ -18,6 +18,8 @@ constexpr double kAbsoluteMargin = 1'000'000;
 constexpr double kBacklogOffset = 4;
 constexpr double kMinShare = 0.3;
 constexpr double kMaxShare = 1.25;
+/// The load that a worker with half a share starts with, so that even a small scan avoids its queue.
+constexpr double kBacklogWeight = 2'000'000;
 
 /// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
 void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
@@ -38,6 +40,9 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
     }
     const double mean_load = std::reduce(loads.begin(), loads.end()) / std::reduce(shares.begin(), shares.end());
     const double load_bound = mean_load + std::max(mean_load / kRelativeMarginDivisor, kAbsoluteMargin);
+    for (size_t index = 0; index < loads.size(); ++index) {
+        loads[index] += kBacklogWeight * std::max(0.0, (1 / shares[index]) - 1);
+    }
 
     // Visiting in hash order makes overlapping scans move mostly the same row groups.
     std::vector<size_t> visit_order(row_groups.size());

@@ -12,6 +12,9 @@ namespace {
 
 /// More columns spread the work of relaying; fewer keep a coordinator's connections few and busy.
 constexpr uint64_t kRelayColumnsPerCoordinator = 4;
+// A worker passes its column to the next one if its backlog exceeds factor * (that worker's backlog + offset).
+constexpr double kOverloadFactor = 3;
+constexpr double kOverloadOffset = 3;
 
 /// Matches workers to columns in descending order of rendezvous score, so that most keep theirs when the group changes.
 WorkerList AssignColumns(WorkerList workers) {
@@ -58,7 +61,10 @@ const std::shared_ptr<WorkerClient>& WorkerGrid::SelectWorker(uint64_t group_ind
     const WorkerList& group = groups_[group_index % groups_.size()];
     column_index %= column_count_;
     const auto now = SchedulerClock::now();
-    for (size_t offset = 0; offset < group.size(); ++offset) {
+    const bool is_overloaded =
+        group[column_index]->EstimateBacklog(now) >
+        kOverloadFactor * (group[(column_index + 1) % group.size()]->EstimateBacklog(now) + kOverloadOffset);
+    for (size_t offset = is_overloaded ? 1 : 0; offset < group.size(); ++offset) {
         if (const auto& worker = group[(column_index + offset) % group.size()]; worker->IsResponsive(now)) {
             return worker;
         }
