@@ -40,3 +40,7 @@ A summary cannot spill, and the plans that it replaces could. Three rules bound 
 The number of partitions still follows an estimate. If it is too low by orders of magnitude and there are many large
 groups, the query fails with `LIMIT_EXCEEDED`. Requiring few estimated groups instead would have excluded q06: statistics
 say nothing about a string column, so its 72 groups are estimated at millions.
+
+That choice has a price. Five aggregates of 4 million rows, grouped by a string, took 13.2 s of CPU time with summaries
+against 3.0 s with rows for 189,000 groups, and 24.1 against 9.3 s for a million groups (one run each). A distinct count
+in the segment statistics would let the planner avoid these cases.
