@@ -1,0 +1,106 @@
+# Checking the promises after the speed and scale work
+
+## Problem
+
+The 1,011-fault campaign in [fault-harness.md](fault-harness.md) preceded the partial-result cache, relays, value summaries,
+the group table, shuffle join filters, composite key indexes, result pins and the second connection for large uploads. A
+model that wrote none of that code listed the documented promises and checked them again.
+
+Rerunning the recorder would have shown little. With default settings its two tables of 100,000 rows are never shuffled
+and occupy a few workers. Its one upload was small and constant, it did not check P6, and during external faults it
+accepted every `SNAPSHOT_EXPIRED`.
+
+## Promises and their evidence
+
+*History* is a rule of `tests/fault/checker.py`. *Tried* means run as a user on a local cluster for this entry. Files are
+under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were matched to promises by their tests' names.
+
+| Source | Promise | Evidence |
+|---|---|---|
+| P1 | An acknowledged write survives any crash | History: the final read; `storage`, `deployment`; [power-loss.md](power-loss.md) |
+| P1 | A repeated batch applies once; other content under its id is refused | History: one snapshot per batch; `loading`; tried |
+| P2 | Values, types, NULLs and order equal plain DuckDB's on one snapshot, with retries | History: replay; `fuzzer`, `retail_queries`, `freight` |
+| P2 | A `BEGIN` block reads one snapshot | History; `extension` |
+| P3 | Snapshots never decrease, and include every acknowledged commit | History: real-time order over all clients |
+| P4 | Download of at most 2F + 64 KiB | History, on the socket; `retail_queries`, `fuzzer` |
+| P4 | Its exceptions: client-only functions and large inputs | `placement`, `downloads`. Not under faults. |
+| P5 | A fault costs time or gives a retryable error | History: error codes, 180 s timeout |
+| P5 | A pin lasts until its query ends or its lease expires | History, with zero retention; `result_pins`; tried with a killed client |
+| P5 | A missing or corrupt object is an error | History, with damaged segments |
+| P6 | Only values that a remote operator needs are sent, and `EXPLAIN` lists them | History: upload size; `uploaded_bytes`; tried |
+| P6 | They never reach the object store, the logs or another user | `untrusted_requests`, `launcher`, `result_cache`; tried |
+| P6 | They leave caches and spill files after a stated time | `untrusted_requests`, `result_cache`; tried for uploads. The 30 minutes after a coordinator's loss were not tried. |
+| README | The commands for a user's own files | Tried |
+| README | `make demo`, `make test`; the speed figures | CI; [benchmarks.md](../docs/benchmarks.md). Not repeated here. |
+| sql | SQL cannot modify the warehouse; `keys_only` and the size settings refuse a query | `extension`, `placement`, `limits`; tried |
+| sql | Time travel; rebinding after a schema change; prepared statements pin afresh; round trips | `extension`; time travel and round trips tried |
+| sql, execution | Losing a worker never reaches the client | `fault/test_schedules.py`; history with relays; `execution`, `relays` |
+| sql, execution | A result resumes on another coordinator or fails with `UNIT_LOST` | History; `execution` |
+| sql, execution | Backpressure, cancellation and `OVERLOADED` | `downloads`, `execution`, `terminal` |
+| result-cache | A cached output never changes a result | History; `result_cache`, `fuzzer` |
+| file-cache | An edit invalidates an entry; private permissions | `FileCacheTest`; tried with equal size and modification time |
+| csv-files | Each listed file is read correctly, or its error names an option | `saved_files` |
+| loading | A load commits all rows exactly or none; exit statuses | History; `loading`, `InputTest`; refusals tried |
+| loading | `--replace-where` is atomic and serializable, and leaves old snapshots unchanged | History; `storage`; tried |
+| maintenance | Compaction and collection can be interrupted or run twice at once | History, at 14 fault points; `storage` |
+| maintenance | Restore recovers every acknowledged commit and refuses a current catalog | `storage`, `fault/test_stale_replicas.py`; the refusal tried |
+| deployment | A member with an old or empty disk catches up before it votes | History; `catalog_members`, `deployment` |
+| security | Roles, grants, revocation, TLS and untrusted plans | `tokens`, `deployment`, `untrusted_requests`; roles and grants tried |
+| install | A client of another protocol gets `VERSION_MISMATCH` | `untrusted_requests`; **failed when tried**, see below |
+| install, python | Relocatable packages; profiles have mode 0600; data frames | `installation`, `python`; profiles tried |
+| limits | Input beyond a limit is refused, and other queries continue | `limits`, `worker_memory`; four refusals tried |
+| local-cluster, monitoring | `up` restarts only what is missing; metrics | `launcher`; tried |
+| storage-format | Later releases open format version 1 | `storage` |
+
+## Changes to the recorder
+
+A third table has 400,000 rows in 64 partitions, and seven queries are new. Half of the reads draw a parameter that changes
+their upload; the others repeat across appends, replacements and compactions. Some sessions stall in the middle of a result.
+
+A query that is meant for a fast path may not take it, so each was confirmed with default settings:
+
+| Path | Confirmed by |
+|---|---|
+| Value summaries, group table, shuffle join filter | Their functions in a `perf` profile of workers |
+| Relays | `RelayTasks` calls in a worker's metrics, with 50 workers |
+| Partial-result cache; uploads over 1 MiB, also in a `BEGIN` block | Counts in the checker's summary |
+| The P6 rule can fail | Computing on the private column uploads 525,751 bytes; the bound is 256,000 |
+
+The index that the composite key join used was not confirmed. The first group table query had a string key, and a commit
+of the same hour returned those to DuckDB; it now has integer keys. No mechanism was removed to test the new queries.
+
+## Results on one machine
+
+| Run | Faults | Reads | With a retry | With a cache hit | Large uploads (in a block) | Violations |
+|---|---|---|---|---|---|---|
+| bd44791, seed 1 | 15 | 419 | 12 | 195 | 18 (4) | 0 |
+| bd44791, seed 2, relays, one worker at a time | 14 | 235 | 27 | 60 | 8 (1) | 0 |
+| bd44791, 50 workers, default settings | 5 | 410 | 4 | 171 | 19 (4) | 0 |
+| 3c801dc, seed 3, relays | 54 | 770 | 13 | 235 | 31 (6) | 0 |
+
+308 further queries applied the new operators to extreme values of 16 columns: the ends of the integer types, NaN, -0.0,
+infinite dates, NUL bytes and all-NULL columns. They ran with relays and forced shuffles, and again after an append and after
+a deletion. All 924 results equalled plain DuckDB's, and 725 used the cache. That script is not committed.
+
+For P6, marked keys and labels went through joins and a failing cast, with debug logging and a TTL of 5 s. The upload's
+spill file was closed within 9 s, no file under the cluster's directory then contained a marker, and the next query had to
+upload again. The search would not find compressed text.
+
+## Defects found
+
+- The batch format gained delta coding while the protocol version stayed 1. An older extension passed the handshake, answered
+  some queries, and failed on others with `INVALID_BATCH: unknown stream mode=3`. The test sends a made-up version, so it
+  cannot notice a missing increment.
+- `limits.md` said that nothing limits intermediate results on disk, and `guarantees.md` omitted half of P6.
+
+## Replaced fault tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_shuffle_counts_each_row_once_after_a_worker_is_lost` | The fault fires at `shuffle.before_result` | As strict: same SQL, data and assertions, and every repeat must be exact. The loss is now certain to hit consumed output. It tests one moment instead of a random one; the `random_shuffle` histories cover the others. |
+| `test_streamed_result_resumes_on_another_coordinator` | Waits for the query's listing | As strict; the wait precedes the fault. |
+| `test_query_restarts_after_its_connection_fails` | The proxy drops at the same byte count, synchronously | Stricter: the drop is always within the upload. |
+| `test_concurrent_clients_survive_worker_kills` | The first restart waits for a retry | As strict. The first outage is longer, and the second worker still restarts at once. |
+| `test_restore_rebuilds_lost_catalog` | Runs `cluster up` again to read the endpoint | As strict for the data. That call would also restart a coordinator that exited after the first `cluster up` saw it answer. |
+| `SeededFaultTest.DeliversEachRowExactlyOnce` | Shares its body with a relay variant | The same seeds, order of draws and assertions. |
+| `test_hot_columns_are_cached_on_a_second_worker` | Allows one copy per hedge | As strict without a hedge. With one, the hedge's copy satisfies it, so it can then pass without the warmer. It injects no fault. |
