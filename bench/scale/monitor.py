@@ -30,7 +30,7 @@ def main() -> None:
     parser.add_argument("--interval", type=float, default=5, help="seconds between samples")
     options = parser.parse_args()
     while True:
-        for process in json.loads((options.data_directory / "cluster.json").read_text())["processes"]:
+        for process in json.loads((options.data_directory / "cluster.json").read_text()).get("processes", []):
             with suppress(psutil.NoSuchProcess):
                 append_record(
                     options.output_directory / "processes.jsonl", process | measure_process_tree(process["pid"])
