@@ -31,7 +31,7 @@ under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were ma
 | P6 | They never reach the object store, the logs or another user | `untrusted_requests`, `launcher`, `result_cache`; tried |
 | P6 | They leave caches and spill files after a stated time | `untrusted_requests`, `result_cache`; tried for uploads. The 30 minutes after a coordinator's loss were not tried. |
 | README | The commands for a user's own files | Tried |
-| README | `make demo`, `make test`; the speed figures | CI; [benchmarks.md](../docs/benchmarks.md). Not repeated here. |
+| README | `make demo`, `make test`; the speed figures | CI runs the tests; [benchmarks.md](../docs/benchmarks.md). None was run for this entry. |
 | sql | SQL cannot modify the warehouse; `keys_only` and the size settings refuse a query | `extension`, `placement`, `limits`; tried |
 | sql | Time travel; rebinding after a schema change; prepared statements pin afresh; round trips | `extension`; time travel and round trips tried |
 | sql, execution | Losing a worker never reaches the client | `fault/test_schedules.py`; history with relays; `execution`, `relays` |
@@ -91,7 +91,8 @@ upload again. The search would not find compressed text.
 - The batch format gained delta coding while the protocol version stayed 1. An older extension passed the handshake, answered
   some queries, and failed on others with `INVALID_BATCH: unknown stream mode=3`. The test sends a made-up version, so it
   cannot notice a missing increment.
-- `limits.md` said that nothing limits intermediate results on disk, and `guarantees.md` omitted half of P6.
+- `limits.md` said that nothing limits intermediate results on disk, `sql.md` omitted the second round trip of a large
+  upload, and `guarantees.md` omitted half of P6.
 
 ## Replaced fault tests
 
