@@ -37,7 +37,7 @@ LRU loses the whole working set to one scan that exceeds the cache. Segmented LR
 which two overlapping scans supply. The cache instead evicts the lowest exponentially decayed access count and remembers
 the counts of evicted entries. In the simulation in `eviction_policy_test.cpp`, 80 frequent entries of a cache of 100 all
 survive 20 scans of 2,000 entries, and a new working set takes over within 100 passes. The alternatives were rejected by
-reasoning and not built.
+reasoning and not built. [cold-and-capped-caches.md](cold-and-capped-caches.md) has the measurements under traffic.
 
 ## What did not help
 
