@@ -23,3 +23,14 @@ would be mostly cold. An attempt therefore has one part per worker, and the part
 
 **Second copies go to disk,** so that they never displace first copies from memory. Reads from the object store still
 follow a kill: the load bound sends some row groups to a third worker, and new second copies are made.
+
+## Hedging on a saturated cluster
+
+On 10 machines with 150 queries in flight, throughput fell from 39 to 28 queries a second with the workers half idle,
+and 18% of the queries retried a task. The duration rule was hedging tasks that were only queued, and the hedges read
+cold row groups. Four changes went in, without separate measurements:
+
+- A slow scan is hedged only if its worker finishes no other task, and at most once a second per coordinator.
+- The probe interval and timeout follow the worker's task and probe latencies.
+- A retry goes to the next choice without balancing, which had sent row groups to cold third choices.
+- A stall of under a second no longer makes the cache warmer create new copies.

@@ -18,3 +18,15 @@ is also the one that takes over after a failure.
 **Cost.** A scan of one segment now calls up to four workers, at about 0.4 ms of coordinator CPU and 2 ms of worker CPU
 each. Not built: pairing workers so that either serves both shares, which would halve the fan-out of small scans and
 double the memory for hot columns.
+
+## Shares by backlog
+
+With equal shares, one machine that was 30% slower bounded a cluster of 10. Later, on 129 one-core machines, every query
+waited for the few workers that were compacting. Each task result now reports how many other calls its worker holds. A
+worker's share is the cube root of (mean backlog + 4) / (its backlog + 4), between 0.3 and 1.25, with backlogs averaged
+over 2 s. The controller is proportional only: many coordinators act on the same delayed signal, and an integral term
+would oscillate.
+
+Shares alone do not move a small scan, which is within the absolute margin, so a worker with half a share also starts
+with a load of 2 million rows. Row groups still move only to their second choice. A relay with three times the backlog
+of the next worker in its group passes its column to that worker. The gains were not measured separately.

@@ -7,6 +7,7 @@
 #include "base/digest.hpp"
 #include "bridge/batch_codec.hpp"
 #include "bridge/unit_reader.hpp"
+#include "dispatch/task_calls.hpp"
 #include "planner/plan_leaves.hpp"
 #include "rpc/server.hpp"
 #include "rpc/status.hpp"
@@ -235,6 +236,24 @@ TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
     EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
     context.TryCancel();
     EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::CANCELLED);
+    producer_.server->Shutdown();  // Returns only when the cancelled tasks have ended.
+}
+
+TEST_F(WorkerServiceTest, ReportsTheBacklogOfManyQueuedCallsAndCancelsThem) {
+    constexpr uint32_t kCallCount = 250;
+    auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
+    endless_request.set_query_id("endless");
+    const auto client = std::make_shared<WorkerClient>(NodeDescription{.address = producer_.port.GetAddress()},
+                                                       producer_.resources.channels, kDefaultProbeTimeout);
+    {
+        TaskCalls calls;
+        for (uint32_t attempt_id = 0; attempt_id < kCallCount; ++attempt_id) {
+            endless_request.mutable_tasks(0)->set_attempt_id(attempt_id);
+            calls.StartCall(client, endless_request);
+        }
+        while (producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0).backlog() < kCallCount) {
+        }
+    }
     producer_.server->Shutdown();  // Returns only when the cancelled tasks have ended.
 }
 
