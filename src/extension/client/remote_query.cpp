@@ -79,8 +79,8 @@ void RemoteQuery::CheckRowCount(uint64_t row_count) const {
 
 void RemoteQuery::ReceiveWithFailover() {
     std::exception_ptr final_error;
-    SelectConnection(*session_, start_).CallWithFailover(
-        [&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+    SelectConnection(*session_, start_)
+        .CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
             CheckInterrupt(IsInterrupted());
             try {
                 if (!stream_) {
