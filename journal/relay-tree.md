@@ -73,7 +73,8 @@ the scheduler's profile, so it was left alone. Listing the input units of a shuf
 stage had a nondeterministic merge stage. Relays no longer merge such a pair.
 
 **A relay that is cut off blames its group.** With one fault at a time, 2 of 263 reads failed with `WORKERS_CRASHED`.
-A partitioned relay can report two workers as lost in turn, so only its first report now counts.
+A partitioned relay can report two workers as lost in turn, so only its first report now counts. The same schedule then
+gave no error in 355 reads.
 
 **Mass failures.** A task meets several dead workers by chance, so the crash limit grows by one per 64 workers. With 40
 clients on 128 workers, killing 7 within a second failed none of 496 queries; pausing 7 under 24 clients failed none of
