@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <ranges>
 #include <thread>
 
 #include "bridge/unit_reader.hpp"
@@ -11,6 +12,7 @@
 #include "coordinator/scheduler/retry_policy.hpp"
 #include "coordinator/scheduler/task_creation.hpp"
 #include "coordinator/scheduler/task_requests.hpp"
+#include "coordinator/scheduler/work_stealing.hpp"
 
 namespace splitplan {
 namespace {
@@ -33,6 +35,19 @@ void RecordScannedRowGroups(const StageState& stage) {
             }
         }
     }
+}
+
+/// Omits the share of the cached row groups, so that workers do not schedule a repeated query as a large one.
+uint64_t GetUncachedCost(const ExecutableQuery& query, uint64_t cached_row_group_count) {
+    const uint64_t cost = query.request_prototype.query_cost();
+    if (cached_row_group_count == 0) {
+        return cost;
+    }
+    uint64_t row_group_count = 0;
+    for (const proto::Segment& segment : std::views::join(query.stage_segments)) {
+        row_group_count += segment.row_group_row_counts_size();
+    }
+    return cost - (cost / std::max(row_group_count, cached_row_group_count) * cached_row_group_count);
 }
 
 }  // namespace
@@ -142,6 +157,9 @@ bool StageScheduler::PrepareStage(StageState& stage) {
 }
 
 std::vector<TaskState*> StageScheduler::SelectPendingTasks(StageState& stage, const WorkerList& workers) {
+    if (&stage != &graph_.GetStages().back() && UsesWorkStealing(*stage.stage)) {
+        return SelectTasksWithStealing(stage, workers);
+    }
     const size_t window_size = kRunningTasksPerThread * CountThreads(workers);
     if (2 * stage.running_task_indexes.size() > window_size) {
         return {};  // Refilling half a window at a time puts several tasks in each call.
@@ -196,6 +214,7 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         return;
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
+    request.set_query_cost(GetUncachedCost(query_, statistics.result_cache_hit_count()));
     request.set_query_age_milliseconds((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1));
     request.set_query_service_microseconds(statistics.cpu_microseconds() / CountThreads(workers));
     dispatcher_.StartTasks(std::move(request), std::move(dispatches));
