@@ -13,8 +13,6 @@ constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
 constexpr uint32_t kMinDiskReaderCount = 4;
 constexpr double kPrefetchDelayFactor = 100;
-/// A disk cache of this multiple of the memory cache keeps copies of the hottest columns, for use after a restart.
-constexpr uint64_t kMinInclusiveDiskFactor = 4;
 
 uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 32, 64 << 20);
@@ -43,7 +41,6 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
       disk_cache_(options.directory, options.disk_capacity_bytes),
-      is_disk_exclusive_(options.disk_capacity_bytes / kMinInclusiveDiskFactor < options.memory_capacity_bytes),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
       disk_loads_(std::max(kMinDiskReaderCount, options.thread_count)) {}
 
@@ -85,7 +82,8 @@ void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChun
 void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) {
     disk_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority final_priority) {
         if (auto image = disk_cache_.ReadImage(load.key)) {
-            FinishLoad(load, [&] { return std::move(*image); });
+            columns_.LoadValue(load.key,
+                               [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, std::move(*image)); });
         } else {
             SubmitStoreLoad(load, final_priority);
         }
@@ -93,22 +91,10 @@ void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) 
 }
 
 void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
-    store_loads_.SubmitLoad(load.key, priority,
-                            [this, load](LoadPriority) { FinishLoad(load, [&] { return TranscodeColumn(load); }); });
-}
-
-void ColumnCache::FinishLoad(const ColumnLoad& load, const std::function<ColumnImage()>& get_image) {
-    const auto evicted_columns =
-        columns_.LoadValue(load.key, [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, get_image()); });
-    if (!is_disk_exclusive_ || evicted_columns.contains(load.key)) {
-        return;
-    }
-    disk_cache_.DemoteImage(load.key);
-    for (const auto& [key, column] : evicted_columns) {
-        if (!column->GetImage().empty()) {
-            disk_cache_.PromoteImage(key, column->GetImage());
-        }
-    }
+    store_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority) {
+        columns_.LoadValue(load.key,
+                           [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, TranscodeColumn(load)); });
+    });
 }
 
 ColumnImage ColumnCache::TranscodeColumn(const ColumnLoad& load) {

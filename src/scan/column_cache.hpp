@@ -44,7 +44,6 @@ private:
 
     void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
     void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
-    void FinishLoad(const ColumnLoad& load, const std::function<ColumnImage()>& get_image);
     /// Also stores the image in the disk cache.
     ColumnImage TranscodeColumn(const ColumnLoad& load);
 
@@ -53,7 +52,6 @@ private:
     MemoryCache<SegmentBlock> blocks_;
     MemoryCache<EncodedColumn> columns_;
     DiskCache disk_cache_;
-    bool is_disk_exclusive_;  ///< A full disk cache first evicts the columns that are also in memory.
     /// Separate, so that a read from disk never waits for the object store or a decoder.
     LoadQueue store_loads_;
     LoadQueue disk_loads_;

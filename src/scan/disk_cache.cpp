@@ -93,21 +93,6 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image) {
     }
 }
 
-void DiskCache::DemoteImage(const std::string& key) {
-    const std::scoped_lock lock(mutex_);
-    policy_.DemoteEntry(GetFileName(key));
-}
-
-void DiskCache::PromoteImage(const std::string& key, std::string_view image) {
-    {
-        const std::scoped_lock lock(mutex_);
-        policy_.PromoteEntry(GetFileName(key));
-    }
-    if (!ContainsImage(key)) {
-        WriteImage(key, image);
-    }
-}
-
 bool DiskCache::ShouldPrefetchImage(const std::string& key) {
     const bool is_stored = std::filesystem::exists(directory_ / GetFileName(key));
     const std::scoped_lock lock(mutex_);

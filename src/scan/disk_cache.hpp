@@ -23,10 +23,6 @@ public:
     void RecordMiss(const std::string& key);
     std::optional<ColumnImage> ReadImage(const std::string& key);
     void WriteImage(const std::string& key, std::string_view image);
-    /// Makes the image one of the first to be evicted.
-    void DemoteImage(const std::string& key);
-    /// Makes the image one of the last to be evicted, and writes it if it is absent.
-    void PromoteImage(const std::string& key, std::string_view image);
     /// Returns true if the image is absent and at most three quarters of the capacity is in use.
     bool ShouldPrefetchImage(const std::string& key);
 

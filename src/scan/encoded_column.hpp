@@ -20,8 +20,6 @@ public:
     [[nodiscard]] uint32_t GetRowCount() const { return header_.row_count; }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes_; }
     [[nodiscard]] ColumnEncoding GetEncoding() const { return header_.encoding; }
-    /// Empty for the encoding kBatches.
-    [[nodiscard]] std::string_view GetImage() const { return image_; }
     [[nodiscard]] bool HasNulls() const { return header_.has_nulls; }
 
     /// Decodes the selected rows into `output`, which must be flat and have no NULLs. It keeps this column alive.

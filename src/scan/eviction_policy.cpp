@@ -33,18 +33,6 @@ void EvictionPolicy::RecordAccess(const std::string& key) {
     UpdateEntry(*entry, {.score = clock_ + std::log2(decayed_count + 1), .byte_count = entry->second.byte_count});
 }
 
-void EvictionPolicy::DemoteEntry(const std::string& key) {
-    if (IsResident(key)) {
-        auto& entry = *entries_.find(key);
-        UpdateEntry(entry, {.score = clock_ + kUnaccessedScore, .byte_count = entry.second.byte_count});
-    }
-}
-
-void EvictionPolicy::PromoteEntry(const std::string& key) {
-    auto& entry = *entries_.try_emplace(key).first;
-    UpdateEntry(entry, {.score = max_score_, .byte_count = entry.second.byte_count});
-}
-
 std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint64_t byte_count) {
     if (byte_count > capacity_bytes_) {
         return {key};
@@ -93,7 +81,6 @@ void EvictionPolicy::UpdateEntry(EntryMap::value_type& entry, Entry new_state) {
     (state.byte_count > 0 ? resident_entries_ : absent_entries_).erase({GetRank(state), key});
     resident_bytes_ += new_state.byte_count - state.byte_count;
     state = new_state;
-    max_score_ = std::max(max_score_, state.score);
     (state.byte_count > 0 ? resident_entries_ : absent_entries_).emplace(GetRank(state), key);
 }
 

@@ -26,10 +26,6 @@ public:
 
     /// Counts a hit or a miss.
     void RecordAccess(const std::string& key);
-    /// Ranks the entry, if it is resident, below all that have been accessed recently.
-    void DemoteEntry(const std::string& key);
-    /// Gives the entry the highest access count that any has.
-    void PromoteEntry(const std::string& key);
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
     [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
     [[nodiscard]] bool IsResident(const std::string& key) const;
@@ -52,7 +48,6 @@ private:
     EvictionOrder order_;
     uint64_t resident_bytes_ = 0;
     double clock_ = 0;  ///< In half-lives.
-    double max_score_ = 0;
     EntryMap entries_;
     ScoreOrder resident_entries_;
     ScoreOrder absent_entries_;

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <future>
-#include <map>
 #include <memory>
 #include <mutex>
 
@@ -34,23 +33,21 @@ public:
         return {.value = entry->second.future, .is_miss = is_new};
     }
 
-    /// Returns the evicted values by key, which can include the loaded one.
-    std::map<std::string, Pointer> LoadValue(const std::string& key, const std::function<Pointer()>& load) {
+    void LoadValue(const std::string& key, const std::function<Pointer()>& load) {
         Pointer value;
         try {
             value = load();
         } catch (...) {
             const std::scoped_lock lock(mutex_);
             entries_.extract(key).mapped().promise.set_exception(std::current_exception());
-            return {};
+            return;
         }
-        std::map<std::string, Pointer> evicted_values;
+        std::vector<Future> evicted_values;  // Destroyed after the mutex is released.
         const std::scoped_lock lock(mutex_);
         entries_.at(key).promise.set_value(value);
         for (const auto& evicted_key : policy_.AdmitEntry(key, value->GetMemoryBytes() + kEntryOverheadBytes)) {
-            evicted_values[evicted_key] = entries_.extract(evicted_key).mapped().future.get();
+            evicted_values.push_back(entries_.extract(evicted_key).mapped().future);
         }
-        return evicted_values;
     }
 
     /// Runs `load` on the calling thread after a miss.

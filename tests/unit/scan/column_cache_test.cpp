@@ -178,26 +178,6 @@ TEST_F(ColumnCacheTest, ToleratesDamagedCacheFiles) {
     ExpectLargeSegment(cache, segment);
 }
 
-TEST_F(ColumnCacheTest, MemoryAndDiskTogetherHoldWhatNeitherCan) {
-    const auto segment = WriteLargeSegment();
-    uint64_t total_bytes = 0;
-    {
-        ColumnCache cache(store, {.memory_capacity_bytes = options.memory_capacity_bytes});
-        for (const auto& column : RequestRowGroups(cache, segment)) {
-            total_bytes += column.get()->GetMemoryBytes();
-        }
-    }
-    options.memory_capacity_bytes = options.disk_capacity_bytes = total_bytes * 7 / 10;
-    ColumnCache cache(store, options);
-    uint64_t request_count = 1;
-    for (int pass = 0; pass < 100 && request_count > 0; ++pass) {
-        store.request_count = 0;
-        ExpectLargeSegment(cache, segment);
-        request_count = store.request_count;
-    }
-    EXPECT_EQ(request_count, 0);
-}
-
 TEST_F(ColumnCacheTest, StaysWithinItsCapacities) {
     options.memory_capacity_bytes = options.disk_capacity_bytes = 3 * kMebibyte;
     ColumnCache cache(store, options);
