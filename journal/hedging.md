@@ -16,7 +16,7 @@ after the fault. Variants alternated. No query failed in any run.
 
 **Hedging follows probes, not task durations.** Under load a task is usually slow because it is queued or loading a
 column, and a duplicate adds to both. A probe needs no CPU slot, so it separates a stopped worker from a busy one, and
-all queries share its verdict. Hedging by duration remains, with a high threshold. Work stealing was not built.
+all queries share its verdict. Hedging by duration remains, with a high threshold. [Work stealing](work-stealing.md) is the alternative.
 
 **A retried scan is divided.** One task's row groups have different second choices, so a retry on any single worker
 would be mostly cold. An attempt therefore has one part per worker, and the parts commit together.
