@@ -17,7 +17,7 @@
 
 namespace splitplan {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr int kMaxMessageBytes = 256 << 20;
 
 /// A client's connection to any one of a cluster's coordinators. Thread-safe.
