@@ -11,7 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kNodeLeaseTtl = 6s;
+constexpr auto kMinNodeLeaseTtl = 6s;
+/// A node's lease lasts this fraction of lease_ttl_seconds, so a higher setting also lowers the rate of renewals.
+constexpr int kNodeLeaseDivisor = 10;
 constexpr auto kPollInterval = 200ms;
 /// Bounds the load that one directory puts on the catalog.
 constexpr auto kMinRefreshIntervalPerNode = 2ms;
@@ -22,7 +24,10 @@ std::string GetKeyPrefix(NodeRole role) { return role == NodeRole::kWorker ? "wo
 
 struct NodeRegistration::State {
     State(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription description, NodeRole node_role)
-        : client(config, channels), node(std::move(description)), role(node_role) {}
+        : client(config, channels),
+          node(std::move(description)),
+          role(node_role),
+          lease_ttl(std::max(kMinNodeLeaseTtl, std::chrono::seconds(config.lease_ttl_seconds()) / kNodeLeaseDivisor)) {}
 
     void EnsureRegistration() {
         if (lease && !lease->HasExpired()) {
@@ -33,7 +38,7 @@ struct NodeRegistration::State {
         record.set_address(node.address);
         record.set_thread_count(node.thread_count);
         record.set_memory_limit_bytes(node.memory_limit_bytes);
-        auto new_lease = std::make_unique<RenewedLease>(client, kNodeLeaseTtl);
+        auto new_lease = std::make_unique<RenewedLease>(client, lease_ttl);
         client.PutValue(GetKeyPrefix(role) + node.name, record.SerializeAsString(), new_lease->GetId());
         lease = std::move(new_lease);
     }
@@ -41,6 +46,7 @@ struct NodeRegistration::State {
     EtcdClient client;
     NodeDescription node;
     NodeRole role;
+    std::chrono::seconds lease_ttl;
     std::unique_ptr<RenewedLease> lease;
     PeriodicTask task{"node registration", kPollInterval, [this] { EnsureRegistration(); }};
 };
