@@ -86,8 +86,11 @@ public:
 
     /// Lanes beyond the end of `selection` repeat the row at `index`.
     static HWY_INLINE Lanes LoadRows(RowSelection selection, size_t index) {
-        return simd::IfThenElse(simd::FirstN(kLanes, std::min(selection.count - index, simd::Lanes(kLanes))),
-                                simd::LoadU(kLanes, selection.rows + index), simd::Set(kLanes, selection.rows[index]));
+        const uint32_t* rows = selection.rows + index;
+        if (index + simd::Lanes(kLanes) <= selection.count) {
+            return simd::LoadU(kLanes, rows);
+        }
+        return simd::LoadNOr(simd::Set(kLanes, *rows), kLanes, rows, selection.count - index);
     }
 
     /// Returns the byte offsets of the vector of codes at `index`, and advances the prefetches.

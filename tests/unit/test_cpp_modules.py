@@ -10,7 +10,7 @@ from harness.cluster import BUILD_DIRECTORY
 
 MODULE_NAMES = sorted({path.parent.name for path in Path(__file__).parent.glob("*/*_test.cpp")})
 CONCURRENT_MODULE_NAMES = ["base", "bridge", "catalog", "coordinator", "scan", "storage", "worker"]
-SHARD_COUNTS = {"planner": 4, "worker": 10}
+SHARD_COUNTS = {"planner": 7, "worker": 10}
 # These tests run on one thread, and take minutes under the thread sanitizer.
 SINGLE_THREADED_TESTS = "*ScanResultsTest*"
 
