@@ -13,7 +13,7 @@ def main() -> None:
     output_path = parser.parse_args().output_path
     summaries = [json.loads(line) for line in sys.stdin if line.startswith("{")]
     figure = Figure(figsize=(7, 4), layout="constrained")
-    axes = figure.add_subplot(xscale="log", yscale="log", xlabel="Arrivals per second", ylabel="Short-query p99 (ms)")
+    axes = figure.add_subplot(yscale="log", xlabel="Arrivals per second", ylabel="Short-query p99 (ms)")
     for system in sorted({summary["system"] for summary in summaries}):
         points = [
             (summary["arrival_rate"], summary["short_p99_ms"])
@@ -21,6 +21,7 @@ def main() -> None:
             if summary["system"] == system and summary["arrival_rate"]
         ]
         axes.plot(*zip(*sorted(points), strict=True), marker="o", label=system)
+    axes.set_ylim(bottom=10)
     axes.grid(which="both", alpha=0.3)
     axes.legend()
     figure.savefig(output_path)

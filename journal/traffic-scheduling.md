@@ -12,7 +12,7 @@ which is the median of three. The machines and their load differ, so only the la
 | Levels | idle machine | 2,000 | 62.9 | 553 | 10,254 | 1,375 | 31,255 |
 | Levels | 125 | 2,000 | 48.2 | 773 | 12,937 | 1,633 | 38,201 |
 | Deadlines, weight 24 | 55 | 1,500 | 66.2 | 1,782 | 4,056 | 3,324 | 9,834 |
-| **Deadlines, weight 16, query age** | 25 to 50 | 1,000 | 60.5 | 2,191 | 3,187 | 2,462 | 7,102 |
+| Deadlines, weight 16, query age | 25 to 50 | 1,000 | 60.5 | 2,191 | 3,187 | 2,462 | 7,102 |
 
 ## Why the simulation was wrong
 
@@ -39,16 +39,41 @@ stage could queue a second time. The coordinator now sends the query's age, and 
 
 The price is the short p50 in saturation, which rose fourfold.
 
-## What remains
+## Accumulating priority
 
-Scheduling alone cannot meet both latency targets. The peer's p99 is 8.7 s for short queries and 9.9 s for long ones, so
-ours must be below 1.7 s and 9.9 s. That needs a mean latency near 1.6 s, or about 95 queries per second.
+Deadlines had two faults. Their thresholds were in milliseconds, so a larger table would put ordinary queries in the
+background. And they left the short p99 above the mean latency: 3.2 s against 2.5 s.
 
-A query costs 115 ms of CPU time at peak and 124 ms under steady load, against about 80 ms alone. So concurrency is not
-the cause. The likely one is that traffic brings new uploads, and background work, that a single session does not. At
-peak the coordinator takes 15 ms. In a profile of the server cores, the kernel had 19% of the samples, not counting idle
-time, and the largest function was `UnpackCodes` with 8%. Not tried:
+In a closed loop the mean latency M is fixed. If a tenth of the queries wait R times as long as the others, short ones take
+M / (0.9 + 0.1 R). Both p99s are lowest when each class is served in arrival order. The priority `age / factor`, with a
+factor of 1 or R, does exactly that and has no time scale.
 
-- Decode large uploads inside the CPU scheduler. Today gRPC threads decode them while the slots are all busy.
-- Check for stragglers less often than every 25 ms per query; at peak that is 6,000 wake-ups a second.
-- Release single-use decoded uploads early. Each worker's resident memory grew to 6 GB over three rounds.
+| Factor | Result |
+|---|---|
+| Proportional to size (highest response ratio next) | Calculated only: q10 would wait 27 M |
+| Infinite for large queries (strict priority) | Calculated only: long queries wait 10 M, which matches the peer only at 8 times its throughput |
+| A step in attained service | Not built: q06 and q07 cost the same, and every large query would start and then hold threads |
+| **A step in estimated cost, relative to the median** | q01 to q06 are at 0.3 to 1.7 medians and q07 to q10 at 3.9 to 54 |
+
+The step lies between 2 and 4 medians. It was chosen with this workload's date ranges in view, and no other mix was
+measured. Attained service only corrects estimates that are far off, and identifies background queries.
+
+Idle machine, 150 in flight, one round per row except the bold one, which is the median of three. The operators became
+faster between rows, so compare latencies as multiples of M.
+
+| R | Queries/s | Short p99, ms | Long p99, ms | Short p99 / M | Long p99 / M |
+|---|---|---|---|---|---|
+| Deadlines (above) | 60.5 | 3,187 | 7,102 | 1.29 | 2.9 |
+| 20 | 85 | 825 | 14,607 | 0.47 | 8.3 |
+| 20 | 130 | 529 | 9,160 | 0.46 | 8.0 |
+| 12 | 99 | 971 | 12,038 | 0.64 | 7.9 |
+| **6** | 126 | 1,051 | 6,714 | 0.88 | 5.6 |
+
+We first chose 20, expecting more throughput than we reached. The peer's long p99 is 7.1 to 8.4 s, and of the values tried only 6 stays
+below it, so that is the default. `large_query_delay_factor` sets it.
+
+Background queries get every twentieth slice. Three of them received 187 CPU seconds in 299 s at peak, which is 8% of
+the cores instead of 5%, probably because their slices run past 2 ms between yield points.
+
+The fairness rule changed too. A user is delayed only with more active queries than there are active users, so the
+busiest of 400 sessions is not, while a flood from one of two users is.

@@ -1,0 +1,55 @@
+# The cost of a query outside its operators
+
+**Problem.** A query took 115 to 124 ms of server CPU time in traffic and 84 ms alone, and single runs of q03 to q06 were
+sometimes 100 ms more expensive for no visible reason. All figures: 100 million rows, 2 workers, 8 server cores.
+
+## Where the difference was
+
+- **Second copies.** From a query's twelfth sample, `CacheWarmer` has each worker fetch and transcode the other copy of its
+  columns. Runs of q02 cost 470 to 500 ms while the object store was active and 93 to 128 ms otherwise (busy machine,
+  100 ms of idle time included). The work happens once, so the product is unchanged and the benchmarks now wait for it.
+- **Caches are per user.** One session reuses q09's index of the claims (140 ms); another user builds it again (700 to
+  970 ms before [that was optimized](key-indexes.md)). Sharing it was rejected: its key is a 64-bit checksum that a user could collide.
+- **Growing memory.** The first round after loading is the slowest: 67, 60 and 53 ms per query in three rounds, while a
+  worker grows to 8.4 GB. q08's tasks took 523 ms on growing workers and 343 ms on 3 GiB workers that reuse memory. First
+  touches of guest memory are the likely cause, but thread counts and upload hits differ too.
+- **Polling.** Each queued query woke the coordinator every 25 ms and each worker every 50 ms. The coordinator's interval
+  now grows with the query's age: 13.2 ms per query before, 12.3 and 12.4 ms after, with overloaded clients and so with short
+  queues. That is within the noise of that machine.
+
+## What was tried
+
+Idle machine, 100 sessions, 100 in flight, 2,000 requests after a restart. Each value is one round. *Busy cores* is the CPU
+time divided by the duration. All rows but the second include the hand-over on the same core. The first round after
+loading (111 queries per second, 67.4 ms) is not in the table.
+
+| Variant | Queries/s | CPU per query, ms | Coordinator, ms | Busy cores |
+|---|---|---|---|---|
+| **Slot handed over on the same core** | 139, 151, 153 | 53.6, 49.1, 49.4 | 5.2, 5.1, 5.0 | 7.46, 7.41, 7.54 |
+| The kernel places the woken thread | 129, 146 | 56.3, 50.3 | 5.6, 5.2 | 7.26, 7.33 |
+| 6 slots for 4 threads | 132 | 54.7 | 5.2 | 7.19 |
+| 8 slots under `SCHED_IDLE` | 138 | 53.8 | 5.9 | 7.40 |
+| Task threads at nice 10 | 154 | 48.5 | 4.8 | 7.46 |
+| Tasks 4 to 6 times as large | 156 | 47.9 | 4.7 | 7.45 |
+| `operator new` on DuckDB's jemalloc | 152 | 49.8 | 5.1 | 7.55 |
+| malloc keeps 256 MiB and maps from 32 MiB | 137 | 53.6 | 5.3 | 7.36 |
+| malloc on huge pages | 147 | 51.2 | 5.0 | 7.50 |
+| gRPC's minimal stack, without channelz | 146 | 50.4 | 5.1 | 7.37 |
+| gRPC without EventEngine | 142 | 49.7 | 4.7 | 7.08 |
+| Large tasks, jemalloc, minimal stack and 6 slots | 145 | 51.5 | 5.0 | 7.48 |
+| Every process under `SCHED_BATCH` | 163 | 45.0 | 4.0 | 7.32 |
+
+Only the hand-over was kept. When a task yields, no core is idle yet, so the kernel can queue the woken thread behind a
+running task. Pinning it to the yielding thread's core until it wakes uses 2% more of the cores. On a busy machine, idle
+time fell from 1.0 to 0.8 of 8 cores.
+
+We expected a gain from the allocator, which has 12% of the coordinator's samples, and from larger tasks. Neither
+exceeded the noise. The `SCHED_BATCH` round had 119 retries whose cause was not found, so it proves nothing; it deserves
+another run.
+
+## What remains
+
+About 10 of the 50 ms are outside tasks, half on the coordinator and half on the workers. That profile is flat and
+mostly gRPC and the kernel; planning is 12% of the coordinator and the pin 5%. Only fewer calls would reduce it. In traffic,
+q08 (11 ms weighted by its share), q02 (8), q10 (6), q09 (4) and q01 (4) are the largest items. Ten times the peer's
+throughput needs about 27 ms in all.
