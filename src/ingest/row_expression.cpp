@@ -9,6 +9,8 @@
 #include "bridge/column_bounds.hpp"
 #include "ingest/table_definition.hpp"
 
+#include "planner/placement/subexpressions.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -78,9 +80,12 @@ RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSch
         duckdb::CheckBinder check_binder(*binder, *connection.context, table.name(), columns, bound_columns);
         check_binder.target_type = duckdb::LogicalTypeId::INVALID;
         const auto bound_expression = check_binder.Bind(parsed_expression);
-        if (!bound_expression->IsConsistent()) {
-            throw duckdb::BinderException("its value changes between evaluations; use a constant instead");
-        }
+        // IsConsistent does not examine the bodies of lambda functions.
+        ForEachSubexpression(*bound_expression, [](const duckdb::Expression& node) {
+            if (!node.IsConsistent()) {
+                throw duckdb::BinderException("its value changes between evaluations; use a constant instead");
+            }
+        });
         CollectRanges(*connection.context, table, *bound_expression, result.ranges);
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kInvalidArgument, "{}='{}' is not an expression over one row of table '{}': {}",

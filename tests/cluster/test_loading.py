@@ -96,7 +96,7 @@ def test_bad_input_commits_nothing(cluster, client, tmp_path):
     assert_fails(cluster, (*load, write_file(tmp_path / "broken.parquet", "PAR1")), "INVALID_INPUT", "broken.parquet")
     assert_fails(cluster, (*load, tmp_path / "absent.csv"), "INVALID_ARGUMENT", "absent.csv")
     assert_fails(cluster, (*load, "--cluster-by", "id"), "SCHEMA_MISMATCH")
-    for predicate in ("", "random() < 0.5", "id IN (SELECT 1)"):
+    for predicate in ("", "random() < 0.5", "list_transform([id], x -> random())[1] < 0.5", "id IN (SELECT 1)"):
         assert_fails(cluster, (*load, "--replace-where", predicate), "INVALID_ARGUMENT")
     assert_fails(cluster, (*load, "--replace-where", "('x' || id)::INTEGER = 1"), "INVALID_INPUT")
     assert client.execute("FROM wh.strict").fetchall() == [(1, 2)]
