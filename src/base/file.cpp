@@ -117,8 +117,13 @@ void WriteFileAtomically(const std::filesystem::path& path, std::string_view con
 }
 
 void CreatePrivateDirectory(const std::filesystem::path& path) {
-    if (std::filesystem::create_directories(path)) {
-        std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+    std::error_code error;
+    if (std::filesystem::create_directories(path, error)) {
+        std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+    }
+    if (error) {
+        errno = error.value();
+        ThrowSystemError("create the directory", path.native());
     }
 }
 

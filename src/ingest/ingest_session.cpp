@@ -78,7 +78,8 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     if (error.Type() == duckdb::ExceptionType::INTERNAL) {
         return {ErrorCode::kInternal, "{}", message};
     }
-    if (error.Type() == duckdb::ExceptionType::IO && text.starts_with("Could not write")) {
+    const bool is_disk_full = text.find(std::generic_category().message(ENOSPC)) != std::string::npos;
+    if (error.Type() == duckdb::ExceptionType::IO && (is_disk_full || text.starts_with("Could not write"))) {
         return {ErrorCode::kUnavailable, "{}; check that disk", message};
     }
     if (text.starts_with("Error when sniffing file")) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/digest.hpp"
+#include "base/file.hpp"
 
 namespace splitplan {
 
@@ -12,8 +13,7 @@ class TemporaryDirectory {
 public:
     explicit TemporaryDirectory(const std::filesystem::path& parent)
         : path_(std::filesystem::absolute(parent) / ("splitplan-" + GenerateRandomId(8))) {
-        std::filesystem::create_directories(path_);
-        std::filesystem::permissions(path_, std::filesystem::perms::owner_all);
+        CreatePrivateDirectory(path_);
     }
     TemporaryDirectory(const TemporaryDirectory&) = delete;
     TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;

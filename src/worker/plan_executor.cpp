@@ -6,6 +6,7 @@
 #include <duckdb/main/prepared_statement_data.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
+#include "base/file.hpp"
 #include "planner/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
 
@@ -86,7 +87,7 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
 PlanExecutorPool::PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem::path spill_directory,
                                    uint32_t initial_count)
     : memory_limit_bytes_(memory_limit_bytes), spill_directory_(std::move(spill_directory)) {
-    std::filesystem::create_directories(spill_directory_);
+    CreatePrivateDirectory(spill_directory_);
     while (idle_executors_.size() < initial_count) {
         idle_executors_.push_back(CreateExecutor());
     }

@@ -1,0 +1,68 @@
+# What broke on 21, 51, 200 and 1,000 machines
+
+The method and the final figures are in `docs/benchmarks-scale.md`. Most failures below had not appeared with 128 worker
+processes on one machine, where the network is free, all workers are equally fast and one Garage process serves all.
+
+## Checking answers without the data
+
+Plain DuckDB cannot rerun tens of thousands of queries on 7.7 billion rows. Row i depends only on i and the seed, so the
+checker regenerates the rows on another machine, afterwards. It keeps cumulative totals per route and date, which reduces
+an answer's check to 50,000 array lookups. For the sample, DuckDB runs the unchanged SQL on the 3.6% of the rows that
+match one analyst's plan. We rejected per-host partial queries, because they would test our rewrite of the SQL.
+
+## 10 workers of 8 cores, 1.9 billion rows
+
+**A load ran at 140 MB/s with idle loaders.** Each coordinator sent every segment to one Garage node, which hashes and
+replicates it; those nodes used up to 1.3 cores and the others 0.45. Objects of 16 MiB or more now go to an endpoint chosen
+by their key. We did not time that change by itself.
+
+**Throughput fell as load rose.** Task CPU times predicted 109 queries per second. Three of the four client hosts saw 26
+per second with 20 of their queries in flight and 19 with 100, while the workers were 52% busy. Stack samples showed:
+
+- Hedging fired on queueing delay, for 18% of the queries. A hedge read a cold row group from the object store, and tasks
+  blocked on those reads filled the limit on started tasks. Hedges now need a silent worker (`hedging.md`).
+- One machine lost a quarter of its time to other tenants and bounded every query (`split-placement.md`).
+- A worker with dozens of runnable tasks was at most 82% busy (`traffic-scheduling.md`).
+
+With the new run queue, warm second copies and none of those three fixes, the whole cluster ran 49 queries per second.
+
+**Workers crashed.** DuckDB destroys a plan's operators in creation order, so the group table's destructor read the freed
+expressions of the operator that it replaced. Tests of single queries passed, because nothing had reused the memory.
+
+**`deploy up` hung for ten minutes** when all hosts restarted together. We killed it before we saw where. Garage's log showed
+a dropped connection, and its command line was the only call without a timeout, so it now has one.
+
+## 129 workers of one core, 1 billion rows
+
+**40 Garage nodes did not start in 60 s.** Each readiness attempt told every peer to reconnect, which broke the calls of the
+39 other launchers. The first node, run alone, finished in 9 s. The launcher now adds only missing connections, and 40 nodes
+start in 53 s.
+
+**258 small loads committed at about one per second.** A commit writes a manifest and then swaps the head. With the object
+store saturated and 20 coordinators competing, some commits reached their 60 s timeout, and their loads stored the segments
+again. We used larger loads. A group commit would be the fix.
+
+**Throughput was 20 to 50 queries per second with the median worker 35% busy.** Loads of 4 million rows left segments just
+under the final size, so compaction was rewriting the table. Four workers were saturated, and the one that we profiled was
+compacting. Every query waits for its slowest worker. A stall in the relays (`relay-tree.md`) was found afterwards, and we
+could not separate the two causes.
+
+## 927 workers of one core, 2.8 billion rows
+
+**The catalog collapsed when 800 workers started at once.** Its three one-core members were saturated with over 4,000
+connections each, 52 workers were registered, and it had not recovered after three minutes. Leases of 6 s need 620 renewals
+a second, and each `deploy up` also polls the whole membership list. With leases of 40 s, starts spread over 50 s and
+`deploy up --timeout 1`, all 927 registered in 49 s. We changed all three at once. The client's retries still have a fixed
+50 ms backoff, and the probe still lists every worker.
+
+**Cold caches collapsed the object store.** With 150 queries in flight and empty caches, no query finished in 70 s. Forty
+one-core Garage nodes had up to 3,300 connections each, and even manifest reads timed out. The first query completed 115 s
+after the clients stopped. Warming the table with 8 concurrent queries over narrow date ranges then took 100 s. Nothing
+limits the cluster's total of concurrent reads. **This is not fixed.**
+
+**Warm, it ran 50 queries per second with workers 27% busy and coordinators 33%.** A third of the queries had a retry with no
+fault injected. We suspect probe timeouts on a network that delays the first packet to a new peer, but had no time to confirm it.
+
+**About 1,000 queries in flight broke client connections.** 52 of 955 requests failed, most with a keepalive timeout, and 35
+of them in one session. The likely cause is that a ping queues behind the session's uploads on a 20 Mbit/s link. Throughput
+had also fallen in the 10 s before the workers were killed, for a reason that we did not find.
