@@ -38,3 +38,9 @@ NULL. The cluster uses those operators, so the second defect applies to it too. 
 generator, which would also have stopped testing their stable cases. Instead, after a mismatch, the fuzzer sets the query
 aside only if plain DuckDB changes its own result with two threads and nested loop joins. The exception is ASOF joins,
 whose NULL left keys the generator omits; a unit test checks those against a subquery.
+
+## Seeds 30000 to 30059
+
+With the relays, summaries, new key indexes and partial-result cache in the build, 400 queries per seed and their repeats after
+appends gave no mismatch and no breach of P4. 45,062 results were equal, 17,577 of them with cached partial results, and 17
+equalled only unoptimized DuckDB's. 740 were skipped because plain DuckDB failed or timed out, and 4 because its own result varied.

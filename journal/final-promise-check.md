@@ -90,7 +90,7 @@ upload again. The search would not find compressed text.
 
 - The batch format gained delta coding while the protocol version stayed 1. An older extension passed the handshake, answered
   some queries, and failed on others with `INVALID_BATCH: unknown stream mode=3`. The test sends a made-up version, so it
-  cannot notice a missing increment.
+  cannot notice a missing increment. The version is now 2.
 - `limits.md` said that nothing limits intermediate results on disk, `sql.md` omitted the second round trip of a large
   upload, and `guarantees.md` omitted half of P6.
 

@@ -66,3 +66,14 @@ fault injected. We suspect probe timeouts on a network that delays the first pac
 **About 1,000 queries in flight broke client connections.** 52 of 955 requests failed, most with a keepalive timeout, and 35
 of them in one session. The likely cause is that a ping queues behind the session's uploads on a 20 Mbit/s link. Throughput
 had also fallen in the 10 s before the workers were killed, for a reason that we did not find.
+
+## 40 workers of 4 cores, 7.7 billion rows
+
+Three replicas left each worker an 8 GiB disk, and we gave 7 GiB of it to the cache, expecting little spilling. We also raised
+`large_query_delay_factor` to 50 to protect short queries. Both guesses were wrong. Long queries then waited about 80 s, their
+batches spilled, and the disks filled. Short queries still took 1.7 s at the median, while Garage used 0.4 cores per host and a
+profile showed Parquet decoding, so the caches were still loading or evicting. Throughput was 22 queries per second; the task
+CPU times on 10 workers predict 54. The run should be repeated with larger disks before any tuning.
+
+The full disks did expose a defect: a rewrite that could not create its directory failed as `INTERNAL`
+(`final-promise-check.md`). We did not run 10 workers of this size, nor 40 of one core, so both scaling ratios are unknown.
