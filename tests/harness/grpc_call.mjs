@@ -17,6 +17,7 @@ for (const event of ["response", "trailers"]) {
 }
 call.on("end", () => {
   process.stderr.write(JSON.stringify(metadata));
-  process.stdout.write("", () => process.exit());
+  // process.exit() can deadlock after a large transfer.
+  process.stdout.write("", () => process.kill(process.pid, "SIGKILL"));
 });
 process.stdin.pipe(call).pipe(process.stdout);

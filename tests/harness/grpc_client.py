@@ -1,6 +1,7 @@
 """Sends a LocalCluster's coordinator gRPC requests that the product's clients never produce."""
 
 import json
+import signal
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -39,7 +40,7 @@ def call_method(cluster: LocalCluster, method: str, *requests: bytes, token: str
     result = subprocess.run(
         ["node", script_path, *arguments], input=payload, capture_output=True, timeout=120, check=False
     )
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == -signal.SIGKILL, result.stderr
     status = json.loads(result.stderr)
     error = "" if status["grpc-status"] == "0" else unquote(status["grpc-message"])
     return CallResult(error, [parse_fields(message) for message in split_call_payload(result.stdout)])
