@@ -105,3 +105,13 @@ upload again. The search would not find compressed text.
 | `test_restore_rebuilds_lost_catalog` | Runs `cluster up` again to read the endpoint | As strict for the data. That call would also restart a coordinator that exited after the first `cluster up` saw it answer. |
 | `SeededFaultTest.DeliversEachRowExactlyOnce` | Shares its body with a relay variant | The same seeds, order of draws and assertions. |
 | `test_hot_columns_are_cached_on_a_second_worker` | Allows one copy per hedge | As strict without a hedge. With one, the hedge's copy satisfies it, so it can then pass without the warmer. It injects no fault. |
+
+## On separate machines
+
+`docs/guarantees.md` has both runs. The first found 11 violations of P5, all with one cause. The workers' disks had filled,
+which was not a planned fault, and `std::filesystem` threw when a rewrite created its directory. That became `INTERNAL`, so
+5 writes and 6 compactions failed without a retry. Directory creation now uses the same error codes as other system calls.
+
+The repeat filled one worker's disk on purpose. That worker answered 50 rewrites with `UNAVAILABLE`, and no operation failed.
+Its freight traffic had no error either, but two of three client hosts completed nothing for 40 to 50 s during the faults,
+while the recorder's slowest read took 13 s. We did not find the cause, and did not check that traffic's answers.

@@ -42,3 +42,8 @@ The backpressure test failed once on a loaded machine. A client that had read on
 90 MiB result (8 runs): gRPC sizes its window by the bytes that arrive during a ping, and scheduling delays lengthen
 pings. With a fixed window of 8 MiB it receives 9 to 13 MiB (4 runs, 45 MiB result). The window limits one download to
 8 MiB per round trip, which is 1.7 Gbit/s at 40 ms.
+
+## The test's own gRPC client hung at exit
+
+`test_message_limit` timed out once on the 256 MiB message. We suspected the server's flow control. In a loop, 2 of 306 calls
+hung, and both had already printed status 0: Node.js 26 was blocked in `process.exit()`. The script now ends with SIGKILL.
