@@ -31,12 +31,17 @@ bool IsStraggler(const StageState& stage, const TaskState& task, SchedulerClock:
                });
 }
 
-bool IsWaitingForUnresponsiveWorker(const Attempt& attempt, SchedulerClock::time_point now) {
-    return std::ranges::any_of(attempt.parts, [&](const AttemptPart& part) {
+std::optional<RetryCause> FindStall(const Attempt& attempt, SchedulerClock::time_point now) {
+    for (const AttemptPart& part : attempt.parts) {
         // A relay probes the workers that it calls, and reports those that stall.
-        return !part.is_finished &&
-               (part.relay->IsCallStalled(attempt.start_time, now) || !part.worker->IsResponsive(now));
-    });
+        if (!part.is_finished && part.relay->IsCallStalled(attempt.start_time, now) && part.relay != part.worker) {
+            return RetryCause{.name = "RELAY_STALLED", .worker = part.relay};
+        }
+        if (!part.is_finished && !part.worker->IsResponsive(now)) {
+            return RetryCause{.name = "WORKER_STALLED", .worker = part.worker};
+        }
+    }
+    return std::nullopt;
 }
 
 // The tasks of a long scan are in flight for many seconds, so they meet failures that they did not cause. A committed
@@ -90,12 +95,22 @@ WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers) {
     return workers;
 }
 
-bool ShouldHedgeTask(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
-                     SchedulerClock::time_point now) {
-    const auto is_stalled = [&](const Attempt& attempt) { return IsWaitingForUnresponsiveWorker(attempt, now); };
-    return task.running_attempts.size() < kMaxConcurrentAttempts &&
-           (std::ranges::all_of(task.running_attempts, is_stalled) ||
-            (IsStraggler(stage, task, now) && worker_pool.TryReserveHedge(now)));
+std::optional<RetryCause> FindHedgeCause(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
+                                         SchedulerClock::time_point now) {
+    if (task.running_attempts.size() >= kMaxConcurrentAttempts) {
+        return std::nullopt;
+    }
+    std::optional<RetryCause> cause;
+    for (const Attempt& attempt : task.running_attempts) {
+        cause = FindStall(attempt, now);
+        if (!cause) {
+            break;
+        }
+    }
+    if (!cause && IsStraggler(stage, task, now) && worker_pool.TryReserveHedge(now)) {
+        cause = {.name = "STRAGGLER", .worker = task.running_attempts.front().parts.front().worker};
+    }
+    return cause;
 }
 
 bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now) {

@@ -13,9 +13,9 @@ void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& er
 /// Returns the members of `workers` on which a new attempt of `task` can run. It is empty only for a running task.
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers);
 
-/// Returns true if every running attempt of `task` is stalled. Probes the workers of slow attempts.
-bool ShouldHedgeTask(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
-                     SchedulerClock::time_point now);
+/// Returns a cause if every running attempt of `task` is stalled. Probes the workers of slow attempts.
+std::optional<RetryCause> FindHedgeCause(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
+                                         SchedulerClock::time_point now);
 
 /// Returns true once waiting for the worker that retains `part` has cost as much as recomputing it. Probes the worker.
 bool IsOutputUnreachable(const StageState& stage, const AttemptPart& part, SchedulerClock::time_point now);

@@ -1,7 +1,5 @@
 #include "coordinator/scheduler/stage_scheduler.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <future>
 #include <ranges>
@@ -10,6 +8,7 @@
 #include "bridge/unit_reader.hpp"
 #include "coordinator/scheduler/merge_stages.hpp"
 #include "coordinator/scheduler/retry_policy.hpp"
+#include "coordinator/scheduler/scheduler_events.hpp"
 #include "coordinator/scheduler/task_creation.hpp"
 #include "coordinator/scheduler/task_requests.hpp"
 #include "coordinator/scheduler/work_stealing.hpp"
@@ -135,8 +134,10 @@ void StageScheduler::StartRunnableTasks(bool should_hedge) {
         const auto now = SchedulerClock::now();
         std::vector<TaskState*> tasks;
         for (const uint32_t task_index : stage->running_task_indexes) {
-            if (should_hedge && ShouldHedgeTask(*stage, stage->tasks[task_index], worker_pool_, now)) {
-                tasks.push_back(&stage->tasks[task_index]);
+            TaskState& task = stage->tasks[task_index];
+            if (auto cause = should_hedge ? FindHedgeCause(*stage, task, worker_pool_, now) : std::nullopt) {
+                task.retry_cause = std::move(*cause);
+                tasks.push_back(&task);
             }
         }
         if (!tasks.empty() || !stage->pending_task_indexes.empty()) {
@@ -207,7 +208,10 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
                                   .relay = relay,
                                   .is_mergeable = !task->has_started && worker == task->preferred_worker});
         }
-        statistics.set_retry_count(statistics.retry_count() + (task->has_started ? 1 : 0));
+        if (task->has_started) {
+            statistics.set_retry_count(statistics.retry_count() + 1);
+            ReportRetry(query_.request_prototype.query_id(), stage, *task);
+        }
         TaskGraph::AddAttempt(stage, *task, std::move(attempt));
     }
     if (dispatches.empty()) {
@@ -226,6 +230,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
     StageState& stage = graph_.GetStages()[outcome.stage_id];
     if (!result.merged_attempts().empty()) {
         graph_.FinishMergedAttempts(stage, std::move(result));
+        ReportSlowStage(query_.request_prototype.query_id(), stage, *outcome.callee);
         return;
     }
     TaskState& task = stage.tasks.at(result.task_index());
@@ -239,7 +244,9 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
     if (!result.error().empty()) {
         HandleFailure(stage, task, *part, outcome);
     } else if (result.worker_state() != proto::TaskResult::STALLED) {
+        const auto worker = part->worker;
         graph_.FinishPart(stage, task, std::move(result));
+        ReportSlowStage(query_.request_prototype.query_id(), stage, *worker);
     }
 }
 
@@ -247,7 +254,6 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
                                    const TaskOutcome& outcome) {
     const auto failed_worker = outcome.is_call_failure ? part.relay : part.worker;
     failed_worker->GetScannedRowGroups().ClearRowGroups();
-    const NodeDescription& worker = failed_worker->GetDescription();
     const std::string& text = outcome.result.error();
     const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));
     const bool is_connection_lost = outcome.result.worker_state() == proto::TaskResult::DISCONNECTED;
@@ -255,9 +261,10 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
     const bool is_crash =
         is_connection_lost && failed_worker == part.worker && (outcome.is_call_failure || task.crash_count == 0);
     RecordTaskFailure(stage, task, error, is_crash, worker_pool_.ListRegisteredWorkers()->size());
-    spdlog::warn("retrying task: query_id={} stage_id={} task_index={} worker={} error_code={}",
-                 query_.request_prototype.query_id(), outcome.stage_id, task.task_index, worker.name,
-                 error.GetCodeName());
+    task.retry_cause = {.name = error.GetCodeName(), .worker = failed_worker};
+    if (outcome.result.worker_state() != proto::TaskResult::RESPONSIVE) {
+        task.retry_cause.name = failed_worker == part.worker ? "WORKER_DISCONNECTED" : "RELAY_DISCONNECTED";
+    }
     graph_.FailAttempt(stage, task, outcome.result.attempt_id());
 
     // A worker that has lost one unit has almost certainly lost all; discarding them together saves repeated failures.
@@ -269,7 +276,7 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
         task.failed_workers.push_back(failed_worker);
     }
     if (is_connection_lost) {
-        lost_addresses.insert(worker.address);
+        lost_addresses.insert(failed_worker->GetDescription().address);
     }
     DiscardOutputOfWorkers(lost_addresses);
 }

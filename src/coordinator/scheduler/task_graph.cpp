@@ -81,6 +81,8 @@ void TaskGraph::SetTasks(StageState& stage, std::vector<TaskState> tasks) {
 
 void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) {
     task.has_started = true;
+    task.retry_cause = {.name = "INPUT_LOST",
+                        .worker = attempt.parts.front().worker};  // Unless a later event says more.
     task.running_attempts.push_back(std::move(attempt));
     stage.pending_task_indexes.erase(task.task_index);
     stage.running_task_indexes.insert(task.task_index);
@@ -100,7 +102,9 @@ void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result
     };
     if (!std::ranges::all_of(attempts, find_part)) {
         for (const proto::AttemptReference& attempt : attempts | std::views::filter(find_part)) {
-            FailAttempt(stage, stage.tasks[attempt.task_index()], attempt.attempt_id());
+            TaskState& task = stage.tasks[attempt.task_index()];
+            task.retry_cause.name = "MERGE_DISCARDED";
+            FailAttempt(stage, task, attempt.attempt_id());
         }
         return;
     }
@@ -178,7 +182,8 @@ void TaskGraph::DiscardLostOutput(
             return part.has_retained_units && lost_workers.contains(part.worker.get());
         };
         for (TaskState& task : stage.tasks) {
-            if (std::ranges::any_of(task.output, is_part_lost)) {
+            if (const auto part = std::ranges::find_if(task.output, is_part_lost); part != task.output.end()) {
+                task.retry_cause = {.name = "OUTPUT_LOST", .worker = part->worker};
                 ResetTask(stage, task);
                 stage.has_lost_output = true;
                 has_changed[stage.stage->stage_id()] = true;

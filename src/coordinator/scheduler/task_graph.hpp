@@ -26,6 +26,12 @@ struct Attempt {
     std::vector<AttemptPart> parts;
 };
 
+/// Why a task needs another attempt. docs/monitoring.md lists the names.
+struct RetryCause {
+    std::string_view name;
+    std::shared_ptr<WorkerClient> worker;
+};
+
 struct TaskState {
     uint32_t task_index = 0;
     std::vector<RowGroupReference> row_groups;
@@ -40,6 +46,7 @@ struct TaskState {
     std::optional<uint32_t> merged_task_index;
 
     bool has_started = false;
+    RetryCause retry_cause;  ///< Set if `has_started`.
     WorkerList failed_workers;
     uint32_t failure_count = 0;
     uint32_t crash_count = 0;
