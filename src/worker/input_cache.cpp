@@ -65,7 +65,19 @@ std::unique_ptr<InputRelation> DecodeRelation(uint64_t row_count, const duckdb::
 InputCache::InputCache(uint64_t relation_capacity_bytes, std::chrono::milliseconds upload_ttl)
     : relation_pool_(relation_capacity_bytes),
       uploads_(relation_capacity_bytes / 3, upload_ttl),
-      broadcasts_(relation_capacity_bytes / 16, std::min(upload_ttl, kBroadcastTtl)) {}
+      broadcasts_(relation_capacity_bytes / 16, std::min(upload_ttl, kBroadcastTtl)),
+      table_broadcasts_(relation_capacity_bytes / 8, upload_ttl) {}
+
+template <typename Message>
+InputCache::EntryAddress InputCache::LocateEntry(const std::string& user, const Message& input) {
+    if (input.has_upload()) {
+        return {.store = uploads_, .owner = user, .digest = input.upload().digest()};
+    }
+    const bool is_table = !input.units().empty() && input.units(0).has_broadcast_table_id();
+    return {.store = is_table ? table_broadcasts_ : broadcasts_,
+            .owner = is_table ? std::to_string(input.units(0).broadcast_table_id()) : user,
+            .digest = ComputeUnitsDigest(input.units())};
+}
 
 CompleteInput InputCache::LoadInput(const std::string& user, const proto::TaskInput& input,
                                     const std::string& column_types, const BatchFetcher& fetch_batches) {
@@ -89,9 +101,8 @@ std::shared_ptr<const BatchBuffer> InputCache::LoadBatches(const std::string& us
 }
 
 std::shared_ptr<const BatchBuffer> InputCache::GetBatches(const proto::FetchBatchesRequest& request) {
-    if (const auto entry = request.has_upload()
-                               ? uploads_.FindUpload(request.user(), request.upload().digest())
-                               : broadcasts_.FindUpload(request.user(), ComputeUnitsDigest(request.units()))) {
+    const auto [store, owner, digest] = LocateEntry(request.user(), request);
+    if (const auto entry = store.FindUpload(owner, digest)) {
         const std::unique_lock lock(entry->fetch_mutex, kPendingFetchTimeout);
         if (lock && entry->batches) {
             return entry->batches;
@@ -102,9 +113,8 @@ std::shared_ptr<const BatchBuffer> InputCache::GetBatches(const proto::FetchBatc
 
 std::shared_ptr<InputCache::Entry> InputCache::FetchEntry(const std::string& user, const proto::TaskInput& input,
                                                           const BatchFetcher& fetch_batches) {
-    auto entry = std::make_shared<Entry>();
-    entry = input.has_upload() ? uploads_.InsertUpload(user, input.upload().digest(), entry)
-                               : broadcasts_.InsertUpload(user, ComputeUnitsDigest(input.units()), entry);
+    const auto [store, owner, digest] = LocateEntry(user, input);
+    auto entry = store.InsertUpload(owner, digest, std::make_shared<Entry>());
     const std::scoped_lock lock(entry->fetch_mutex);
     if (!entry->batches) {
         entry->batches = fetch_batches();

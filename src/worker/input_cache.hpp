@@ -18,7 +18,8 @@ struct CompleteInput {
     std::function<std::shared_ptr<const InputRelation>(const BuildScheduler& scheduler)> acquire_relation;
 };
 
-/// Inputs are addressed by user and content. Thread-safe.
+/// Inputs are addressed by user and content. A broadcast of a table's unfiltered columns is addressed by that table and
+/// its content instead, so all users whose queries have read the table share it. Thread-safe.
 class InputCache {
 public:
     using BatchFetcher = std::function<std::shared_ptr<const BatchBuffer>()>;
@@ -47,12 +48,22 @@ private:
         std::atomic<uint64_t> batch_bytes = 0;
     };
 
+    struct EntryAddress {
+        UploadStore<Entry>& store;
+        std::string owner;
+        std::string digest;
+    };
+
+    /// `Message` is a TaskInput or a FetchBatchesRequest.
+    template <typename Message>
+    EntryAddress LocateEntry(const std::string& user, const Message& input);
     std::shared_ptr<Entry> FetchEntry(const std::string& user, const proto::TaskInput& input,
                                       const BatchFetcher& fetch_batches);
 
     InputRelationPool relation_pool_;
     UploadStore<Entry> uploads_;
     UploadStore<Entry> broadcasts_;  ///< Separate, so that single-use broadcasts do not evict uploads.
+    UploadStore<Entry> table_broadcasts_;
 };
 
 }  // namespace splitplan

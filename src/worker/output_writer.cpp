@@ -36,6 +36,9 @@ OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
         unit.mutable_unit_id()->set_task_index(task.task_index());
         unit.mutable_unit_id()->set_partition_index(partition_index);
         unit.set_attempt_id(task.attempt_id());
+        if (request_.stage().has_broadcast_table_id()) {
+            unit.set_broadcast_table_id(request_.stage().broadcast_table_id());
+        }
     }
 }
 

@@ -35,9 +35,10 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
 }
 
 /// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
+/// So do those of a table's broadcast, which workers cache by its units.
 std::vector<double> ChooseShares(const ExecutableQuery& query, const proto::Stage& stage, const WorkerList& workers) {
     std::vector<double> backlogs(workers.size());
-    if (std::cmp_less(stage.stage_id() + 1, query.plan.stages_size())) {
+    if (std::cmp_less(stage.stage_id() + 1, query.plan.stages_size()) && !stage.has_broadcast_table_id()) {
         std::ranges::transform(workers, backlogs.begin(), [now = SchedulerClock::now()](const auto& worker) {
             return worker->EstimateBacklog(now);
         });

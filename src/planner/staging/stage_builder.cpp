@@ -63,6 +63,20 @@ bool ReadsInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
     });
 }
 
+/// Returns true if `plan` only selects and casts the columns of a scan, so that its output depends on no constant and
+/// no upload of the query.
+bool CopiesTableColumns(duckdb::LogicalOperator& plan) {
+    if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan)) {
+        return scan->key_filters.empty();
+    }
+    bool copies_columns = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION;
+    VisitExpressions(plan, [&](duckdb::Expression& expression) {
+        copies_columns &=
+            GetReferencedBinding(expression) || expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
+    });
+    return copies_columns && CopiesTableColumns(*plan.children[0]);
+}
+
 }  // namespace
 
 StageBuilder::StageBuilder(duckdb::ClientContext& context, const StagePlannerOptions& options,
@@ -305,7 +319,13 @@ Fragment StageBuilder::GatherRows(Fragment fragment, std::optional<uint64_t> row
 }
 
 Fragment StageBuilder::BroadcastRows(Fragment fragment) {
+    const bool copies_table = fragment.branches.size() == 1 && CopiesTableColumns(*fragment.branches[0].plan);
+    const int scan_stage_id = stage_plan_.stages_size();
     fragment = GatherRows(std::move(fragment));
+    for (int stage_id = scan_stage_id; copies_table && stage_id < stage_plan_.stages_size(); ++stage_id) {
+        stage_plan_.mutable_stages(stage_id)->set_broadcast_table_id(
+            stage_plan_.stages(scan_stage_id).scan().table().table_id());
+    }
     if (!TryReadInputDirectly(fragment, AllocateTableIndex())) {
         fragment = AlignColumns(std::move(fragment));
         CutBranch(fragment, fragment.branches[0], {});
