@@ -1,5 +1,7 @@
 #include "bridge/unit_reader.hpp"
 
+#include <numeric>
+
 #include "base/error.hpp"
 #include "bridge/unit_checksum.hpp"
 
@@ -18,7 +20,7 @@ void UnitReader::SetLocalReader(std::string local_address, LocalBatchReader read
 
 std::optional<std::string> UnitReader::ReadBatch() {
     if (unit_index_ == request_.units_size()) {
-        stream_.reset();
+        streams_.clear();
         return std::nullopt;
     }
     const proto::Unit& unit = request_.units(unit_index_);
@@ -35,11 +37,11 @@ std::optional<std::string> UnitReader::ReadBatch() {
 }
 
 bool UnitReader::IsNextBatchRemote() const {
-    if (unit_index_ == request_.units_size()) {
-        return false;
-    }
-    const std::string& address = request_.units(unit_index_).worker_address();
-    return !address.empty() && address != local_address_;
+    return unit_index_ < request_.units_size() && IsRemote(request_.units(unit_index_));
+}
+
+bool UnitReader::IsRemote(const proto::Unit& unit) const {
+    return !unit.worker_address().empty() && unit.worker_address() != local_address_;
 }
 
 std::vector<proto::Unit> UnitReader::ListLostUnits() const {
@@ -78,27 +80,54 @@ std::string UnitReader::ReadUnverifiedBatch(const proto::Unit& unit) {
     if (unit.worker_address() == local_address_) {
         return read_local_batch_(unit, batch_index_);
     }
-    if (unit_index_ >= stream_end_unit_index_) {
-        OpenStream();
+    if (streams_.empty() || unit_index_ >= streams_.front().end_unit_index) {
+        OpenStreams();
     }
-    return stream_->ReadBatch();
+    return streams_.front().reader->ReadBatch();
 }
 
-void UnitReader::OpenStream() {
-    const std::string& address = request_.units(unit_index_).worker_address();
+void UnitReader::OpenStreams() {
+    constexpr size_t kMaxStreamCount = 16;
+    constexpr uint64_t kMaxRequestedBytes = 2 << 20;
+    if (streams_.empty()) {
+        // Opening a stream waits for its connection, so all handshakes start first.
+        for (const proto::Unit& unit : request_.units()) {
+            if (IsRemote(unit)) {
+                channels_.GetChannel(unit.worker_address())->GetState(/*try_to_connect=*/true);
+            }
+        }
+    } else {
+        streams_.pop_front();
+    }
+    while (unrequested_unit_index_ < request_.units_size() && streams_.size() < kMaxStreamCount &&
+           std::transform_reduce(streams_.begin(), streams_.end(), uint64_t{0}, std::plus(),
+                                 std::mem_fn(&Stream::byte_count)) < kMaxRequestedBytes) {
+        if (IsRemote(request_.units(unrequested_unit_index_))) {
+            OpenNextStream();
+        } else {
+            ++unrequested_unit_index_;
+        }
+    }
+}
+
+void UnitReader::OpenNextStream() {
+    const std::string& address = request_.units(unrequested_unit_index_).worker_address();
     proto::FetchBatchesRequest request;
     request.set_query_id(request_.query_id());
     request.set_user(request_.user());
-    for (stream_end_unit_index_ = unit_index_; stream_end_unit_index_ < request_.units_size();
-         ++stream_end_unit_index_) {
-        const proto::Unit& unit = request_.units(stream_end_unit_index_);
+    uint64_t byte_count = 0;
+    for (; unrequested_unit_index_ < request_.units_size(); ++unrequested_unit_index_) {
+        const proto::Unit& unit = request_.units(unrequested_unit_index_);
         if (unit.worker_address() == address) {
             *request.add_units() = unit;
+            byte_count += unit.byte_count();
         } else if (!unit.worker_address().empty()) {
             break;
         }
     }
-    stream_ = std::make_unique<BatchStreamReader>(channels_, address, request, stop_token_);
+    streams_.push_back({.reader = std::make_unique<BatchStreamReader>(channels_, address, request, stop_token_),
+                        .end_unit_index = unrequested_unit_index_,
+                        .byte_count = byte_count});
 }
 
 }  // namespace splitplan

@@ -1,6 +1,7 @@
 // Reads and verifies the content of output units, whether inline or retained by workers.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,7 @@
 namespace splitplan {
 
 /// Yields the batches of a list of units in order, with one call per run of units on the same worker.
+/// The calls for small runs overlap.
 /// A unit's last batch is returned only after the unit's size and checksum are verified. Not thread-safe.
 class UnitReader {
 public:
@@ -31,9 +33,19 @@ public:
     [[nodiscard]] std::vector<proto::Unit> ListLostUnits() const;
 
 private:
+    struct Stream {
+        std::unique_ptr<BatchStreamReader> reader;
+        int end_unit_index = 0;
+        uint64_t byte_count = 0;
+    };
+
+    [[nodiscard]] bool IsRemote(const proto::Unit& unit) const;
     std::string ReadVerifiedBatch(const proto::Unit& unit);
     std::string ReadUnverifiedBatch(const proto::Unit& unit);
-    void OpenStream();
+    /// Opens the stream of the current unit if necessary, and those of the following units up to a limit.
+    void OpenStreams();
+    /// Opens the stream for the run of units that starts at `unrequested_unit_index_`, and advances that index.
+    void OpenNextStream();
 
     ChannelPool& channels_;
     proto::FetchBatchesRequest request_;
@@ -44,8 +56,8 @@ private:
     int unit_index_ = 0;
     int batch_index_ = 0;
     proto::Unit received_;  ///< Size and checksum of the current unit's batches so far.
-    std::unique_ptr<BatchStreamReader> stream_;
-    int stream_end_unit_index_ = 0;
+    std::deque<Stream> streams_;
+    int unrequested_unit_index_ = 0;
 };
 
 }  // namespace splitplan

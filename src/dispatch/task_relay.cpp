@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "dispatch/task_calls.hpp"
+#include "dispatch/upload_tree.hpp"
+#include "rpc/status.hpp"
 
 namespace splitplan {
 namespace {
@@ -63,13 +65,17 @@ private:
             request_.clear_max_inline_bytes();
         }
         std::map<std::shared_ptr<WorkerClient>, google::protobuf::RepeatedPtrField<proto::Task>> tasks_by_worker;
+        std::set<std::string> worker_addresses;
         for (proto::Task& task : *request_.mutable_tasks()) {
+            worker_addresses.insert(task.worker_address());
             const auto worker = relay_.GetPeer(task.worker_address());
             awaited_tasks_[task.attempt_id()] = {.task_index = task.task_index(), .worker = worker};
             task.clear_worker_address();
             tasks_by_worker[worker].Add(std::move(task));
         }
+        const UploadTree upload_tree(request_, worker_addresses);
         for (auto& [worker, tasks] : tasks_by_worker) {
+            upload_tree.SetUploadAddresses(worker->GetDescription().address, request_);
             *request_.mutable_tasks() = std::move(tasks);
             calls_.StartCall(worker, request_);
         }
@@ -131,6 +137,8 @@ private:
         }
         proto::RunTasksRequest request = request_;
         request.set_max_inline_bytes(max_inline_bytes_ * inputs.size());
+        request.set_query_age_milliseconds(request.query_age_milliseconds() +
+                                           ((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1)));
         proto::Task& task = *request.add_tasks();
         task.set_task_index(first_input.task_index());
         task.set_attempt_id(first_input.attempt_id());
@@ -185,11 +193,19 @@ void TaskRelay::RelayTasks(proto::RunTasksRequest request, const grpc::ServerCon
     Call(*this, std::move(request)).RelayTasks(context, TaskResultWriter(writer));
 }
 
-void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request) {
+void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request, const grpc::ServerContext& context) {
     proto::ReleaseQueriesRequest forwarded_request;
     *forwarded_request.mutable_query_ids() = request.query_ids();
     for (const std::string& address : request.forward_addresses()) {
         GetPeer(address)->ReleaseQueries(forwarded_request);
+    }
+    if (!request.probed_address().empty()) {
+        const auto peer = GetPeer(request.probed_address());
+        peer->StartProbe(SchedulerClock::now());  // Updates this relay's own estimate.
+        proto::ReleaseQueriesResponse response;
+        CheckStatus(
+            peer->GetStub().ReleaseQueries(grpc::ClientContext::FromServerContext(context).get(), {}, &response),
+            request.probed_address());
     }
 }
 

@@ -12,13 +12,14 @@ class TaskRelay {
 public:
     /// `local_address` is the WorkerService of this process, which runs the merge tasks.
     TaskRelay(ChannelPool& channels, std::string local_address,
-              std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
+              std::chrono::milliseconds probe_timeout = kLargeClusterProbeTimeout);
 
     /// Serves a RelayTasks call. Returns once every task has a result or the call is cancelled.
     void RelayTasks(proto::RunTasksRequest request, const grpc::ServerContext& context,
                     grpc::ServerWriter<proto::TaskResult>& writer);
-    /// Sends `request` to its `forward_addresses`. Does not block.
-    void ForwardRelease(const proto::ReleaseQueriesRequest& request);
+    /// Sends `request` to its `forward_addresses`. Blocks only for a `probed_address`, and throws if that worker is
+    /// unreachable.
+    void ForwardRelease(const proto::ReleaseQueriesRequest& request, const grpc::ServerContext& context);
     /// Sends `request` to its `forward_address`. Does not block.
     void ForwardWarmCache(proto::WarmCacheRequest request);
 

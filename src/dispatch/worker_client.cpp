@@ -8,7 +8,6 @@
 namespace splitplan {
 namespace {
 
-constexpr SchedulerClock::duration kMinProbeInterval = std::chrono::milliseconds(50);
 constexpr SchedulerClock::duration kMinLatency = std::chrono::milliseconds(5);
 /// Also the probe timeout without a connection, which must allow for a TLS handshake with a busy worker.
 constexpr SchedulerClock::duration kMaxLatency = std::chrono::seconds(2);
@@ -19,14 +18,18 @@ constexpr std::chrono::minutes kCallTimeout{5};
 
 using CallbackStub = proto::WorkerService::StubInterface::async_interface;
 
+SchedulerClock::duration GetMinProbeInterval(std::chrono::milliseconds probe_timeout) {
+    return std::min(probe_timeout, kLargeClusterProbeTimeout) / 3;
+}
+
 }  // namespace
 
 WorkerClient::WorkerClient(NodeDescription description, ChannelPool& channels, std::chrono::milliseconds probe_timeout)
     : description_(std::move(description)),
-      probe_timeout_(probe_timeout),
       name_hash_(ComputeChecksum(description_.name)),
       channel_(channels.GetChannel(description_.address)),
-      stub_(proto::WorkerService::NewStub(channel_)) {
+      stub_(proto::WorkerService::NewStub(channel_)),
+      probe_timeout_(probe_timeout) {
     description_.thread_count = std::max(description_.thread_count, 1U);
 }
 
@@ -53,10 +56,16 @@ SchedulerClock::duration WorkerClient::GetUnresponsiveDuration(SchedulerClock::t
     return now - std::min(now, unresponsive_since_.load());
 }
 
-void WorkerClient::MarkUnresponsive() {
+void WorkerClient::MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay) {
     scanned_row_groups_.ClearRowGroups();  // The worker may be restarting.
     const std::scoped_lock lock(mutex_);
     unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now());
+    probing_relay_ = relay;
+}
+
+void WorkerClient::SetProbeTimeout(std::chrono::milliseconds probe_timeout) {
+    const std::scoped_lock lock(mutex_);
+    probe_timeout_ = probe_timeout;
 }
 
 void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
@@ -82,24 +91,37 @@ double WorkerClient::EstimateBacklog(SchedulerClock::time_point now) const {
 }
 
 void WorkerClient::StartProbe(SchedulerClock::time_point now) {
+    std::shared_ptr<WorkerClient> relay;
     {
         const std::scoped_lock lock(mutex_);
         if (now < next_probe_time_.load()) {
             return;
         }
         next_probe_time_ = kNever;
+        relay = probing_relay_.lock();
         unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now() + GetProbeTimeout());
     }
     // A release of no queries needs no CPU slot, so a busy worker answers it at once.
-    StartCall(&CallbackStub::ReleaseQueries, proto::ReleaseQueriesRequest(), [this, now](bool is_ok) {
-        const std::scoped_lock lock(mutex_);
-        // A longer delay is a pause, and says nothing about the next probe.
-        if (const auto latency = SchedulerClock::now() - now; is_ok && latency < kMaxLatency / 2) {
-            max_probe_latency_ = std::max(latency, max_probe_latency_ * 63 / 64);
-        }
-        unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
-        next_probe_time_ = SchedulerClock::now() + (is_ok ? GetProbeInterval() : kMinProbeInterval);
-    });
+    proto::ReleaseQueriesRequest request;
+    WorkerClient* callee = this;
+    if (relay && relay.get() != this && relay->IsResponsive(now)) {
+        request.set_probed_address(description_.address);
+        callee = relay.get();
+    }
+    callee->StartCall(
+        &CallbackStub::ReleaseQueries, std::move(request), [this, self = shared_from_this(), callee, now](bool is_ok) {
+            const std::scoped_lock lock(mutex_);
+            if (is_ok || !callee->IsConnected()) {
+                probing_relay_.reset();
+            }
+            // A longer delay is a pause, and says nothing about the next probe.
+            if (const auto latency = SchedulerClock::now() - now; is_ok && latency < kMaxLatency / 2) {
+                max_probe_latency_ = std::max(latency, max_probe_latency_ * 63 / 64);
+            }
+            unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
+            next_probe_time_ =
+                SchedulerClock::now() + (is_ok ? GetProbeInterval() : GetMinProbeInterval(probe_timeout_));
+        });
 }
 
 bool WorkerClient::IsCallStalled(SchedulerClock::time_point start_time, SchedulerClock::time_point now) {
@@ -118,7 +140,7 @@ void WorkerClient::WarmCache(proto::WarmCacheRequest request) {
 }
 
 SchedulerClock::duration WorkerClient::GetProbeInterval() const {
-    return std::max(kMinProbeInterval, 2 * typical_latency_.load());
+    return std::max(GetMinProbeInterval(probe_timeout_), 2 * typical_latency_.load());
 }
 
 SchedulerClock::duration WorkerClient::GetProbeTimeout() const {

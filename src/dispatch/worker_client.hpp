@@ -18,6 +18,8 @@ using SchedulerClock = std::chrono::steady_clock;
 
 /// A probe is overdue after this delay.
 inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
+/// Among hundreds of workers, some probe is always late. See journal/relay-tree.md.
+inline constexpr std::chrono::milliseconds kLargeClusterProbeTimeout{1000};
 
 /// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until it
 /// responds. The estimate affects only placement and hedging, never a result. Thread-safe.
@@ -34,7 +36,9 @@ public:
     /// Returns zero for a responsive worker.
     [[nodiscard]] SchedulerClock::duration GetUnresponsiveDuration(SchedulerClock::time_point now) const;
     [[nodiscard]] bool IsResponsive(SchedulerClock::time_point now) const { return now < unresponsive_since_.load(); }
-    void MarkUnresponsive();
+    /// If a `relay` made the observation, probes go through it, so that they need no new connection.
+    void MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay = nullptr);
+    void SetProbeTimeout(std::chrono::milliseconds probe_timeout);
 
     /// Records a task result that arrived `latency` after its call started.
     void RecordResponse(SchedulerClock::duration latency);
@@ -64,12 +68,13 @@ private:
         Request request, std::function<void(bool is_ok)> on_done = [](bool) {});
 
     NodeDescription description_;
-    std::chrono::milliseconds probe_timeout_;
     uint64_t name_hash_;
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
     ScannedRowGroups scanned_row_groups_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
+    std::chrono::milliseconds probe_timeout_;
+    std::weak_ptr<WorkerClient> probing_relay_;
     std::atomic<SchedulerClock::time_point> last_task_time_;
     std::atomic<double> backlog_ = 0;
     SchedulerClock::duration max_probe_latency_{};  ///< Decays with each faster probe.

@@ -17,7 +17,9 @@ std::shared_ptr<const BatchBuffer> FetchUpload(const StageContext& stage, const 
     auto request = MakeFetchRequest(stage);
     *request.mutable_upload() = input.upload();
     std::string cause = "upload_addresses names no other node";
+    *request.mutable_upload_addresses() = input.upload_addresses();
     for (const std::string& address : input.upload_addresses()) {
+        request.mutable_upload_addresses()->DeleteSubrange(0, 1);
         if (address == stage.worker.config.internal_address()) {
             continue;
         }

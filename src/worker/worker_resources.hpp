@@ -3,6 +3,7 @@
 
 #include "rpc/channel.hpp"
 #include "scan/column_cache.hpp"
+#include "worker/cancellation_monitor.hpp"
 #include "worker/cpu_scheduler.hpp"
 #include "worker/input_cache.hpp"
 #include "worker/operator_memory.hpp"
@@ -18,6 +19,7 @@ struct WorkerResources {
 
     const proto::NodeConfig config;  ///< With every default of `config.worker` filled in.
     ChannelPool channels;
+    CancellationMonitor cancellation_monitor;
     ColumnCache column_cache;
     BatchStorage batch_storage;
     UnitStore units;

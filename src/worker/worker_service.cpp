@@ -121,6 +121,12 @@ bool IsSmallAndInline(const proto::TaskInput& input) {
            std::ranges::all_of(input.units(), [](const proto::Unit& unit) { return unit.worker_address().empty(); });
 }
 
+std::shared_ptr<const BatchBuffer> LoadInputBatches(const StageContext& stage, const proto::TaskInput& input) {
+    proto::TaskResult failure;
+    return stage.worker.inputs.LoadBatches(stage.request.user(), input,
+                                           [&] { return FetchCompleteInput(stage, input, failure); });
+}
+
 /// Caches the complete inputs of `request` on this worker, for as long as the result is held, and redirects them to it.
 std::vector<std::shared_ptr<const BatchBuffer>> CacheRelayedInputs(WorkerResources& worker,
                                                                    const std::stop_token& stop_token,
@@ -132,9 +138,7 @@ std::vector<std::shared_ptr<const BatchBuffer>> CacheRelayedInputs(WorkerResourc
             continue;
         }
         try {
-            proto::TaskResult failure;
-            inputs.push_back(worker.inputs.LoadBatches(request.user(), input,
-                                                       [&] { return FetchCompleteInput(stage, input, failure); }));
+            inputs.push_back(LoadInputBatches(stage, input));
         } catch (const Error&) {
             break;  // The tasks fetch the input from its origin, and report which units are lost.
         }
@@ -143,8 +147,22 @@ std::vector<std::shared_ptr<const BatchBuffer>> CacheRelayedInputs(WorkerResourc
     return inputs;
 }
 
-void WriteCompleteInput(InputCache& inputs, const proto::FetchBatchesRequest& request, BatchStreamWriter& stream) {
-    const auto batches = inputs.GetBatches(request);
+/// Returns the upload of `request`, which this worker fetches if its own tasks have not arrived yet.
+std::shared_ptr<const BatchBuffer> LoadRequestedUpload(WorkerResources& worker, const grpc::ServerContext& context,
+                                                       const proto::FetchBatchesRequest& request) {
+    std::stop_source stop_source;
+    const CancellationMonitor::Registration registration(worker.cancellation_monitor, context,
+                                                         [&] { stop_source.request_stop(); });
+    proto::RunTasksRequest stage_request;
+    stage_request.set_query_id(request.query_id());
+    stage_request.set_user(request.user());
+    proto::TaskInput input;
+    *input.mutable_upload() = request.upload();
+    *input.mutable_upload_addresses() = request.upload_addresses();
+    return LoadInputBatches({.worker = worker, .request = stage_request, .stop_token = stop_source.get_token()}, input);
+}
+
+void WriteCompleteInput(const std::shared_ptr<const BatchBuffer>& batches, BatchStreamWriter& stream) {
     for (uint64_t batch_index = 0; batch_index < batches->GetBatchCount(); ++batch_index) {
         stream.WriteBatch(batches->ReadBatch(batch_index));
     }
@@ -166,7 +184,7 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
         RunTasksCall call(worker_, *request, block_checksums_);
-        const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
+        const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
                                                              [&] { call.CancelTasks(); });
         ++task_call_count_;
         const absl::Cleanup end_call = [this] { --task_call_count_; };
@@ -179,7 +197,7 @@ grpc::Status WorkerService::RelayTasks(grpc::ServerContext* context, const proto
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
         std::stop_source stop_source;
-        const CancellationMonitor::Registration registration(cancellation_monitor_, *context,
+        const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
                                                              [&] { stop_source.request_stop(); });
         proto::RunTasksRequest forwarded_request = *request;
         const auto inputs = CacheRelayedInputs(worker_, stop_source.get_token(), forwarded_request);
@@ -194,7 +212,7 @@ grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const p
         for (const std::string& query_id : request->query_ids()) {
             worker_.units.ReleaseQuery(query_id);
         }
-        relay_.ForwardRelease(*request);
+        relay_.ForwardRelease(*request, *context);
     });
 }
 
@@ -226,8 +244,10 @@ grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
         BatchStreamWriter stream(*writer);
-        if (request->has_upload() || (!request->units().empty() && request->units(0).is_relayed())) {
-            WriteCompleteInput(worker_.inputs, *request, stream);
+        if (!request->upload_addresses().empty()) {
+            WriteCompleteInput(LoadRequestedUpload(worker_, *context, *request), stream);
+        } else if (request->has_upload() || (!request->units().empty() && request->units(0).is_relayed())) {
+            WriteCompleteInput(worker_.inputs.GetBatches(*request), stream);
         } else {
             WriteUnits(worker_.units, *request, stream);
         }

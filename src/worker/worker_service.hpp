@@ -3,7 +3,6 @@
 
 #include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
-#include "worker/cancellation_monitor.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {
@@ -27,7 +26,6 @@ private:
     WorkerResources& worker_;
     TaskRelay relay_;
     BlockChecksumCache block_checksums_;
-    CancellationMonitor cancellation_monitor_;
     std::atomic<uint32_t> task_call_count_ = 0;
     std::mutex warming_mutex_;  ///< Limits cache warming to one core.
 };

@@ -239,7 +239,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
         return;  // An earlier outcome of the same batch abandoned the attempt.
     }
     if (result.worker_state() != proto::TaskResult::RESPONSIVE && !outcome.is_call_failure) {
-        part->worker->MarkUnresponsive();
+        part->worker->MarkUnresponsive(part->relay);
     }
     if (!result.error().empty()) {
         HandleFailure(stage, task, *part, outcome);

@@ -65,6 +65,22 @@ std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanne
     return tasks;
 }
 
+/// Gives the row groups of unresponsive workers to their next choices, as separate tasks. Each task then belongs to the
+/// group in which it runs, so its output is merged there and needs no connection between groups.
+std::vector<TaskState> AvoidUnresponsiveWorkers(std::vector<TaskState> tasks, const WorkerList& workers) {
+    const WorkerList usable_workers = SelectUsableWorkers(workers);
+    if (usable_workers.size() == workers.size()) {
+        return tasks;
+    }
+    std::vector<TaskState> assigned_tasks;
+    for (const TaskState& task : tasks) {
+        for (auto& [worker, row_groups] : AssignAttempt(task, usable_workers, /*grid=*/nullptr)) {
+            assigned_tasks.push_back({.row_groups = std::move(row_groups), .preferred_worker = worker});
+        }
+    }
+    return assigned_tasks;
+}
+
 std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const TaskGraph& graph,
                                          const proto::Stage& stage) {
     std::vector<uint64_t> row_counts;
@@ -161,9 +177,12 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
-    std::ranges::move(CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
-                                      ChooseShares(query, stage, workers)),
-                      std::back_inserter(tasks));
+    auto scan_tasks = CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
+                                      ChooseShares(query, stage, workers));
+    if (routes.GetGrid() != nullptr && &stage != &*query.plan.stages().rbegin()) {
+        scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), workers);
+    }
+    std::ranges::move(scan_tasks, std::back_inserter(tasks));
     if (tasks.empty()) {
         tasks = CreatePartitionTasks(query, graph, stage, workers, routes);
     }

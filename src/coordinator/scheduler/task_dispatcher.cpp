@@ -5,7 +5,7 @@
 #include <set>
 
 #include "coordinator/scheduler/merge_stages.hpp"
-#include "coordinator/scheduler/task_requests.hpp"
+#include "dispatch/upload_tree.hpp"
 
 namespace splitplan {
 
@@ -29,11 +29,13 @@ TaskDispatcher::~TaskDispatcher() {
 void TaskDispatcher::StartTasks(proto::RunTasksRequest request, std::vector<TaskDispatch> dispatches) {
     const proto::Stage* merge_stage = FindRelayMergeStage(query_.plan, request.stage());
     std::map<std::pair<std::shared_ptr<WorkerClient>, bool>, std::vector<TaskDispatch*>> calls;
+    std::set<std::string> callee_addresses;
     for (TaskDispatch& dispatch : dispatches) {
+        callee_addresses.insert(dispatch.relay->GetDescription().address);
         retaining_workers_[dispatch.task.attempt_id()] = dispatch.worker;
         calls[{dispatch.relay, dispatch.is_mergeable && merge_stage != nullptr}].push_back(&dispatch);
     }
-    WorkerList callees;
+    const UploadTree upload_tree(request, callee_addresses);
     for (const auto& [key, call_dispatches] : calls) {
         const auto& [callee, should_merge] = key;
         const bool is_relayed = std::ranges::any_of(
@@ -49,9 +51,8 @@ void TaskDispatcher::StartTasks(proto::RunTasksRequest request, std::vector<Task
             }
             request.mutable_tasks()->Add(std::move(dispatch->task));
         }
-        SetUploadAddresses(query_, callees, request);
+        upload_tree.SetUploadAddresses(callee->GetDescription().address, request);
         calls_->StartCall(callee, request);
-        callees.push_back(callee);
     }
 }
 

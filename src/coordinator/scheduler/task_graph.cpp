@@ -100,13 +100,18 @@ void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result
     const auto find_part = [&](const proto::AttemptReference& attempt) {
         return FindRunningPart(stage.tasks.at(attempt.task_index()), attempt.attempt_id());
     };
-    if (!std::ranges::all_of(attempts, find_part)) {
-        for (const proto::AttemptReference& attempt : attempts | std::views::filter(find_part)) {
-            TaskState& task = stage.tasks[attempt.task_index()];
-            task.retry_cause.name = "MERGE_DISCARDED";
-            FailAttempt(stage, task, attempt.attempt_id());
-        }
+    const auto running_attempt = std::ranges::find_if(attempts, find_part);
+    if (running_attempt == attempts.end()) {
         return;
+    }
+    // Only first attempts are merged, and one is still running, so no consumer has read the output of this stage.
+    Attempt replacement = *FindAttempt(stage.tasks[running_attempt->task_index()], running_attempt->attempt_id());
+    for (const proto::AttemptReference& attempt : attempts) {
+        if (find_part(attempt) == nullptr) {
+            replacement.parts.front().attempt_id = attempt.attempt_id();
+            ResetTask(stage, stage.tasks[attempt.task_index()]);
+            AddAttempt(stage, stage.tasks[attempt.task_index()], replacement);
+        }
     }
     const uint32_t merged_task_index = result.task_index();
     const bool is_retained = !result.units(0).worker_address().empty();

@@ -100,7 +100,7 @@ public:
     [[nodiscard]] static AttemptPart* FindRunningPart(TaskState& task, uint32_t attempt_id);
     /// Records the output of a running part. The last part of an attempt commits it and abandons the task's others.
     void FinishPart(StageState& stage, TaskState& task, proto::TaskResult result);
-    /// Commits all attempts that `result` covers. If one of them is no longer running, abandons the others instead.
+    /// Commits all attempts that `result` covers, unless none is running. They replace any committed hedges.
     void FinishMergedAttempts(StageState& stage, proto::TaskResult result);
     /// Abandons the running attempt that contains `attempt_id`.
     void FailAttempt(StageState& stage, TaskState& task, uint32_t attempt_id);

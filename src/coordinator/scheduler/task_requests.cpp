@@ -10,9 +10,6 @@ namespace {
 constexpr uint64_t kMaxInlineBytesPerStage = 16 << 20;
 /// The coordinator sends an inline broadcast to every relay, even to one that has it cached.
 constexpr uint64_t kMaxRelayedBroadcastInlineBytes = 64 << 10;
-constexpr size_t kUploadTreeDegree = 32;
-constexpr size_t kLargeUploadTreeDegree = 6;
-constexpr uint64_t kLargeUploadBytes = 1 << 20;
 
 /// Lists the non-empty committed units of `producer` in `partitions`, from one group or from all.
 void AddUnits(const StageState& producer, PartitionRange partitions, std::optional<uint32_t> group_index,
@@ -74,29 +71,13 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
         input.set_input_id(stage_input.input_id());
         if (stage_input.has_upload_digest()) {
             *input.mutable_upload() = query.uploads_by_digest.at(stage_input.upload_digest());
+            input.add_upload_addresses(query.upload_address);
         } else {
             const StageState& producer = graph.GetProducer(stage_input);
             AddUnits(producer, {.begin = 0, .end = producer.output_partition_count}, std::nullopt, input);
         }
     }
     return request;
-}
-
-void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& preceding_workers,
-                        proto::RunTasksRequest& request) {
-    for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
-        if (!input.has_upload()) {
-            continue;
-        }
-        const size_t degree =
-            input.upload().byte_count() > kLargeUploadBytes ? kLargeUploadTreeDegree : kUploadTreeDegree;
-        const size_t parent_number = preceding_workers.size() / degree;  // 0 is the coordinator.
-        input.clear_upload_addresses();
-        if (parent_number > 0) {
-            input.add_upload_addresses(preceding_workers[parent_number - 1]->GetDescription().address);
-        }
-        input.add_upload_addresses(query.upload_address);
-    }
 }
 
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskState& task, uint32_t attempt_id,

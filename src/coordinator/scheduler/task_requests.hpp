@@ -5,13 +5,8 @@
 
 namespace splitplan {
 
-/// Returns the request without its tasks and upload addresses.
+/// Returns the request without its tasks.
 proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const TaskGraph& graph, const StageState& stage);
-
-/// Directs the next recipient of `request` to fetch uploads from its parent in a tree of the `preceding_workers` that
-/// have received it, and from the coordinator if that fails.
-void SetUploadAddresses(const ExecutableQuery& query, const WorkerList& preceding_workers,
-                        proto::RunTasksRequest& request);
 
 /// Returns the message for the part of `task` that scans `row_groups` on `worker`.
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskState& task, uint32_t attempt_id,

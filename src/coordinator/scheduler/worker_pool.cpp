@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::chrono::seconds kHedgeInterval{1};
 constexpr int kHedgeBurstCount = 16;
+constexpr size_t kMaxSmallClusterSize = 48;
 
 bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
@@ -62,6 +63,9 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
         const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
         workers.push_back(is_unchanged ? known_worker
                                        : std::make_shared<WorkerClient>(description, channels_, probe_timeout_));
+        workers.back()->SetProbeTimeout(membership->size() > kMaxSmallClusterSize
+                                            ? std::max(probe_timeout_, kLargeClusterProbeTimeout)
+                                            : probe_timeout_);
     }
     membership_ = std::move(membership);
     workers_ = std::make_shared<WorkerList>(std::move(workers));

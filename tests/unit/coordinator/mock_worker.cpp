@@ -105,9 +105,9 @@ grpc::Status MockWorker::ReleaseQueries(grpc::ServerContext* context, const prot
                                         proto::ReleaseQueriesResponse* /*response*/) {
     if (!request->query_ids().empty()) {
         DiscardUnits();
-        relay_->ForwardRelease(*request);
     }
-    return WaitUntilRunnable(*context) ? grpc::Status::OK : MakeBrokenConnectionStatus();
+    const grpc::Status status = HandleCall([&] { relay_->ForwardRelease(*request, *context); });
+    return WaitUntilRunnable(*context) ? status : MakeBrokenConnectionStatus();
 }
 
 bool MockWorker::WaitUntilRunnable(const grpc::ServerContext& context) const {

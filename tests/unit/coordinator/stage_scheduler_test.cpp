@@ -268,6 +268,19 @@ TEST_F(StageSchedulerTest, RelayReturnsTheInputsOfAFailedMerge) {
     EXPECT_GT(event_count, 0);
 }
 
+TEST_F(StageSchedulerTest, ProbesAWorkerThroughTheRelayThatReportedIt) {
+    StartWorkers();
+    ChannelPool unused_channels(MakeSecurityConfig());
+    const auto worker = std::make_shared<WorkerClient>(pool->ListRegisteredWorkers()->at(1)->GetDescription(),
+                                                       unused_channels, probe_timeout);
+    worker->MarkUnresponsive(pool->ListRegisteredWorkers()->at(0));
+    while (!worker->IsResponsive(SchedulerClock::now())) {
+        worker->StartProbe(SchedulerClock::now());
+        std::this_thread::yield();
+    }
+    EXPECT_FALSE(worker->IsConnected());
+}
+
 class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInterface<int> {
 public:
     /// One worker crashes, pauses or loses its units when task number `fault_task_number` starts.

@@ -33,7 +33,7 @@ public:
     proto::TaskResult merged_result;
 };
 
-TEST_F(MergedAttemptsTest, AreDiscardedIfAHedgeCommittedOneOfTheirTasks) {
+TEST_F(MergedAttemptsTest, ReplaceTheOutputOfACommittedHedge) {
     TaskGraph::AddAttempt(stage, stage.tasks[1], {.parts = {{.attempt_id = 7}}});
     proto::TaskResult hedge_result;
     hedge_result.set_attempt_id(7);
@@ -41,8 +41,17 @@ TEST_F(MergedAttemptsTest, AreDiscardedIfAHedgeCommittedOneOfTheirTasks) {
     graph.FinishPart(stage, stage.tasks[1], hedge_result);
 
     graph.FinishMergedAttempts(stage, merged_result);
-    EXPECT_EQ(stage.committed_row_count, 4);
-    EXPECT_THAT(stage.pending_task_indexes, ElementsAre(0, 2));
+    EXPECT_EQ(stage.committed_row_count, 10);
+    EXPECT_TRUE(stage.IsComplete());
+    EXPECT_TRUE(stage.tasks[1].output.front().units.empty());
+}
+
+TEST_F(MergedAttemptsTest, AreDiscardedIfNoneIsRunning) {
+    for (TaskState& task : stage.tasks) {
+        graph.FailAttempt(stage, task, task.task_index);
+    }
+    graph.FinishMergedAttempts(stage, merged_result);
+    EXPECT_THAT(stage.pending_task_indexes, ElementsAre(0, 1, 2));
 }
 
 TEST_F(MergedAttemptsTest, AreWithdrawnTogether) {

@@ -11,6 +11,7 @@
 #include "planner/plan_leaves.hpp"
 #include "rpc/server.hpp"
 #include "rpc/status.hpp"
+#include "unit/error_matchers.hpp"
 #include "unit/object_store/memory_object_store.hpp"
 #include "unit/reserved_port.hpp"
 
@@ -180,6 +181,39 @@ TEST_F(WorkerServiceTest, CachesBroadcastForItsUserOnly) {
     EXPECT_EQ(result.lost_units_size(), 2);
     producer_.server->Shutdown();
     EXPECT_EQ(producer_.resources.batch_storage.GetMemoryBytes(), 0);
+}
+
+TEST_F(WorkerServiceTest, FetchesARequestedUploadFromItsOwnSource) {
+    proto::TaskInput input;
+    input.mutable_upload()->set_digest(ComputeDigest("batch"));
+    input.mutable_upload()->set_byte_count(5);
+    input.mutable_upload()->set_batch_count(1);
+    producer_.resources.inputs.LoadBatches("alice", input, [&] {
+        auto batches = std::make_shared<BatchBuffer>(producer_.resources.batch_storage);
+        batches->AppendBatch("batch");
+        return batches;
+    });
+    const auto fetch_from_consumer = [&](const std::string& user) {
+        proto::FetchBatchesRequest request;
+        request.set_user(user);
+        *request.mutable_upload() = input.upload();
+        request.add_upload_addresses(producer_.port.GetAddress());
+        return BatchStreamReader(producer_.resources.channels, consumer_.port.GetAddress(), request, {}).ReadBatch();
+    };
+    EXPECT_EQ(fetch_from_consumer("alice"), "batch");
+    EXPECT_THAT([&] { fetch_from_consumer("bob"); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
+TEST_F(WorkerServiceTest, ReadsUnitsOfAlternatingWorkersInOrder) {
+    proto::TaskResult result;
+    std::vector<uint64_t> expected_values;
+    for (uint32_t index = 0; index < 100; ++index) {
+        auto request = MakeRequest(index, std::format("SELECT {}::UBIGINT", index));
+        request.set_max_inline_bytes(index % 5 == 0 ? 1000 : 0);
+        result.mutable_units()->MergeFrom((index % 3 == 0 ? producer_ : consumer_).RunTasks(request).at(0).units());
+        expected_values.push_back(index);
+    }
+    EXPECT_EQ(ReadValues(result), expected_values);
 }
 
 TEST_F(WorkerServiceTest, RefusesUnitWithWrongChecksumAttemptOrUser) {
