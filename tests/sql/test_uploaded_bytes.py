@@ -42,10 +42,7 @@ def explain_upload(client, sql):
 
 
 @pytest.mark.parametrize("query", read_queries(), ids=lambda query: query.name)
-def test_analyst_query_sends_no_private_text(client, proxy, query, request):
-    if query.name == "referral_depth_by_recursive_cte_from_a_file":
-        reason = "keys_only refuses local keys that seed a recursive CTE"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=duckdb.Error, strict=True))
+def test_analyst_query_sends_no_private_text(client, proxy, query):
     if query.is_keys_only:
         client.execute(KEYS_ONLY)
     client.execute(query.sql).fetchall()
@@ -100,6 +97,20 @@ def test_computed_columns_are_listed_as_values_and_found_on_the_socket(client, p
     (batches,) = traffic.uploads.values()
     expected_rows = client.execute("SELECT customer_id, note, credit_limit FROM 'accounts.csv'").fetchall()
     assert Counter(decode_rows(batches, [None, None, 8])) == Counter(expected_rows)
+
+
+def test_computing_on_a_join_key_is_allowed_by_keys_only(client):
+    sql = "SELECT sum(a.customer_id * quantity) FROM 'accounts.csv' a LEFT JOIN wh.orders USING (customer_id)"
+    assert explain_upload(client.execute(KEYS_ONLY), sql) == {"customer_id": "join key"}
+    assert client.execute(sql).fetchone()[0] > 0
+
+
+def test_column_that_is_only_compared_with_a_local_join_key_is_not_sent(client):
+    sql = """SELECT count(*) FILTER (a.customer_id > b.private_limit)
+        FROM wh.orders o LEFT JOIN 'accounts.csv' a USING (customer_id)
+        LEFT JOIN (SELECT range AS quantity, 7 * range AS private_limit FROM range(9)) b ON b.quantity = o.quantity"""
+    with pytest.raises(duckdb.Error, match="UPLOAD_POLICY_VIOLATION"):
+        client.execute(KEYS_ONLY).execute(sql)
 
 
 def test_keys_of_locally_filtered_rows_are_not_sent(client, proxy):

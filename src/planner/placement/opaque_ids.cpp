@@ -244,8 +244,7 @@ void RetypeOperator(ValueDomains& domains, LogicalOperator& node) {
     const auto retype_outputs = [&](duckdb::vector<duckdb::LogicalType>& types) {
         const auto bindings = node.GetColumnBindings();
         for (size_t index = 0; index < types.size(); ++index) {
-            const auto* domain = domains.FindDomain(bindings[index]);
-            types[index] = domain != nullptr && domain->exposure < kJoinKey ? kOpaqueIdType : types[index];
+            types[index] = domains.FindDomain(bindings[index]) != nullptr ? kOpaqueIdType : types[index];
         }
     };
     if (auto* input = dynamic_cast<LogicalInput*>(&node)) {
@@ -270,8 +269,7 @@ void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     ExposureAnalysis(domains).VisitOperator(*fragment.plan);
     const auto bindings = fragment.plan->GetColumnBindings();
     for (size_t index = 0; index < bindings.size(); ++index) {
-        auto* domain = domains.FindDomain(bindings[index]);
-        if (domain != nullptr && domain->exposure < kJoinKey) {
+        if (auto* domain = domains.FindDomain(bindings[index])) {
             domains.Expose(domain, kCarried);
             fragment.downloads[index].opaque_source = domain->columns[0];
         }

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "planner/placement/opaque_ids.hpp"
 
@@ -62,6 +61,11 @@ void ValueDomains::AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumn
     SetDomain(binding, &domains_.back());
 }
 
+ValueDomain* ValueDomains::FindDomain(duckdb::ColumnBinding binding) {
+    auto* domain = FindRoot(domains_by_binding_[binding]);
+    return domain != nullptr && domain->exposure < kJoinKey ? domain : nullptr;
+}
+
 ValueDomain* ValueDomains::VisitExpression(Expression& expression) {
     auto* domain = FindRoot(DeriveDomain(expression));
     if (domain != nullptr) {
@@ -78,15 +82,7 @@ void ValueDomains::Expose(ValueDomain* domain, ColumnExposure exposure) {
 }
 
 ValueDomain* ValueDomains::MixOperands(const std::vector<Operand>& operands) {
-    std::set<ValueDomain*> roots = {nullptr};
-    for (const auto& operand : operands) {
-        roots.insert(FindRoot(operand.domain));
-    }
-    auto* domain = CompareOperands(operands, kCarried, kComputed);
-    if (domain != nullptr && roots.size() > 2) {
-        domain->mixes_columns = true;
-    }
-    return domain;
+    return CompareOperands(operands, kCarried, kComputed);
 }
 
 ValueDomain* ValueDomains::CompareOperands(const std::vector<Operand>& operands, ColumnExposure id_exposure,
@@ -101,7 +97,11 @@ ValueDomain* ValueDomains::CompareOperands(const std::vector<Operand>& operands,
     ValueDomain* domain = nullptr;
     for (const auto& operand : operands) {
         Expose(operand.domain, can_use_ids ? id_exposure : value_exposure);
-        domain = can_use_ids ? MergeDomains(domain, FindRoot(operand.domain)) : nullptr;
+        auto* root = can_use_ids ? FindRoot(operand.domain) : nullptr;
+        if (domain != nullptr && root != nullptr && root != domain && value_exposure != kJoinKey) {
+            domain->mixes_columns = true;
+        }
+        domain = MergeDomains(domain, root);
     }
     for (const auto& operand : operands) {
         if (domain != nullptr && operand.domain == nullptr) {

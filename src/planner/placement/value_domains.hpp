@@ -18,7 +18,7 @@ struct ValueDomain {
     ColumnExposure exposure = ColumnExposure::kNone;
     bool has_binary_equality = true;
     bool is_nested = false;
-    bool mixes_columns = false;  ///< Some expression yields the values of several of its columns.
+    bool mixes_columns = false;  ///< Its columns meet in an expression other than an equality condition of a join.
 };
 
 /// A null domain stands for values that the cluster has or computes. Pointers to domains stay valid across merges.
@@ -32,7 +32,8 @@ public:
 
     void AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumnIndex index, const duckdb::LogicalType& type);
     void SetDomain(duckdb::ColumnBinding binding, ValueDomain* domain) { domains_by_binding_[binding] = domain; }
-    ValueDomain* FindDomain(duckdb::ColumnBinding binding) { return FindRoot(domains_by_binding_[binding]); }
+    /// Returns nullptr if the column's values are already known to be uploaded, since no further use reveals more.
+    ValueDomain* FindDomain(duckdb::ColumnBinding binding);
     /// Those that were merged into another have no columns.
     [[nodiscard]] const std::deque<ValueDomain>& GetDomains() const { return domains_; }
 
