@@ -30,4 +30,10 @@ duckdb::unique_ptr<duckdb::SQLStatement> MakePlanStatement(duckdb::unique_ptr<du
     return duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(root));
 }
 
+void ThrowIfFailed(const duckdb::BaseQueryResult& result) {
+    if (result.HasError()) {
+        result.ThrowError();
+    }
+}
+
 }  // namespace splitplan

@@ -1,10 +1,10 @@
 #include "storage/catalog_restore.hpp"
 
 #include <algorithm>
-#include <future>
 #include <ranges>
 
 #include "base/error.hpp"
+#include "base/parallel_loop.hpp"
 #include "catalog/leader_election.hpp"
 #include "storage/commit_log.hpp"
 #include "storage/fault_point.hpp"
@@ -58,15 +58,8 @@ void CheckChain(const std::vector<LogPosition>& chain, uint64_t horizon) {
 
 std::vector<proto::CommitRecord> ReadRecords(CommitLog& commit_log, const std::vector<LogPosition>& chain) {
     std::vector<proto::CommitRecord> records(chain.size());
-    std::vector<std::future<void>> readers(kReadThreadCount);
-    for (size_t first_index = 0; first_index < kReadThreadCount; ++first_index) {
-        readers[first_index] = std::async(std::launch::async, [&, first_index] {
-            for (size_t index = first_index; index < chain.size(); index += kReadThreadCount) {
-                records[index] = commit_log.ReadRecord(chain[index]);
-            }
-        });
-    }
-    std::ranges::for_each(readers, &std::future<void>::get);
+    RunParallelLoop(chain.size(), kReadThreadCount,
+                    [&](size_t index) { records[index] = commit_log.ReadRecord(chain[index]); });
     return records;
 }
 

@@ -31,12 +31,6 @@ private:
     const PlanCallbacks& callbacks_;
 };
 
-void CheckResult(const duckdb::BaseQueryResult& result) {
-    if (result.HasError()) {
-        result.ThrowError();
-    }
-}
-
 }  // namespace
 
 PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory)
@@ -75,12 +69,12 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.
     const auto pending = context.PendingQuery(MakePlanStatement(callbacks.create_plan(context)), false);
-    CheckResult(*pending);
+    ThrowIfFailed(*pending);
     while (!duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask())) {
         callbacks.yield_cpu();
     }
-    CheckResult(*pending);
-    CheckResult(*pending->Execute());
+    ThrowIfFailed(*pending);
+    ThrowIfFailed(*pending->Execute());
     context.transaction.Commit();
 }
 

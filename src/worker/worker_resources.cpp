@@ -16,16 +16,10 @@ constexpr uint64_t kOperatorPercent = 55;
 constexpr uint64_t kInputPercent = 20;
 constexpr uint64_t kBatchPercent = 10;
 
-uint32_t CountAvailableCores(duckdb::FileSystem& file_system) {
-    cpu_set_t allowed_cores{};
-    sched_getaffinity(0, sizeof(allowed_cores), &allowed_cores);
-    return std::clamp<uint32_t>(CPU_COUNT(&allowed_cores), 1, duckdb::DBConfig::GetSystemMaxThreads(file_system));
-}
-
 proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
     duckdb::LocalFileSystem file_system;
     proto::WorkerConfig worker;
-    worker.set_thread_count(CountAvailableCores(file_system));
+    worker.set_thread_count(CountAvailableCores());
     worker.set_memory_limit_bytes(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 4 * 3);
     worker.set_disk_cache_bytes(kDefaultDiskCacheBytes);
     worker.set_exchange_disk_bytes(kDefaultExchangeDiskBytes);
@@ -63,6 +57,13 @@ std::filesystem::path ResetSpillDirectory(const proto::NodeConfig& config, std::
 }
 
 }  // namespace
+
+uint32_t CountAvailableCores() {
+    cpu_set_t allowed_cores{};
+    sched_getaffinity(0, sizeof(allowed_cores), &allowed_cores);
+    duckdb::LocalFileSystem file_system;
+    return std::clamp<uint32_t>(CPU_COUNT(&allowed_cores), 1, duckdb::DBConfig::GetSystemMaxThreads(file_system));
+}
 
 WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectStore& object_store)
     : config(ApplyDefaults(node_config)),

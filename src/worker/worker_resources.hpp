@@ -12,6 +12,9 @@
 
 namespace splitplan {
 
+/// Honors the affinity mask and the cgroup's CPU quota.
+uint32_t CountAvailableCores();
+
 /// Members are declared before those that use them. Thread-safe.
 struct WorkerResources {
     /// Deletes the spill files of an earlier process. Throws INVALID_ARGUMENT if the memory settings are too small.

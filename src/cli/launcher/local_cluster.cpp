@@ -1,7 +1,5 @@
 #include "cli/launcher/local_cluster.hpp"
 
-#include <sched.h>
-
 #include <duckdb/common/file_system.hpp>
 #include <duckdb/main/config.hpp>
 
@@ -10,6 +8,7 @@
 #include "cli/launcher/host_launcher.hpp"
 #include "cli/launcher/port_allocator.hpp"
 #include "cli/launcher/topology.hpp"
+#include "worker/worker_resources.hpp"
 
 namespace splitplan {
 namespace {
@@ -71,19 +70,11 @@ void AssignPorts(proto::Topology& topology, const ProcessTable& processes, PortA
     }
 }
 
-/// Honors the affinity mask and the cgroup's CPU quota.
-uint64_t GetAvailableCoreCount() {
-    cpu_set_t cores{};
-    sched_getaffinity(0, sizeof(cores), &cores);
-    return std::clamp<uint64_t>(CPU_COUNT(&cores), 1,
-                                duckdb::DBConfig::GetSystemMaxThreads(*duckdb::FileSystem::CreateLocal()));
-}
-
 void DivideResourcesAmongWorkers(proto::Topology& topology) {
     const size_t worker_count = ListNodes(topology, proto::Node::worker).size();
     const uint64_t memory_bytes = duckdb::DBConfig::GetSystemAvailableMemory(*duckdb::FileSystem::CreateLocal());
     proto::WorkerConfig worker;
-    worker.set_thread_count((GetAvailableCoreCount() + worker_count - 1) / worker_count);
+    worker.set_thread_count((CountAvailableCores() + worker_count - 1) / worker_count);
     worker.set_memory_limit_bytes(memory_bytes / 100 * kWorkerMemoryPercent / worker_count);
     worker.MergeFrom(topology.settings().worker());
     *topology.mutable_settings()->mutable_worker() = worker;

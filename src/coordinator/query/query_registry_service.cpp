@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "rpc/status.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 namespace {
@@ -39,12 +41,10 @@ Response QueryRegistryService::CallPeers(grpc::Status (Stub::*method)(grpc::Clie
         if (peer.name == config_.name()) {
             continue;
         }
-        grpc::ClientContext context;
-        context.set_deadline(std::chrono::system_clock::now() + kPeerTimeout);
-        Response response;
-        if ((Stub(channels_.GetChannel(peer.address)).*method)(&context, request, &response).ok()) {
-            merged_response.MergeFrom(response);
-        } else {
+        try {
+            merged_response.MergeFrom(
+                CallUnaryMethod(channels_.GetChannel(peer.address), peer.name, method, request, kPeerTimeout));
+        } catch (const Error&) {
             spdlog::warn("skipping the queries of coordinator={}, which did not answer", peer.name);
         }
     }

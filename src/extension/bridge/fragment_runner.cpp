@@ -33,12 +33,6 @@ void BindInputs(duckdb::LogicalOperator& plan, OperatorPointer& node, const std:
     }
 }
 
-void CheckResult(const duckdb::BaseQueryResult& result) {
-    if (result.HasError()) {
-        result.ThrowError();
-    }
-}
-
 }  // namespace
 
 FragmentRunner::FragmentRunner(duckdb::ClientContext& context, const RemoteFragment& fragment)
@@ -82,7 +76,7 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<
     duckdb::Connection connection(*context_.db);
     ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));
     auto pending = connection.PendingQuery(MakePlanStatement(std::move(plan)));
-    CheckResult(*pending);
+    ThrowIfFailed(*pending);
     for (auto state = pending->ExecuteTask(); !duckdb::PendingQueryResult::IsResultReady(state);
          state = pending->ExecuteTask()) {
         CheckInterrupt(context_.interrupted);
@@ -90,9 +84,9 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<
             pending->WaitForTask();
         }
     }
-    CheckResult(*pending);
+    ThrowIfFailed(*pending);
     const auto result = pending->Execute();
-    CheckResult(*result);
+    ThrowIfFailed(*result);
     return result->Cast<duckdb::MaterializedQueryResult>().TakeCollection();
 }
 

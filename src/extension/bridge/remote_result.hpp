@@ -21,8 +21,7 @@ public:
                  const std::vector<SharedUpload>& uploads);
 
     /// Returns nullptr at the end of the result. The chunk is valid until the next call. If `on_ready` is set and no
-    /// rows have
-    /// arrived, the chunk is empty and another thread calls `on_ready` later; otherwise the call blocks.
+    /// rows have arrived, the chunk is empty and another thread calls `on_ready` later; otherwise the call blocks.
     duckdb::DataChunk* ReadChunk(const std::function<void()>& on_ready);
     void Cancel() { query_.Cancel(); }
     [[nodiscard]] QueryStatistics GetStatistics() const;

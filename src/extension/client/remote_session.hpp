@@ -9,7 +9,7 @@
 
 #include "proto/query.grpc.pb.h"
 #include "rpc/channel.hpp"
-#include "rpc/status.hpp"
+#include "rpc/unary_call.hpp"
 
 namespace splitplan {
 
@@ -25,7 +25,7 @@ void CheckInterrupt(bool interrupted);
 class RemoteSession {
 public:
     template <typename Request, typename Response>
-    using UnaryMethod = grpc::Status (proto::QueryService::Stub::*)(grpc::ClientContext*, const Request&, Response*);
+    using UnaryMethod = splitplan::UnaryMethod<proto::QueryService::Stub, Request, Response>;
 
     explicit RemoteSession(const ClientOptions& options) : connection_(options), bulk_connection_(options) {}
 
@@ -39,10 +39,7 @@ public:
         Response response;
         connection_.CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
             CheckInterrupt(interrupted);
-            grpc::ClientContext context;
-            context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-            proto::QueryService::Stub stub(channel);
-            CheckStatus((stub.*method)(&context, request, &response), endpoint);
+            response = CallUnaryMethod(channel, endpoint, method, request, kCallTimeout);
         });
         return response;
     }

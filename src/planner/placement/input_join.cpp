@@ -52,9 +52,7 @@ void ProbeWithInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
     const auto type = join.join_type;
     if (has_named_columns && staging::IsEquiJoin(join) &&
         (type == INNER || type == LEFT || type == RIGHT || type == OUTER || type == SEMI || type == ANTI)) {
-        staging::MirrorJoin(join);
-        std::swap(join.children[0], join.children[1]);
-        std::swap(join.left_projection_map, join.right_projection_map);
+        staging::SwapJoinSides(join);
     }
 }
 
@@ -79,10 +77,8 @@ OperatorPointer MakeKeyJoin(duckdb::JoinType type, duckdb::ExpressionType compar
                             ExpressionList left_keys, OperatorPointer right, ExpressionList right_keys) {
     auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(type);
     for (size_t index = 0; index < std::min(left_keys.size(), right_keys.size()); ++index) {
-        auto& condition = join->conditions.emplace_back();
-        condition.left = std::move(left_keys[index]);
-        condition.right = std::move(right_keys[index]);
-        condition.comparison = comparison;
+        join->conditions.push_back(
+            staging::MakeJoinCondition(comparison, std::move(left_keys[index]), std::move(right_keys[index])));
     }
     join->AddChild(std::move(left));
     join->AddChild(std::move(right));

@@ -87,8 +87,7 @@ private:
     };
 
     /// Returns true if the output of `node` is that of a UNION with a local child. Running it on the client uploads
-    /// less and
-    /// downloads no more.
+    /// less and downloads no more.
     bool AppendsLocalRows(duckdb::LogicalOperator& node) const {
         if (KeepsAllValues(node) || sites_.IsLocalCte(node)) {
             return AppendsLocalRows(*node.children.back());

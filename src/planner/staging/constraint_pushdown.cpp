@@ -40,7 +40,8 @@ public:
     void PushToExpression(LogicalOperator& node, const duckdb::Expression& key, Constraint constraint) {
         if (const auto binding = GetEqualColumn(key)) {
             PushToColumn(node, *binding, constraint);
-        } else if (key.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST && !constraint.has_temporal_cast) {
+        } else if (key.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST && !constraint.has_temporal_cast &&
+                   !key.Cast<duckdb::BoundCastExpression>().try_cast) {
             const auto& operand = *key.Cast<duckdb::BoundCastExpression>().child;
             constraint.has_temporal_cast = true;
             if (IsDateOrTimestamp(key.return_type) && IsDateOrTimestamp(operand.return_type)) {

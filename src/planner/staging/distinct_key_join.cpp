@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "planner/determinism.hpp"
+#include "planner/placement/opaque_ids.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/join_properties.hpp"
 
@@ -22,12 +23,6 @@ duckdb::LogicalAggregate* FindGrouping(duckdb::LogicalOperator& plan) {
     return is_plain ? grouping : nullptr;
 }
 
-/// Returns false for types such as DOUBLE, in which 0.0 equals -0.0.
-bool AreEqualValuesIdentical(const duckdb::LogicalType& type) {
-    return type.id() == duckdb::LogicalTypeId::VARCHAR ||
-           (duckdb::TypeIsInteger(type.InternalType()) && type.id() != duckdb::LogicalTypeId::TIME_TZ);
-}
-
 /// Orders the conditions of `join` like the columns of its child `side`, and returns true if they are those columns.
 bool TrySortConditionsByColumn(duckdb::LogicalComparisonJoin& join, size_t side) {
     const auto columns = join.children[side]->GetColumnBindings();
@@ -35,7 +30,7 @@ bool TrySortConditionsByColumn(duckdb::LogicalComparisonJoin& join, size_t side)
     for (const auto& column : columns) {
         const auto match = std::find_if(next, join.conditions.end(), [&](auto& condition) {
             return GetReferencedBinding(*GetOperand(condition, side)) == column &&
-                   AreEqualValuesIdentical(condition.left->return_type) &&
+                   HasBinaryEquality(condition.left->return_type) && !condition.left->return_type.IsNested() &&
                    condition.left->return_type == condition.right->return_type;
         });
         if (match == join.conditions.end()) {

@@ -95,4 +95,11 @@ void MirrorJoin(duckdb::LogicalOperator& join) {
     }
 }
 
+void SwapJoinSides(duckdb::LogicalComparisonJoin& join) {
+    MirrorJoin(join);
+    std::swap(join.children[kLeftSide], join.children[kRightSide]);
+    std::swap(join.left_projection_map, join.right_projection_map);
+    join.delim_flipped = join.type == LOGICAL_DELIM_JOIN && !join.delim_flipped;
+}
+
 }  // namespace splitplan::staging

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <duckdb/common/enums/join_type.hpp>
-#include <duckdb/planner/joinside.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 
 #include <vector>
 
@@ -38,5 +38,8 @@ bool IsMembershipTest(duckdb::LogicalOperator& node);
 
 /// Changes the type and conditions of `join`, which is not an ASOF join, for swapped children.
 void MirrorJoin(duckdb::LogicalOperator& join);
+
+/// Like MirrorJoin, but also swaps the children, and so the order of the output columns.
+void SwapJoinSides(duckdb::LogicalComparisonJoin& join);
 
 }  // namespace splitplan::staging

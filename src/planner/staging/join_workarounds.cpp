@@ -15,10 +15,7 @@ using duckdb::ExpressionType;
 void AvoidRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
     if ((join.join_type == duckdb::JoinType::RIGHT_SEMI || join.join_type == duckdb::JoinType::RIGHT_ANTI) &&
         !IsEquiJoin(join)) {
-        MirrorJoin(join);
-        std::swap(join.children[kLeftSide], join.children[kRightSide]);
-        std::swap(join.left_projection_map, join.right_projection_map);
-        join.delim_flipped = join.type == duckdb::LogicalOperatorType::LOGICAL_DELIM_JOIN && !join.delim_flipped;
+        SwapJoinSides(join);
     }
 }
 

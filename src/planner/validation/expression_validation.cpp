@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "bridge/column_layout.hpp"
 #include "planner/validation/compression_functions.hpp"
 #include "planner/validation/plan_requirement.hpp"
 
@@ -20,20 +21,6 @@ using duckdb::ExpressionType;
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 using duckdb::PhysicalType;
-
-std::vector<LogicalType> GetChildTypes(const LogicalType& type) {
-    std::vector<LogicalType> children;
-    if (type.InternalType() == PhysicalType::LIST) {
-        children.push_back(duckdb::ListType::GetChildType(type));
-    } else if (type.InternalType() == PhysicalType::ARRAY) {
-        children.push_back(duckdb::ArrayType::GetChildType(type));
-    } else if (type.InternalType() == PhysicalType::STRUCT) {
-        for (const auto& [name, child] : duckdb::StructType::GetChildTypes(type)) {
-            children.push_back(child);
-        }
-    }
-    return children;
-}
 
 bool IsParameterized(const LogicalType& type) {
     return type.IsNested() || type.id() == LogicalTypeId::DECIMAL || type.id() == LogicalTypeId::ENUM;
