@@ -100,7 +100,7 @@ def test_computed_columns_are_listed_as_values_and_found_on_the_socket(client, p
 
 
 def test_computing_on_a_join_key_is_allowed_by_keys_only(client):
-    sql = "SELECT sum(a.customer_id * quantity) FROM 'accounts.csv' a LEFT JOIN wh.orders USING (customer_id)"
+    sql = "SELECT count(a.customer_id || sku) FROM 'accounts.csv' a LEFT JOIN wh.orders USING (customer_id)"
     assert explain_upload(client.execute(KEYS_ONLY), sql) == {"customer_id": "join key"}
     assert client.execute(sql).fetchone()[0] > 0
 
@@ -108,7 +108,7 @@ def test_computing_on_a_join_key_is_allowed_by_keys_only(client):
 def test_column_that_is_only_compared_with_a_local_join_key_is_not_sent(client):
     sql = """SELECT count(*) FILTER (a.customer_id > b.private_limit)
         FROM wh.orders o LEFT JOIN 'accounts.csv' a USING (customer_id)
-        LEFT JOIN (SELECT range AS quantity, 7 * range AS private_limit FROM range(9)) b ON b.quantity = o.quantity"""
+        LEFT JOIN (SELECT range AS quantity, 'c' || range AS private_limit FROM range(9)) b USING (quantity)"""
     with pytest.raises(duckdb.Error, match="UPLOAD_POLICY_VIOLATION"):
         client.execute(KEYS_ONLY).execute(sql)
 

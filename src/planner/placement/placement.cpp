@@ -44,6 +44,17 @@ bool KeepsAllValues(duckdb::LogicalOperator& node) {
     });
 }
 
+/// Returns true if `seed` selects columns and the initial values of counters, as in `SELECT id, 0 AS depth`.
+bool InitializesCounters(const duckdb::LogicalOperator& seed) {
+    const auto counter_count = std::ranges::count_if(seed.expressions, [](const auto& output) {
+        return output->Equals(*MakeConstant(0)) || output->Equals(*MakeConstant(1));
+    });
+    const auto column_count = std::ranges::count_if(
+        seed.expressions, [](const auto& output) { return GetReferencedBinding(*output).has_value(); });
+    return seed.type == LOGICAL_PROJECTION && counter_count > 0 && column_count > 0 &&
+           counter_count + column_count == std::ssize(seed.expressions);
+}
+
 /// DuckDB rewrites an IN list into a mark join whose result has the same binding as the list. Gives the list its own.
 void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
@@ -149,7 +160,9 @@ private:
             plan = MakeRemoteScan(*plan);
         }
         for (auto& child : plan->children) {
-            if (sites_.GetSite(*child) == parts.fragment.catalog_name) {
+            // As an uploaded column, a counter would be a value that the policy keys_only refuses.
+            if (sites_.GetSite(*child) == parts.fragment.catalog_name ||
+                (plan->type == LOGICAL_RECURSIVE_CTE && child == plan->children[0] && InitializesCounters(*child))) {
                 ExtractFragment(child, parts);
                 continue;
             }
