@@ -34,6 +34,10 @@ void ThrowSystemError(std::string_view operation, std::string_view argument) {
                 argument, std::generic_category().message(error_number));
 }
 
+bool IsDiskFullMessage(std::string_view message) {
+    return message.find(std::generic_category().message(ENOSPC)) != std::string_view::npos;
+}
+
 File::File(std::filesystem::path path, int flags)
     : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
     CheckSystemResult(descriptor_, "open", path_);

@@ -15,6 +15,9 @@ namespace splitplan {
 /// may not have, and INVALID_ARGUMENT otherwise.
 [[noreturn]] void ThrowSystemError(std::string_view operation, std::string_view argument);
 
+/// Returns true if `message` contains the description of ENOSPC.
+bool IsDiskFullMessage(std::string_view message);
+
 /// Owns a file descriptor. Reads and writes are positional, so they are thread-safe.
 class File {
 public:

@@ -6,6 +6,8 @@
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
+#include "base/file.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -36,6 +38,7 @@ IngestSession::IngestSession(IngestResources resources)
     : resources_(std::move(resources)), database_(OpenDatabase(resources_)) {
     RunQuery("SET GLOBAL TimeZone = 'UTC'");
     RunQuery("SET GLOBAL Calendar = 'gregorian'");
+    RunQuery("SET max_temp_directory_size = '1000TiB'");  // The default omits what a worker's disk cache can release.
 }
 
 duckdb::unique_ptr<duckdb::MaterializedQueryResult> IngestSession::RunQuery(const std::string& sql) {
@@ -78,8 +81,7 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     if (error.Type() == duckdb::ExceptionType::INTERNAL) {
         return {ErrorCode::kInternal, "{}", message};
     }
-    const bool is_disk_full = text.find(std::generic_category().message(ENOSPC)) != std::string::npos;
-    if (error.Type() == duckdb::ExceptionType::IO && (is_disk_full || text.starts_with("Could not write"))) {
+    if (error.Type() == duckdb::ExceptionType::IO && (IsDiskFullMessage(text) || text.starts_with("Could not write"))) {
         return {ErrorCode::kUnavailable, "{}; check that disk", message};
     }
     if (text.starts_with("Error when sniffing file")) {

@@ -6,6 +6,7 @@
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/planner/extension_callback.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
 #include <array>
@@ -160,6 +161,8 @@ std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, 
     config.SetOptionByName("perfect_ht_threshold", duckdb::Value::UBIGINT(0));
     config.options.lock_configuration = true;
     auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+    // The default is the free space at the first spill, which omits what the disk cache can release.
+    database->instance->GetBufferManager().SetSwapLimit(INT64_MAX);
     RegisterPlanLeaves(*database->instance);
     database->instance->config.extension_callbacks.push_back(duckdb::make_uniq<OptimizerDisabler>());
     return database;

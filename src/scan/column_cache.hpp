@@ -33,6 +33,8 @@ public:
                                const std::function<LoadPriority()>& get_priority = {});
     /// Stores the column in the disk cache, at a low priority, unless that could evict another. Waits for the load.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// See DiskCache::ReleaseSpace.
+    [[nodiscard]] std::shared_ptr<void> ReleaseDiskSpace() { return disk_cache_.ReleaseSpace(); }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }
 
 private:

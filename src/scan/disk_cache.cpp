@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <fstream>
 
 #include "base/digest.hpp"
+#include "base/file.hpp"
 
 namespace splitplan {
 namespace {
@@ -14,6 +16,10 @@ namespace {
 constexpr std::string_view kFileExtension = ".column";
 /// Accounts for the checksum and for the unused part of a file's last block.
 constexpr uint64_t kFileOverheadBytes = 4096;
+/// The reserve absorbs what spills and compactions write between two checks of the free space.
+constexpr uint64_t kMaxReserveBytes = 1 << 30;
+constexpr uint64_t kFileSystemBytesPerReserveByte = 8;
+constexpr std::chrono::milliseconds kFreeSpaceCheckInterval{100};
 
 using ChecksumBytes = std::array<char, sizeof(uint64_t)>;
 
@@ -26,16 +32,20 @@ ChecksumBytes ComputeImageChecksum(const std::string& key, std::string_view imag
 }  // namespace
 
 DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes)
-    : directory_(std::move(directory)), is_enabled_(capacity_bytes > 0), policy_(capacity_bytes) {
-    if (!is_enabled_) {
+    : directory_(std::move(directory)), max_capacity_bytes_(capacity_bytes), policy_(capacity_bytes) {
+    if (capacity_bytes == 0) {
         return;
     }
-    std::filesystem::create_directories(directory_);
+    CreatePrivateDirectory(directory_);
     for (const auto& file : std::filesystem::directory_iterator(directory_)) {
         if (file.path().extension() == kFileExtension) {
             AdmitFile(file.path().filename(), file.file_size());
         }
     }
+    free_space_monitor_.emplace("disk cache", kFreeSpaceCheckInterval, [this] {
+        const std::scoped_lock lock(mutex_);
+        UpdateCapacity();
+    });
 }
 
 bool DiskCache::ContainsImage(const std::string& key) {
@@ -51,7 +61,7 @@ void DiskCache::RecordMiss(const std::string& key) {
 }
 
 std::optional<ColumnImage> DiskCache::ReadImage(const std::string& key) {
-    if (!is_enabled_) {
+    if (max_capacity_bytes_ == 0) {
         return std::nullopt;
     }
     const std::string file_name = GetFileName(key);
@@ -75,12 +85,16 @@ std::optional<ColumnImage> DiskCache::ReadImage(const std::string& key) {
 }
 
 void DiskCache::WriteImage(const std::string& key, std::string_view image) {
+    if (max_capacity_bytes_ == 0) {
+        return;
+    }
     const std::string file_name = GetFileName(key);
     std::ofstream file;
     {
         // Creating the file under the mutex orders it before the deletion by any later eviction.
         const std::scoped_lock lock(mutex_);
-        if (!is_enabled_ || !AdmitFile(file_name, image.size())) {
+        UpdateCapacity();
+        if (!AdmitFile(file_name, image.size())) {
             return;
         }
         file.open(directory_ / file_name, std::ios::binary);
@@ -99,14 +113,37 @@ bool DiskCache::ShouldPrefetchImage(const std::string& key) {
     return !is_stored && policy_.GetResidentBytes() < policy_.GetCapacityBytes() / 4 * 3;
 }
 
-bool DiskCache::AdmitFile(const std::string& file_name, uint64_t byte_count) {
-    bool is_admitted = true;
-    for (const auto& evicted_name : policy_.AdmitEntry(file_name, byte_count + kFileOverheadBytes)) {
-        std::error_code ignored_error;
-        std::filesystem::remove(directory_ / evicted_name, ignored_error);
-        is_admitted = is_admitted && evicted_name != file_name;
+std::shared_ptr<void> DiskCache::ReleaseSpace() {
+    const std::scoped_lock lock(mutex_);
+    if (policy_.GetResidentBytes() == 0) {
+        return nullptr;
     }
-    return is_admitted;
+    auto holder = std::make_shared<bool>();
+    space_holder_ = holder;
+    UpdateCapacity();
+    return holder;
+}
+
+void DiskCache::UpdateCapacity() {
+    std::error_code error;
+    const auto space = std::filesystem::space(directory_, error);
+    const uint64_t usable_bytes = error || !space_holder_.expired() ? 0 : policy_.GetResidentBytes() + space.available;
+    const uint64_t reserve_bytes =
+        std::min({kMaxReserveBytes, space.capacity / kFileSystemBytesPerReserveByte, usable_bytes});
+    DeleteFiles(policy_.SetCapacity(std::min(max_capacity_bytes_, usable_bytes - reserve_bytes)));
+}
+
+void DiskCache::DeleteFiles(const std::vector<std::string>& file_names) const {
+    for (const std::string& file_name : file_names) {
+        std::error_code ignored_error;
+        std::filesystem::remove(directory_ / file_name, ignored_error);
+    }
+}
+
+bool DiskCache::AdmitFile(const std::string& file_name, uint64_t byte_count) {
+    const auto evicted_names = policy_.AdmitEntry(file_name, byte_count + kFileOverheadBytes);
+    DeleteFiles(evicted_names);
+    return std::ranges::count(evicted_names, file_name) == 0;
 }
 
 }  // namespace splitplan

@@ -2,16 +2,18 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 
+#include "base/periodic_task.hpp"
 #include "scan/column_image.hpp"
 #include "scan/eviction_policy.hpp"
 
 namespace splitplan {
 
 /// A missing, truncated or corrupt file is a miss, and a failed write is logged and skipped, so files need no fsync.
-/// Thread-safe.
+/// The cache shrinks as other files grow, to keep a reserve of its file system free. Thread-safe.
 class DiskCache {
 public:
     /// Adopts the images that `directory` holds. A `capacity_bytes` of 0 disables the cache.
@@ -25,15 +27,22 @@ public:
     void WriteImage(const std::string& key, std::string_view image);
     /// Returns true if the image is absent and at most three quarters of the capacity is in use.
     bool ShouldPrefetchImage(const std::string& key);
+    /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
+    [[nodiscard]] std::shared_ptr<void> ReleaseSpace();
 
 private:
+    /// Limits the policy to the bytes that leave the reserve free. The private methods require `mutex_`.
+    void UpdateCapacity();
+    void DeleteFiles(const std::vector<std::string>& file_names) const;
     /// Deletes the files that the policy evicts. Returns false if that includes `file_name`.
     bool AdmitFile(const std::string& file_name, uint64_t byte_count);
 
     std::filesystem::path directory_;
-    bool is_enabled_;
+    uint64_t max_capacity_bytes_;
     std::mutex mutex_;
     EvictionPolicy policy_;
+    std::weak_ptr<void> space_holder_;  ///< The result of ReleaseSpace.
+    std::optional<PeriodicTask> free_space_monitor_;
 };
 
 }  // namespace splitplan

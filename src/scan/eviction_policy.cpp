@@ -43,12 +43,22 @@ std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint
     if (!CanMakeRoom(candidate)) {
         return {key};
     }
+    auto evicted_keys = EvictEntries(capacity_bytes_ - candidate.byte_count);
+    UpdateEntry(entry, candidate);
+    return evicted_keys;
+}
+
+std::vector<std::string> EvictionPolicy::SetCapacity(uint64_t capacity_bytes) {
+    capacity_bytes_ = capacity_bytes;
+    return EvictEntries(capacity_bytes);
+}
+
+std::vector<std::string> EvictionPolicy::EvictEntries(uint64_t max_resident_bytes) {
     std::vector<std::string> evicted_keys;
-    while (resident_bytes_ + candidate.byte_count > capacity_bytes_) {
+    while (resident_bytes_ > max_resident_bytes) {
         auto& victim = *entries_.find(evicted_keys.emplace_back(resident_entries_.begin()->second));
         UpdateEntry(victim, {.score = victim.second.score, .byte_count = 0});
     }
-    UpdateEntry(entry, candidate);
     return evicted_keys;
 }
 

@@ -28,6 +28,8 @@ public:
     void RecordAccess(const std::string& key);
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
     [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
+    /// Returns the keys that the caller must evict.
+    [[nodiscard]] std::vector<std::string> SetCapacity(uint64_t capacity_bytes);
     [[nodiscard]] bool IsResident(const std::string& key) const;
     [[nodiscard]] uint64_t GetResidentBytes() const { return resident_bytes_; }
     [[nodiscard]] uint64_t GetCapacityBytes() const { return capacity_bytes_; }
@@ -42,6 +44,7 @@ private:
 
     [[nodiscard]] double GetRank(Entry entry) const;
     [[nodiscard]] bool CanMakeRoom(Entry candidate) const;
+    std::vector<std::string> EvictEntries(uint64_t max_resident_bytes);
     void UpdateEntry(EntryMap::value_type& entry, Entry new_state);
 
     uint64_t capacity_bytes_;

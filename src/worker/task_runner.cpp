@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/file.hpp"
 #include "storage/fault_point.hpp"
 #include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
@@ -71,6 +72,22 @@ public:
         CheckCancellation();
         executor_ = stage_.worker.executors.AcquireExecutor();
         try {
+            ProduceUnitsWithinMemoryLimit();
+        } catch (const Error& error) {
+            // A spill can exhaust the disk cache's reserve before the cache shrinks.
+            const bool is_disk_full = error.GetCode() == ErrorCode::kUnavailable && IsDiskFullMessage(error.what());
+            const auto released_space = is_disk_full ? stage_.worker.column_cache.ReleaseDiskSpace() : nullptr;
+            if (!released_space) {
+                throw;
+            }
+            spdlog::warn("cleared the disk cache for a spill of query_id={}", stage_.request.query_id());
+            ProduceUnitsWithinMemoryLimit();
+        }
+    }
+
+private:
+    void ProduceUnitsWithinMemoryLimit() {
+        try {
             ProduceUnits(SpillMode::kAtLimit);
         } catch (const Error&) {
             if (!executor_->HasExhaustedMemory()) {
@@ -80,7 +97,6 @@ public:
         }
     }
 
-private:
     void ProduceUnits(SpillMode spill_mode) {
         OutputWriter output(stage_, task_);
         executor_->ExecutePlan(stage_.request.settings(),
