@@ -29,3 +29,16 @@ A second pass type-checks the plan. Only the coordinator runs both; workers acce
   failed. The in-process tests missed it because they applied no settings; now they do.
 
 Bind data is private to each function, so these checks cannot prove memory safety. That would take a process boundary.
+
+## Bind data
+
+DuckDB binds a function again when it deserializes it, unless the function has its own deserializer. Random mutations
+rarely give such a function consistent but wrong data, so `bind_data_test.cpp` combines the arguments, bind data and
+result types of different calls of each.
+
+- Most mismatches are harmless, because DuckDB 1.4 checks a vector's type on every access.
+- Three combinations crashed, all of them `struct_pack` with more result fields than arguments: the extra fields stay
+  uninitialized. Result types are now checked for it, `struct_insert`, `union_value` and the lambda functions.
+- The aggregate inside `list_aggregate` was not validated at all. It is now.
+- The unmodified calls found the opposite fault: `date_part(['year', 'day'], d)` was refused, because binding removes its
+  first argument and validation assumed the last. A test now runs every scalar overload that it can build arguments for.

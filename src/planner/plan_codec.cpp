@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/validation/bind_data_validation.hpp"
 #include "planner/validation/compression_functions.hpp"
 #include "planner/validation/operator_validation.hpp"
 #include "planner/validation/plan_deserializer.hpp"
@@ -95,6 +96,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> DeserializeClientPlan(duckdb::Client
         auto plan = ReadPlan(context, deserializer);
         deserializer.FinishMessage();
         ValidatePlan(*plan);
+        ValidateBindData(context, *plan);
         RebindCompressionFunctions(context, *plan);
         return plan;
     });

@@ -31,6 +31,9 @@ bool HasLayout(const LogicalType& actual, const LogicalType& expected) {
     if (expected.id() == LogicalTypeId::ANY || expected.id() == LogicalTypeId::TEMPLATE) {
         return true;
     }
+    if (expected.id() == LogicalTypeId::UNKNOWN) {  // The parameter of list_slice for an untyped NULL.
+        return actual.id() == LogicalTypeId::SQLNULL;
+    }
     if (IsParameterized(expected) && !expected.AuxInfo()) {
         return actual.id() == expected.id();
     }
@@ -264,12 +267,14 @@ void ValidateArguments(const duckdb::BaseScalarFunction& function, const Express
     const size_t parameter_count = function.name.starts_with("quantile") ? 1 : function.arguments.size();
     RequirePlan(arguments.size() == parameter_count || (arguments.size() > parameter_count && function.HasVarArgs()),
                 "a function has a wrong number of arguments");
+    // Binding removes trailing arguments, except that date_part(['year', 'day'], value) loses its first.
+    const size_t first_original_index = function.name == "date_part" || function.name == "datepart" ? 1 : 0;
     for (size_t index = 0; index < arguments.size(); ++index) {
         const auto& type = arguments[index]->return_type;
         RequireSameLayout(type, index < parameter_count ? function.arguments[index] : function.varargs);
         // These types select the overload during deserialization.
-        if (index < function.original_arguments.size()) {
-            RequireSameLayout(type, function.original_arguments[index]);
+        if (first_original_index + index < function.original_arguments.size()) {
+            RequireSameLayout(type, function.original_arguments[first_original_index + index]);
         }
     }
 }
