@@ -22,8 +22,8 @@ auto MakeKeyMatcher(const EncodedColumn& column, std::string_view key) {
 
 ByteKeySet::ByteKeySet(std::shared_ptr<const EncodedColumn> column, const BuildScheduler& scheduler)
     : column_(std::move(column)),
-      numbers_(GetEntryCount()),
-      entry_numbers_(GetEntryCount() + 1, kNoMatch),
+      numbers_(GetEntryCount(), scheduler),
+      entry_numbers_(MakeFilledVector(GetEntryCount() + 1, kNoMatch, scheduler)),
       fingerprint_bitmap_(ChooseBitmapWordCount(GetEntryCount())) {
     for (size_t first_code = 0; first_code < GetEntryCount(); first_code += kVectorSize) {
         scheduler.yield_cpu();

@@ -38,8 +38,8 @@ private:
     std::shared_ptr<const EncodedColumn> column_;
     uint32_t key_count_ = 0;
     NumberTable numbers_;
-    std::vector<uint32_t> entry_numbers_;  ///< By code, then kNoMatch for the code of NULL.
-    std::vector<RankWord> fingerprint_bitmap_;
+    HugePageVector<uint32_t> entry_numbers_;  ///< By code, then kNoMatch for the code of NULL.
+    HugePageVector<RankWord> fingerprint_bitmap_;
 };
 
 }  // namespace splitplan

@@ -131,10 +131,11 @@ ImageHeader ColumnEncoder::PlanImage() const {
     return header;
 }
 
-void ColumnEncoder::WriteCodes(const ImageHeader& header, ColumnImage& image) const {
+void ColumnEncoder::WriteCodes(const ImageHeader& header, ColumnImage& image, const BuildScheduler& scheduler) const {
     BitPacker packer = CreatePacker(image, header.codes);
-    std::vector<uint32_t> bucket_row_counts(header.bucket_starts.value_count);
+    auto bucket_row_counts = MakeFilledVector(header.bucket_starts.value_count, 0U, scheduler);
     integers_.VisitIntegers([&](const IntegerVector& integers, size_t row_count) {
+        scheduler.yield_cpu();
         VectorArray<uint64_t> codes;
         EncodeIntegers(integers, row_count, header.frame, codes.data());
         packer.AppendValues({codes.data(), row_count});
@@ -146,25 +147,39 @@ void ColumnEncoder::WriteCodes(const ImageHeader& header, ColumnImage& image) co
 
     packer = CreatePacker(image, header.bucket_starts);
     uint64_t first_row = 0;
-    for (const uint32_t row_count : bucket_row_counts) {
-        packer.AppendValue(first_row);
-        first_row += row_count;
-    }
+    VisitBlocks(bucket_row_counts.size(), scheduler, [&](size_t first_bucket, size_t bucket_count) {
+        for (const uint32_t row_count : std::span(bucket_row_counts).subspan(first_bucket, bucket_count)) {
+            packer.AppendValue(first_row);
+            first_row += row_count;
+        }
+    });
 }
 
-ColumnImage ColumnEncoder::BuildImage() const {
+void ColumnEncoder::WriteDictionary(const ImageHeader& header, ColumnImage& image,
+                                    const BuildScheduler& scheduler) const {
+    BitPacker offsets = CreatePacker(image, header.heap_offsets);
+    VisitBlocks(header.heap_offsets.value_count, scheduler, [&](size_t first_index, size_t count) {
+        offsets.AppendValues(std::span(dictionary_.GetOffsets()).subspan(first_index, count));
+    });
+    BitPacker fingerprints = CreatePacker(image, header.fingerprints);
+    VisitBlocks(header.fingerprints.value_count, scheduler, [&](size_t first_code, size_t count) {
+        for (uint32_t code = first_code; code < first_code + count; ++code) {
+            fingerprints.AppendValue(ComputeFingerprint(dictionary_.GetEntry(code)));
+        }
+    });
+    VisitBlocks(dictionary_.GetHeap().size(), scheduler,
+                [&](size_t offset, size_t byte_count) { image.append(&dictionary_.GetHeap()[offset], byte_count); });
+}
+
+ColumnImage ColumnEncoder::BuildImage(const BuildScheduler& scheduler) const {
     const ImageHeader header = PlanImage();
     ColumnImage image;
     image.reserve(header.heap_offset + dictionary_.GetHeap().size());
-    image.resize(header.heap_offset);
+    VisitBlocks(header.heap_offset, scheduler,
+                [&](size_t offset, size_t byte_count) { image.resize(offset + byte_count); });
     std::memcpy(image.data(), &header, sizeof(header));
-    WriteCodes(header, image);
-    CreatePacker(image, header.heap_offsets).AppendValues(dictionary_.GetOffsets());
-    BitPacker fingerprints = CreatePacker(image, header.fingerprints);
-    for (uint32_t code = 0; code < header.fingerprints.value_count; ++code) {
-        fingerprints.AppendValue(ComputeFingerprint(dictionary_.GetEntry(code)));
-    }
-    image.append(dictionary_.GetHeap());
+    WriteCodes(header, image, scheduler);
+    WriteDictionary(header, image, scheduler);
     return image;
 }
 

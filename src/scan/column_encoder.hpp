@@ -3,6 +3,7 @@
 
 #include <duckdb/common/types/vector.hpp>
 
+#include "scan/build_scheduler.hpp"
 #include "scan/column_image.hpp"
 #include "scan/integer_buffer.hpp"
 #include "scan/string_table.hpp"
@@ -16,7 +17,7 @@ public:
 
     /// Appends at most kVectorSize rows. Throws LIMIT_EXCEEDED beyond kMaxColumnRowCount rows in total.
     void AppendVector(duckdb::Vector& vector, size_t row_count);
-    [[nodiscard]] ColumnImage BuildImage() const;
+    [[nodiscard]] ColumnImage BuildImage(const BuildScheduler& scheduler = {}) const;
 
 private:
     void SwitchToDictionary();
@@ -25,7 +26,8 @@ private:
     uint32_t AssignCode(std::string_view bytes);
     void AppendBatch(duckdb::Vector& vector, size_t row_count);
     [[nodiscard]] ImageHeader PlanImage() const;
-    void WriteCodes(const ImageHeader& header, ColumnImage& image) const;
+    void WriteCodes(const ImageHeader& header, ColumnImage& image, const BuildScheduler& scheduler) const;
+    void WriteDictionary(const ImageHeader& header, ColumnImage& image, const BuildScheduler& scheduler) const;
 
     duckdb::LogicalType type_;
     ColumnEncoding encoding_;

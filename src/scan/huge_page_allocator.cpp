@@ -7,6 +7,7 @@
 #include <mutex>
 #include <new>
 #include <set>
+#include <span>
 
 namespace splitplan {
 namespace {
@@ -14,34 +15,99 @@ namespace {
 constexpr size_t kMinExtentBytes = 128 << 10;
 constexpr size_t kPageBytes = 4 << 10;
 constexpr size_t kRegionBytes = 16 << 20;
-/// Free extents stay resident for reuse while they total at most one region plus this fraction of the used bytes.
-constexpr size_t kUsedBytesPerRetainedByte = 16;
+/// Free extents stay resident for reuse while they total at most this size plus a fraction of the used bytes. Clearing
+/// a new page costs more than decoding an input into it.
+constexpr size_t kMinRetainedBytes = 128 << 20;
+constexpr size_t kUsedBytesPerRetainedByte = 8;
 
-/// A best-fit allocator over regions that are advised with MADV_HUGEPAGE. malloc cannot do this: it maps each large
-/// block by itself and grows its arenas by single pages, so few blocks contain an aligned 2 MiB page.
+/// Free address ranges, with best-fit lookup. Not thread-safe.
+class ExtentSet {
+public:
+    /// Merges `extent` with its neighbors.
+    void AddExtent(std::span<char> extent) {
+        if (char* end = std::to_address(extent.end()); sizes_by_address_.contains(end)) {
+            extent = {extent.data(), extent.size() + RemoveExtent(end)};
+        }
+        if (const auto next = sizes_by_address_.lower_bound(extent.data()); next != sizes_by_address_.begin()) {
+            const auto [previous_address, previous_bytes] = *std::prev(next);
+            if (previous_address + previous_bytes == extent.data()) {
+                extent = {previous_address, extent.size() + RemoveExtent(previous_address)};
+            }
+        }
+        sizes_by_address_.emplace(extent.data(), extent.size());
+        extents_by_size_.emplace(extent.size(), extent.data());
+        byte_count_ += extent.size();
+    }
+
+    /// Returns nullptr if no extent has `byte_count` bytes.
+    char* TakeBytes(size_t byte_count) {
+        const auto best_fit = extents_by_size_.lower_bound({byte_count, nullptr});
+        if (best_fit == extents_by_size_.end()) {
+            return nullptr;
+        }
+        char* address = best_fit->second;
+        if (const size_t extent_bytes = RemoveExtent(address); extent_bytes > byte_count) {
+            AddExtent({address + byte_count, extent_bytes - byte_count});
+        }
+        return address;
+    }
+
+    /// Requires at least one extent.
+    [[nodiscard]] size_t GetSmallestExtentBytes() const { return extents_by_size_.begin()->first; }
+    [[nodiscard]] size_t GetByteCount() const { return byte_count_; }
+
+private:
+    /// Returns the size of the extent.
+    size_t RemoveExtent(char* address) {
+        const size_t byte_count = sizes_by_address_.extract(address).mapped();
+        extents_by_size_.erase({byte_count, address});
+        byte_count_ -= byte_count;
+        return byte_count;
+    }
+
+    std::map<char*, size_t> sizes_by_address_;
+    std::set<std::pair<size_t, char*>> extents_by_size_;
+    size_t byte_count_ = 0;
+};
+
+/// An allocator over regions that are advised with MADV_HUGEPAGE. malloc cannot do this: it maps each large block by
+/// itself and grows its arenas by single pages, so few blocks contain an aligned 2 MiB page.
 class ExtentPool {
 public:
     char* AllocateExtent(size_t byte_count) {
         const std::scoped_lock lock(mutex_);
-        if (extents_by_size_.empty() || extents_by_size_.rbegin()->first < byte_count) {
-            MapRegion(hwy::RoundUpTo(byte_count, kRegionBytes));
+        char* address = resident_extents_.TakeBytes(byte_count);
+        if (address == nullptr) {
+            address = released_extents_.TakeBytes(byte_count);
         }
-        const auto [extent_bytes, address] = *extents_by_size_.lower_bound({byte_count, nullptr});
-        RemoveFreeExtent(address);
-        if (extent_bytes > byte_count) {
-            AddFreeExtent(address + byte_count, extent_bytes - byte_count);
+        if (address == nullptr) {
+            MapRegion(hwy::RoundUpTo(byte_count, kRegionBytes));
+            address = released_extents_.TakeBytes(byte_count);
         }
         used_bytes_ += byte_count;
         return address;
     }
 
-    void FreeExtent(char* address, size_t byte_count) {
+    void FreeExtent(std::span<char> extent) {
+        std::unique_lock lock(mutex_);
+        used_bytes_ -= extent.size();
+        resident_extents_.AddExtent(extent);
+        const size_t retained_bytes = kMinRetainedBytes + (used_bytes_ / kUsedBytesPerRetainedByte);
+        lock.unlock();
+        ReleaseExtents(retained_bytes);
+    }
+
+    /// Returns the smallest free extents to the kernel until at most `retained_bytes` are resident.
+    void ReleaseExtents(size_t retained_bytes) {
         const std::scoped_lock lock(mutex_);
-        used_bytes_ -= byte_count;
-        if (mapped_bytes_ - used_bytes_ > kRegionBytes + (used_bytes_ / kUsedBytesPerRetainedByte)) {
+        while (resident_extents_.GetByteCount() > retained_bytes) {
+            const size_t byte_count =
+                std::min(resident_extents_.GetSmallestExtentBytes(),
+                         hwy::RoundUpTo(resident_extents_.GetByteCount() - retained_bytes, kRegionBytes));
+            char* address = resident_extents_.TakeBytes(byte_count);
             madvise(address, byte_count, MADV_DONTNEED);
+            released_extents_.AddExtent({address, byte_count});
         }
-        AddFreeExtent(address, byte_count);
     }
 
 private:
@@ -51,37 +117,12 @@ private:
             throw std::bad_alloc();
         }
         madvise(region, byte_count, MADV_HUGEPAGE);
-        mapped_bytes_ += byte_count;
-        AddFreeExtent(static_cast<char*>(region), byte_count);
-    }
-
-    /// Merges the extent with its free neighbors.
-    void AddFreeExtent(char* address, size_t byte_count) {
-        if (extents_by_address_.contains(address + byte_count)) {
-            byte_count += RemoveFreeExtent(address + byte_count);
-        }
-        if (const auto next = extents_by_address_.lower_bound(address); next != extents_by_address_.begin()) {
-            const auto [previous_address, previous_bytes] = *std::prev(next);
-            if (previous_address + previous_bytes == address) {
-                address = previous_address;
-                byte_count += RemoveFreeExtent(address);
-            }
-        }
-        extents_by_address_.emplace(address, byte_count);
-        extents_by_size_.emplace(byte_count, address);
-    }
-
-    /// Returns the size of the extent.
-    size_t RemoveFreeExtent(char* address) {
-        const size_t byte_count = extents_by_address_.extract(address).mapped();
-        extents_by_size_.erase({byte_count, address});
-        return byte_count;
+        released_extents_.AddExtent({static_cast<char*>(region), byte_count});
     }
 
     std::mutex mutex_;
-    std::map<char*, size_t> extents_by_address_;
-    std::set<std::pair<size_t, char*>> extents_by_size_;
-    size_t mapped_bytes_ = 0;
+    ExtentSet resident_extents_;
+    ExtentSet released_extents_;
     size_t used_bytes_ = 0;
 };
 
@@ -101,8 +142,10 @@ void FreeOnHugePages(void* pointer, size_t byte_count) {
     if (byte_count < kMinExtentBytes) {
         operator delete(pointer);
     } else {
-        GetExtentPool().FreeExtent(static_cast<char*>(pointer), hwy::RoundUpTo(byte_count, kPageBytes));
+        GetExtentPool().FreeExtent({static_cast<char*>(pointer), hwy::RoundUpTo(byte_count, kPageBytes)});
     }
 }
+
+void ReleaseFreeHugePages() { GetExtentPool().ReleaseExtents(/*retained_bytes=*/0); }
 
 }  // namespace splitplan

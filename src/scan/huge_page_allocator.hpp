@@ -1,8 +1,9 @@
-// Places large, long-lived arrays on transparent huge pages. A selective scan reads a few cache lines of each 4 KiB, so
+// Places large arrays on transparent huge pages. A selective scan reads a few cache lines of each 4 KiB, so
 // with ordinary pages it spends a third of its time on page table walks; see journal/scan-roofline.md.
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
 namespace splitplan {
 
@@ -10,6 +11,8 @@ namespace splitplan {
 void* AllocateOnHugePages(size_t byte_count);
 /// `byte_count` must equal the allocated size. Thread-safe.
 void FreeOnHugePages(void* pointer, size_t byte_count);
+/// Returns the freed memory that is retained for reuse to the kernel. Thread-safe.
+void ReleaseFreeHugePages();
 
 // NOLINTBEGIN(readability-identifier-naming): the standard library defines these names.
 template <typename Element>
@@ -21,5 +24,8 @@ struct HugePageAllocator {
     bool operator==(const HugePageAllocator&) const = default;
 };
 // NOLINTEND(readability-identifier-naming)
+
+template <typename Element>
+using HugePageVector = std::vector<Element, HugePageAllocator<Element>>;
 
 }  // namespace splitplan

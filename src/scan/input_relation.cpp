@@ -30,9 +30,8 @@ InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, c
         row_count_ += chunk.size();
     }
     for (size_t index = 0; index < encoders.size(); ++index) {
-        scheduler.yield_cpu();
         const ColumnEncoder encoder = std::move(encoders[index]);
-        columns_.push_back(std::make_shared<EncodedColumn>(types_[index], encoder.BuildImage()));
+        columns_.push_back(std::make_shared<EncodedColumn>(types_[index], encoder.BuildImage(scheduler)));
         column_bytes_ += columns_.back()->GetMemoryBytes();
     }
 }

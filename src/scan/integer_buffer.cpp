@@ -38,11 +38,18 @@ void IntegerBuffer::UpdateStep(std::span<const int64_t> values, int64_t referenc
 
 void IntegerBuffer::PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame) {
     const uint32_t bit_width = PackedArray::GetBitWidth(frame.null_code);
+    const size_t byte_count = duckdb::AlignValue(PackedArray::GetByteCount(count, bit_width));
+    if (blocks_.empty() || blocks_.back().size() + byte_count > blocks_.back().capacity()) {
+        constexpr size_t kBlockBytes = 256 << 10;
+        blocks_.emplace_back().reserve(vectors_.empty() ? byte_count : kBlockBytes);
+    }
+    HugePageVector<uint8_t>& block = blocks_.back();
     vectors_.push_back(
-        {.frame = frame, .count = count, .bytes = std::vector<uint8_t>(PackedArray::GetByteCount(count, bit_width))});
+        {.frame = frame, .count = count, .block_index = blocks_.size() - 1, .block_offset = block.size()});
+    block.resize(block.size() + byte_count);
     VectorArray<uint64_t> codes;
     EncodeIntegers(integers, count, frame, codes.data());
-    BitPacker(vectors_.back().bytes.data(), bit_width).AppendValues({codes.data(), count});
+    BitPacker(&block[vectors_.back().block_offset], bit_width).AppendValues({codes.data(), count});
 }
 
 void IntegerBuffer::VisitIntegers(const std::function<void(const IntegerVector&, size_t)>& visit) const {
@@ -51,7 +58,8 @@ void IntegerBuffer::VisitIntegers(const std::function<void(const IntegerVector&,
     IntegerVector integers;
     integers.has_null_flags = has_nulls_;
     for (const PackedVector& vector : vectors_) {
-        DecodeIntegers({.bytes = vector.bytes.data(), .bit_width = PackedArray::GetBitWidth(vector.frame.null_code)},
+        DecodeIntegers({.bytes = &blocks_[vector.block_index][vector.block_offset],
+                        .bit_width = PackedArray::GetBitWidth(vector.frame.null_code)},
                        vector.frame, {.rows = rows.data(), .count = vector.count, .is_contiguous = true}, integers);
         visit(integers, vector.count);
     }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <string>
 #include <vector>
 
+#include "scan/huge_page_allocator.hpp"
 #include "scan/kernels.hpp"
 
 namespace splitplan {
@@ -28,13 +28,15 @@ private:
     struct PackedVector {
         FrameOfReference frame;
         size_t count = 0;
-        std::vector<uint8_t> bytes;
+        size_t block_index = 0;
+        size_t block_offset = 0;
     };
 
     void UpdateStep(std::span<const int64_t> values, int64_t reference_value);
     void PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame);
 
     std::vector<PackedVector> vectors_;
+    std::vector<HugePageVector<uint8_t>> blocks_;  ///< They hold the packed bytes.
     int64_t minimum_ = INT64_MAX;
     int64_t maximum_ = INT64_MIN;
     uint64_t step_ = 0;  ///< The greatest common divisor of the differences between values.

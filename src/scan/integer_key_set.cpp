@@ -9,11 +9,11 @@ namespace splitplan {
 namespace {
 
 /// A bitmap is used if it takes at most 1 MiB or 32 bytes per key, and bit indexes fit in 31 bits.
-constexpr uint64_t kSmallBitmapBits = 1 << 22;
 constexpr uint64_t kMaxBitmapBitsPerKey = 128;
 constexpr uint64_t kMaxBitmapBits = 1 << 30;
 constexpr uint64_t kBloomBitsPerKey = 16;
 constexpr uint64_t kMinBloomBits = 1 << 14;
+constexpr size_t kMaxCapacityPerKey = 4;
 
 /// Linear probing needs a stronger hash than HashKeys.
 uint32_t HashKey(int64_t key) { return duckdb::MurmurHash64(key); }
@@ -23,18 +23,28 @@ uint32_t HashKey(int64_t key) { return duckdb::MurmurHash64(key); }
 IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source,
                              const BuildScheduler& scheduler)
     : bounds_(bounds) {
-    if (bounds.GetWidth() <= std::clamp(max_key_count * kMaxBitmapBitsPerKey, kSmallBitmapBits, kMaxBitmapBits)) {
-        BuildBitmap(source);
+    if (bounds.GetWidth() <= std::clamp(max_key_count * kMaxBitmapBitsPerKey, kMaxUnsortedRange, kMaxBitmapBits)) {
+        BuildBitmap(max_key_count, source, scheduler);
     } else {
         sorted_keys_.reserve(max_key_count);
         BuildHashTable(source, scheduler);
     }
 }
 
-void IntegerKeySet::BuildBitmap(const KeySource& source) {
-    bitmap_.resize(((bounds_.GetWidth() + 1) / 32) + 1);
-    source([&](std::span<const int64_t> keys) { SetKeyBits(keys, bounds_.minimum, bitmap_); });
-    key_count_ = ComputeRanks(bitmap_);
+void IntegerKeySet::BuildBitmap(uint64_t max_key_count, const KeySource& source, const BuildScheduler& scheduler) {
+    bitmap_ = MakeFilledVector(((bounds_.GetWidth() + 1) / 32) + 1, RankWord(), scheduler);
+    // GetSortedKeys cannot yield, so it must not have to traverse a large bitmap.
+    const bool lists_keys = bounds_.GetWidth() > kMaxUnsortedRange;
+    sorted_keys_.reserve(lists_keys ? max_key_count : 0);
+    source([&](std::span<const int64_t> keys) {
+        SetKeyBits(keys, bounds_.minimum, bitmap_);
+        if (lists_keys) {
+            sorted_keys_.insert(sorted_keys_.end(), keys.begin(), keys.end());
+        }
+    });
+    VisitBlocks(bitmap_.size(), scheduler, [&](size_t first_index, size_t count) {
+        key_count_ = ComputeRanks(std::span(bitmap_).subspan(first_index, count), key_count_);
+    });
 }
 
 uint32_t IntegerKeySet::CountKeysThrough(int64_t value) const {
@@ -51,7 +61,7 @@ uint32_t IntegerKeySet::CountKeysThrough(int64_t value) const {
 std::span<const int64_t> IntegerKeySet::GetSortedKeys() const {
     std::call_once(keys_listed_, [&] {
         sorted_keys_.reserve(key_count_);
-        for (size_t index = 0; index < bitmap_.size(); ++index) {
+        for (size_t index = 0; sorted_keys_.size() < key_count_; ++index) {
             for (uint32_t bits = bitmap_[index].bits; bits != 0; bits &= bits - 1) {
                 sorted_keys_.push_back(bounds_.minimum + static_cast<int64_t>(index * 32) + std::countr_zero(bits));
             }
@@ -61,17 +71,15 @@ std::span<const int64_t> IntegerKeySet::GetSortedKeys() const {
 }
 
 void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler& scheduler) {
-    source([&](std::span<const int64_t> keys) { std::ranges::unique_copy(keys, std::back_inserter(sorted_keys_)); });
-    if (!std::ranges::is_sorted(sorted_keys_)) {
-        std::ranges::sort(sorted_keys_);
+    source([&](std::span<const int64_t> keys) { sorted_keys_.insert(sorted_keys_.end(), keys.begin(), keys.end()); });
+    if (sorted_keys_.size() < sorted_keys_.capacity() / kMaxCapacityPerKey) {
+        sorted_keys_.shrink_to_fit();
     }
-    sorted_keys_.erase(std::ranges::unique(sorted_keys_).begin(), sorted_keys_.end());
-    sorted_keys_.shrink_to_fit();
     key_count_ = sorted_keys_.size();
-    bloom_filter_.resize(
-        std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) /
-        32);
-    sparse_ranks_ = NumberTable(key_count_);
+    bloom_filter_ = MakeFilledVector(
+        std::clamp<uint64_t>(std::bit_ceil(sorted_keys_.size() * kBloomBitsPerKey), kMinBloomBits, kMaxBitmapBits) / 32,
+        RankWord(), scheduler);
+    sparse_ranks_ = NumberTable(key_count_, scheduler);
     VectorArray<uint32_t> bits;
     VectorArray<uint32_t> hashes;
     VectorArray<uint32_t> candidates;
@@ -120,8 +128,8 @@ void IntegerKeySet::LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ra
 }
 
 uint64_t IntegerKeySet::GetMemoryBytes() const {
-    return (key_count_ * sizeof(int64_t)) + GetBitmap().size_bytes() + std::span(bloom_filter_).size_bytes() +
-           sparse_ranks_.GetMemoryBytes();
+    return ((bitmap_.empty() ? sorted_keys_.capacity() : key_count_) * sizeof(int64_t)) + GetBitmap().size_bytes() +
+           std::span(bloom_filter_).size_bytes() + sparse_ranks_.GetMemoryBytes();
 }
 
 }  // namespace splitplan

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <mutex>
-#include <vector>
 
 #include "scan/kernels.hpp"
 #include "scan/lazy_value.hpp"
@@ -17,7 +16,11 @@ public:
     using KeyConsumer = std::function<void(std::span<const int64_t> keys)>;
     using KeySource = std::function<void(const KeyConsumer& consume)>;
 
-    /// `source` yields at most `max_key_count` keys within `bounds`, in any order and with duplicates.
+    /// The bitmap of a wider range exceeds a core's cache, so sorting is cheaper than accessing it at random.
+    static constexpr uint64_t kMaxUnsortedRange = 1 << 22;
+
+    /// `source` yields at most `max_key_count` keys within `bounds`. They must strictly ascend if `bounds` is wider
+    /// than kMaxUnsortedRange.
     IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const KeySource& source, const BuildScheduler& scheduler);
 
     /// Writes the rank of each of at most kVectorSize `keys`, or kNoMatch.
@@ -25,7 +28,7 @@ public:
     /// Returns the number of keys that are at most `value`.
     [[nodiscard]] uint32_t CountKeysThrough(int64_t value) const;
     [[nodiscard]] uint32_t GetKeyCount() const { return key_count_; }
-    /// A dense set lists its keys on the first call.
+    /// A set with a narrow range lists its keys on the first call.
     [[nodiscard]] std::span<const int64_t> GetSortedKeys() const;
     /// Bit i stands for the key `GetBitmapBase() + i`. Empty if the keys are sparse.
     [[nodiscard]] std::span<const RankWord> GetBitmap() const { return bitmap_; }
@@ -34,17 +37,17 @@ public:
     [[nodiscard]] uint64_t GetMemoryBytes() const;
 
 private:
-    void BuildBitmap(const KeySource& source);
+    void BuildBitmap(uint64_t max_key_count, const KeySource& source, const BuildScheduler& scheduler);
     void BuildHashTable(const KeySource& source, const BuildScheduler& scheduler);
     void LookUpSparseKeys(std::span<const int64_t> keys, uint32_t* ranks) const;
 
     ValueRange bounds_;
     uint32_t key_count_ = 0;
     mutable std::once_flag keys_listed_;
-    mutable std::vector<int64_t> sorted_keys_;
-    std::vector<RankWord> bitmap_;
+    mutable HugePageVector<int64_t> sorted_keys_;
+    HugePageVector<RankWord> bitmap_;
     NumberTable sparse_ranks_;
-    std::vector<RankWord> bloom_filter_;
+    HugePageVector<RankWord> bloom_filter_;
 };
 
 }  // namespace splitplan

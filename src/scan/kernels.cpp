@@ -363,8 +363,7 @@ void SetKeyBits(std::span<const int64_t> keys, int64_t base, std::span<RankWord>
     }
 }
 
-uint32_t ComputeRanks(std::span<RankWord> bitmap) {
-    uint32_t bit_count = 0;
+uint32_t ComputeRanks(std::span<RankWord> bitmap, uint32_t bit_count) {
     for (RankWord& word : bitmap) {
         word.rank = bit_count;
         bit_count += std::popcount(word.bits);
@@ -446,7 +445,9 @@ void SetKeyBits(std::span<const int64_t> keys, int64_t base, std::span<RankWord>
 }
 
 HWY_EXPORT(ComputeRanks);
-uint32_t ComputeRanks(std::span<RankWord> bitmap) { return HWY_DYNAMIC_DISPATCH(ComputeRanks)(bitmap); }
+uint32_t ComputeRanks(std::span<RankWord> bitmap, uint32_t bit_count) {
+    return HWY_DYNAMIC_DISPATCH(ComputeRanks)(bitmap, bit_count);
+}
 
 HWY_EXPORT(LookUpRanks);
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks) {

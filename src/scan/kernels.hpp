@@ -88,8 +88,8 @@ inline size_t SelectMatches(std::span<const uint32_t> key_ids, uint32_t* indexes
 /// Sets bit `key - base` for each key.
 void SetKeyBits(std::span<const int64_t> keys, int64_t base, std::span<RankWord> bitmap);
 
-/// Sets the rank of each word. Returns the number of set bits.
-uint32_t ComputeRanks(std::span<RankWord> bitmap);
+/// Sets the rank of each word. `bit_count` set bits precede `bitmap`. Returns the number through its end.
+uint32_t ComputeRanks(std::span<RankWord> bitmap, uint32_t bit_count);
 
 /// Writes the rank of bit `key - base`, or kNoMatch if that bit is absent or clear. The last bit must be clear.
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap, uint32_t* ranks);

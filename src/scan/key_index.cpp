@@ -1,7 +1,6 @@
 #include "scan/key_index.hpp"
 
 #include <hwy/cache_control.h>
-#include <hwy/contrib/sort/vqsort.h>
 #include <duckdb/function/create_sort_key.hpp>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <utility>
 
 #include "scan/column_encoder.hpp"
+#include "scan/preemptible_sort.hpp"
 #include "scan/value_bytes.hpp"
 
 namespace splitplan {
@@ -18,18 +18,16 @@ namespace {
 constexpr uint64_t kMaxOffsetDigit = 1024;
 constexpr uint64_t kMaxTableElementsPerRow = 2;
 constexpr size_t kPrefetchRowCount = 64;
-/// The bitmap of a wider range exceeds a core's cache, so sorting is cheaper than accessing it at random.
-constexpr uint64_t kMaxUnsortedRange = 1 << 22;
 
 struct KeyedRow {
     uint64_t key_offset = 0;
     uint32_t row = 0;
 };
 
-void AppendEntry(std::vector<uint64_t>& entries, KeyedRow entry) {
+void AppendEntry(HugePageVector<uint64_t>& entries, KeyedRow entry) {
     entries.push_back((entry.key_offset << 32) | entry.row);
 }
-void AppendEntry(std::vector<hwy::uint128_t>& entries, KeyedRow entry) {
+void AppendEntry(HugePageVector<hwy::uint128_t>& entries, KeyedRow entry) {
     entries.push_back({.lo = entry.row, .hi = entry.key_offset});
 }
 KeyedRow SplitEntry(uint64_t entry) { return {.key_offset = entry >> 32, .row = static_cast<uint32_t>(entry)}; }
@@ -126,7 +124,7 @@ void KeyIndex::VisitKeyIds(const BuildScheduler& scheduler, const Function& visi
 
 template <typename Entry>
 void KeyIndex::BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler) {
-    std::vector<Entry> entries;
+    HugePageVector<Entry> entries;
     entries.reserve(GetRowCount());
     VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
         IntegerVector buffer;
@@ -138,7 +136,7 @@ void KeyIndex::BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler
             }
         }
     });
-    hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
+    SortDistinctValues(std::span(entries), scheduler);
     keyed_row_count_ = entries.size();
     key_rows_.rows.reserve(entries.size() + 1);
     key_rows_.offsets.reserve(entries.size() + 1);
@@ -163,7 +161,7 @@ void KeyIndex::BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler
     key_rows_.offsets.push_back(keyed_row_count_);
     if (IsUnique()) {
         unique_rows_ = std::exchange(key_rows_, {}).rows;
-        unique_rows_.insert(unique_rows_.begin(), kNoMatch);
+        unique_rows_.push_back(kNoMatch);
     }
 }
 
@@ -176,7 +174,7 @@ KeyIndex::KeyIndex(ColumnList key_columns, const ColumnIndexSource& get_column_i
         BuildRowTable(*bounds, scheduler);
     } else if (bounds->GetWidth() > UINT32_MAX) {
         BuildBySorting<hwy::uint128_t>(*bounds, scheduler);
-    } else if (bounds->GetWidth() > kMaxUnsortedRange) {
+    } else if (bounds->GetWidth() > IntegerKeySet::kMaxUnsortedRange) {
         BuildBySorting<uint64_t>(*bounds, scheduler);
     } else {
         BuildIntegerKeys(*bounds, scheduler);
@@ -205,7 +203,7 @@ std::optional<ValueRange> KeyIndex::ChooseDigits(const ColumnIndexSource& get_co
 }
 
 void KeyIndex::BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler) {
-    row_table_.assign(bounds.maximum + 1, kNoMatch);
+    row_table_ = MakeFilledVector(bounds.maximum + 1, kNoMatch, scheduler);
     row_table_.back() = 0;  // Rows with NULL keys overwrite this element, and must not count as a key.
     VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
         IntegerVector buffer;
@@ -266,18 +264,21 @@ void KeyIndex::BuildByteKeys(const BuildScheduler& scheduler) {
 }
 
 void KeyIndex::BuildUniqueRows(const BuildScheduler& scheduler) {
-    std::vector<uint32_t> rows(keyed_row_count_ + 1, kNoMatch);
-    VisitKeyIds(scheduler, [&](uint32_t number, uint32_t row) { rows[number + 1] = row; });
+    auto rows = MakeFilledVector(keyed_row_count_ + 1, kNoMatch, scheduler);
+    VisitKeyIds(scheduler, [&](uint32_t number, uint32_t row) { rows[number] = row; });
     unique_rows_ = std::move(rows);
     key_id_count_ = GetRowCount();
 }
 
 KeyRows KeyIndex::GroupRows(const BuildScheduler& scheduler) const {
     // A counting sort. Element key_id + 1 of `offsets` advances from the start of the key's rows to their end.
-    KeyRows groups{.offsets = std::vector<uint32_t>(key_id_count_ + 2),
-                   .rows = std::vector<uint32_t>(keyed_row_count_)};
+    KeyRows groups{.offsets = MakeFilledVector(key_id_count_ + 2, 0U, scheduler),
+                   .rows = MakeFilledVector(keyed_row_count_, 0U, scheduler)};
     VisitKeyIds(scheduler, [&](uint32_t key_id, uint32_t /*row*/) { ++groups.offsets[key_id + 2]; });
-    std::partial_sum(groups.offsets.begin(), groups.offsets.end(), groups.offsets.begin());
+    VisitBlocks(key_id_count_ + 1, scheduler, [&](size_t first_index, size_t count) {
+        uint32_t* offsets = &groups.offsets[first_index];
+        std::partial_sum(offsets, offsets + count + 1, offsets);
+    });
     VisitKeyIds(scheduler, [&](uint32_t key_id, uint32_t row) { groups.rows[groups.offsets[key_id + 1]++] = row; });
     groups.offsets.pop_back();
     return groups;
@@ -329,7 +330,7 @@ void KeyIndex::ReadKeyIds(RowSelection selection, uint32_t* key_ids) const {
 
 void KeyIndex::ConvertToKeyIds(std::span<uint32_t> numbers) const {
     if (!unique_rows_.empty()) {
-        std::ranges::transform(numbers, numbers.begin(), [&](uint32_t number) { return unique_rows_[number + 1]; });
+        std::ranges::transform(numbers, numbers.begin(), [&](uint32_t number) { return GetKeyId(number); });
     }
 }
 

@@ -13,8 +13,8 @@ namespace splitplan {
 
 /// The rows of an input, grouped by key.
 struct KeyRows {
-    std::vector<uint32_t> offsets;  ///< By key id, with one more at the end: the start of the key's `rows`.
-    std::vector<uint32_t> rows;
+    HugePageVector<uint32_t> offsets;  ///< By key id, with one more at the end: the start of the key's `rows`.
+    HugePageVector<uint32_t> rows;
 
     [[nodiscard]] std::span<const uint32_t> GetRows(uint32_t key_id) const {
         return {rows.data() + offsets[key_id], rows.data() + offsets[key_id + 1]};
@@ -59,7 +59,7 @@ public:
     [[nodiscard]] const IntegerKeySet& GetIntegerKeys() const { return *integer_keys_; }
     /// `number` is the rank of an integer key, the number of another key, or kNoMatch.
     [[nodiscard]] uint32_t GetKeyId(uint32_t number) const {
-        return unique_rows_.empty() ? number : unique_rows_[number + 1];
+        return unique_rows_.empty() ? number : unique_rows_[std::min(number, keyed_row_count_)];
     }
 
     [[nodiscard]] uint32_t GetRowCount() const { return columns_[0]->GetRowCount(); }
@@ -107,9 +107,9 @@ private:
     // One of these three holds the keys.
     std::unique_ptr<IntegerKeySet> integer_keys_;
     std::unique_ptr<ByteKeySet> byte_keys_;
-    std::vector<uint32_t> row_table_;  ///< By packed key: its last row or kNoMatch. The last element is kNoMatch.
-    /// By key number plus 1, so that element 0 maps kNoMatch to itself. Empty if the numbers are the key ids.
-    std::vector<uint32_t> unique_rows_;
+    HugePageVector<uint32_t> row_table_;  ///< By packed key: its last row or kNoMatch. The last element is kNoMatch.
+    /// By key number, then kNoMatch. Empty if the numbers are the key ids.
+    HugePageVector<uint32_t> unique_rows_;
     KeyRows key_rows_;
 };
 

@@ -8,15 +8,9 @@
 #include <functional>
 #include <memory>
 
-namespace splitplan {
+#include "scan/build_scheduler.hpp"
 
-/// The scheduler calls of a task that builds or awaits a shared structure.
-struct BuildScheduler {
-    /// Called for every vector of rows. It can block to let other tasks run, and throws on cancellation.
-    std::function<void()> yield_cpu = [] {};
-    /// Runs an operation that waits without occupying a CPU slot.
-    std::function<void(const std::function<void()>&)> run_blocking = [](const auto& operation) { operation(); };
-};
+namespace splitplan {
 
 /// If a build throws, as it does when its query is cancelled, the next caller builds the value. Thread-safe.
 template <typename Value>

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
+#include "scan/build_scheduler.hpp"
 #include "scan/kernels.hpp"
 
 namespace splitplan {
@@ -11,7 +11,8 @@ namespace splitplan {
 /// Its const methods are thread-safe.
 class NumberTable {
 public:
-    explicit NumberTable(size_t max_key_count = 0) : slots_((max_key_count * kSlotsPerKey) + 1) {}
+    explicit NumberTable(size_t max_key_count = 0, const BuildScheduler& scheduler = {})
+        : slots_(MakeFilledVector((max_key_count * kSlotsPerKey) + 1, Slot(), scheduler)) {}
 
     /// Returns the first number with `hash` that satisfies `is_match`, or kNoMatch.
     template <typename Predicate>
@@ -59,7 +60,7 @@ private:
         return index;
     }
 
-    std::vector<Slot> slots_;  ///< Linear probing.
+    HugePageVector<Slot> slots_;  ///< Linear probing.
 };
 
 }  // namespace splitplan

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/file.hpp"
+#include "scan/huge_page_allocator.hpp"
 
 namespace splitplan {
 namespace {
@@ -37,6 +38,7 @@ bool TryShrinkResidentMemory(uint64_t limit_bytes) {
         return true;
     }
     duckdb::Allocator::FlushAll();
+    ReleaseFreeHugePages();
     malloc_trim(0);
     return GetAnonymousResidentBytes() <= limit_bytes;
 }

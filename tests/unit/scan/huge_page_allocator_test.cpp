@@ -21,15 +21,21 @@ TEST(HugePageAllocatorTest, LiveAllocationsDoNotOverlap) {
     }
 }
 
-TEST(HugePageAllocatorTest, ReturnsFreedMemoryToTheKernel) {
-    constexpr size_t kByteCount = 64 << 20;
+TEST(HugePageAllocatorTest, RetainsBoundedFreedMemoryUntilItIsReleased) {
+    constexpr size_t kByteCount = 256 << 20;
     void* pointer = AllocateOnHugePages(kByteCount);
     std::fill_n(static_cast<char*>(pointer), kByteCount, 1);
+    const auto count_resident_bytes = [&] {
+        std::vector<unsigned char> resident_flags(kByteCount / 4096);
+        EXPECT_EQ(mincore(pointer, kByteCount, resident_flags.data()), 0);
+        return std::ranges::count(resident_flags, 1) * 4096;
+    };
     FreeOnHugePages(pointer, kByteCount);
-    std::vector<unsigned char> resident_flags(kByteCount / 4096);
-    ASSERT_EQ(mincore(pointer, kByteCount, resident_flags.data()), 0);
+    EXPECT_GT(count_resident_bytes(), kByteCount / 4);
+    EXPECT_LT(count_resident_bytes(), kByteCount / 4 * 3);
+    ReleaseFreeHugePages();
     // The kernel can merge the pages at either end with those of a neighboring allocation.
-    EXPECT_LE(std::ranges::count(resident_flags, 1), 1024);
+    EXPECT_LE(count_resident_bytes(), 4 << 20);
 }
 
 }  // namespace
