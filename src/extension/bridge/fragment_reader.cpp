@@ -44,6 +44,7 @@ duckdb::DataChunk* FragmentReader::ReadPlanChunk(const duckdb::InterruptState& t
 duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task) {
     auto* plan_chunk = ReadPlanChunk(task);
     if (plan_chunk == nullptr) {
+        runner_.PublishStatistics();
         return duckdb::SourceResultType::FINISHED;
     }
     if (plan_chunk->size() == 0) {

@@ -3,6 +3,8 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 
+#include <utility>
+
 #include "extension/bridge/upload_scan.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "planner/placement/input_reduction.hpp"
@@ -46,7 +48,13 @@ FragmentRunner::~FragmentRunner() {
     if (result_) {
         result_->Cancel();
     }
-    connection_state_->AddStatistics(query_number_, GetStatistics());
+    PublishStatistics();
+}
+
+void FragmentRunner::PublishStatistics() {
+    if (const auto state = std::exchange(connection_state_, nullptr)) {
+        state->AddStatistics(query_number_, GetStatistics());
+    }
 }
 
 RemoteResult& FragmentRunner::OpenRemoteResult(duckdb::LogicalOperator& plan,

@@ -8,8 +8,7 @@
 
 namespace splitplan {
 
-/// Holds the fragment's uploads and at most one open remote result. Destruction adds the statistics of all remote calls
-/// to the connection's. Not thread-safe.
+/// Holds the fragment's uploads and at most one open remote result. Not thread-safe.
 class FragmentRunner {
 public:
     /// `fragment` must outlive the runner.
@@ -28,11 +27,14 @@ public:
 
     void RecordUploadRewrite(std::string name) { statistics_.upload_rewrite = std::move(name); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
+    /// Adds the statistics of all remote calls to the connection's, once. The destructor calls it too, but can run on
+    /// another thread after the statement has returned.
+    void PublishStatistics();
 
 private:
     duckdb::ClientContext& context_;
     const RemoteFragment& fragment_;
-    duckdb::shared_ptr<ConnectionState> connection_state_;
+    duckdb::shared_ptr<ConnectionState> connection_state_;  ///< Null once the statistics are published.
     uint64_t query_number_;
     QueryStatistics statistics_;  ///< Of the calls before `result_`.
     std::unique_ptr<RemoteResult> result_;
