@@ -147,6 +147,17 @@ def test_explain_analyze_shows_remote_statistics(hybrid):
         assert f"{name} {statistics[name]} " in words
 
 
+def test_explain_analyze_shows_only_measured_row_counts(hybrid, tmp_path):
+    (tmp_path / "ids.csv").write_text("site_id\n1\n2\n3\n")
+    sql = f"EXPLAIN ANALYZE SELECT count(*) FROM wh.events JOIN '{tmp_path}/ids.csv' USING (site_id)"
+    row_counts = set()
+    # Once the upload is cached, the file is not scanned.
+    for _ in range(4):
+        text = hybrid.execute(sql).fetchone()[1].partition("BRIDGE_DOWNLOAD")[2]
+        row_counts.add(("Input: cached" in text, *re.findall(r"(\d+) rows?\b", text)))
+    assert row_counts == {(False, "1", "3", "3"), (True, "1", "3")}
+
+
 def test_download_limit_names_the_local_operator(hybrid):
     hybrid.execute("SET splitplan_max_download_bytes = 10000")
     with pytest.raises(duckdb.Error, match=r"DOWNLOAD_LIMIT_EXCEEDED.*client_hash"):

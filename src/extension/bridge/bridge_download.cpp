@@ -97,6 +97,7 @@ private:
             RemoteTransaction::Get(context, fragment_->catalog_name).RetainPin(context);
         }
         auto inputs = PhysicalBridgeUpload::CollectInputs(context, *this);
+        CorrectProfile(context, remote_description_);
         return std::make_unique<FragmentReader>(context, *fragment_, std::move(inputs));
     }
 

@@ -100,6 +100,11 @@ std::vector<SharedInput> PhysicalBridgeUpload::CollectInputs(duckdb::ClientConte
     return inputs;
 }
 
+uint64_t PhysicalBridgeUpload::GetRowCount() const {
+    const auto& input = cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
+    return input ? input->upload->description.row_count() : sink_state->Cast<UploadState>().rows->Count();
+}
+
 duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
     auto parameters = DescribeUpload(columns_);
     SetEstimatedCardinality(parameters, estimated_cardinality);

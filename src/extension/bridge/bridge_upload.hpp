@@ -22,6 +22,9 @@ public:
     void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
     /// Returns the inputs of `download`, whose children are uploads, once its pipeline runs.
     static std::vector<SharedInput> CollectInputs(duckdb::ClientContext& context, const PhysicalOperator& download);
+    [[nodiscard]] bool IsCached() const { return cached_input_ != nullptr; }
+    /// Requires that the input is complete.
+    [[nodiscard]] uint64_t GetRowCount() const;
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_UPLOAD"; }
     [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override;

@@ -1,10 +1,13 @@
 #include "extension/bridge/explain.hpp"
 
 #include <absl/strings/str_join.h>
+#include <duckdb/common/render_tree.hpp>
+#include <duckdb/main/query_profiler.hpp>
 #include <duckdb/planner/operator/logical_explain.hpp>
 
 #include <format>
 
+#include "extension/bridge/bridge_upload.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
@@ -101,6 +104,33 @@ protected:
     void ResolveTypes() override { types = children[0]->types; }
 };
 
+void CorrectOperatorProfiles(const duckdb::QueryProfiler::TreeMap& nodes, const PhysicalOperator& plan) {
+    using enum duckdb::MetricsType;
+    auto& profile = nodes.at(plan).get().GetProfilingInfo();
+    if (const auto* upload = dynamic_cast<const PhysicalBridgeUpload*>(&plan)) {
+        profile.metrics[OPERATOR_CARDINALITY] = duckdb::Value::UBIGINT(upload->GetRowCount());
+        if (!upload->IsCached()) {
+            return;
+        }
+        profile.extra_info["Input"] = "cached";
+    } else {
+        std::erase_if(profile.settings, [](auto metric) {
+            return metric != OPERATOR_NAME && metric != OPERATOR_TYPE && metric != EXTRA_INFO;
+        });
+        // The estimate would appear where the other operators have their measured row count.
+        ExplainParameters parameters;
+        for (const auto& [key, value] : profile.extra_info) {
+            if (key != duckdb::RenderTreeNode::ESTIMATED_CARDINALITY) {
+                parameters[key] = value;
+            }
+        }
+        profile.extra_info = std::move(parameters);
+    }
+    for (const PhysicalOperator& child : plan.GetChildren()) {
+        CorrectOperatorProfiles(nodes, child);
+    }
+}
+
 }  // namespace
 
 ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
@@ -155,6 +185,15 @@ PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& planner, con
         description.children.push_back(DescribeRemotePlan(planner, *child, uploads));
     }
     return description;
+}
+
+void CorrectProfile(duckdb::ClientContext& context, const PhysicalOperator& remote_description) {
+    auto& profiler = duckdb::QueryProfiler::Get(context);
+    profiler.GetRootUnderLock([&](auto /*root*/) {
+        if (profiler.IsEnabled() && profiler.GetTreeMap().contains(remote_description)) {
+            CorrectOperatorProfiles(profiler.GetTreeMap(), remote_description);
+        }
+    });
 }
 
 void AnnotateExplain(duckdb::LogicalOperator& plan) {

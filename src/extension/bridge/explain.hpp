@@ -23,6 +23,10 @@ duckdb::PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& plan
                                              const duckdb::LogicalOperator& remote_plan,
                                              const std::vector<duckdb::PhysicalOperator*>& uploads);
 
+/// Corrects the profile below a download, whose child is `remote_description`. DuckDB would report 0 rows for uploads,
+/// and for the operators that it did not run: remote ones, and those below a cached upload.
+void CorrectProfile(duckdb::ClientContext& context, const duckdb::PhysicalOperator& remote_description);
+
 /// If `plan` is an EXPLAIN statement, makes it show the site of its local operators too.
 void AnnotateExplain(duckdb::LogicalOperator& plan);
 
