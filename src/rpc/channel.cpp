@@ -13,6 +13,7 @@
 #include "base/file.hpp"
 #include "rpc/address.hpp"
 #include "rpc/authentication.hpp"
+#include "rpc/socket_options.hpp"
 #include "rpc/transport.hpp"
 
 namespace splitplan {
@@ -22,11 +23,10 @@ using namespace std::chrono_literals;
 using Header = std::pair<std::string, std::string>;
 
 constexpr KeepalivePolicy kNodeKeepalive{.interval = 2s, .timeout = 5s};
-/// A client's ping can queue behind an upload on a slow link.
+/// A client's ping can wait in the queue of a slow link.
 constexpr KeepalivePolicy kClientKeepalive{.interval = 3s, .timeout = 10s};
 constexpr auto kInitialBackoff = 20ms;
 constexpr auto kMaxBackoff = 500ms;
-constexpr auto kFailoverTimeout = 30s;
 /// Applies until an endpoint has accepted a connection, so that a wrong endpoint is reported quickly.
 constexpr auto kFirstConnectionTimeout = 2s;
 constexpr size_t kMinAttemptCount = 3;
@@ -81,12 +81,13 @@ std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& add
                                                                    std::move(interceptors));
 }
 
-/// gRPC's adaptive window grows with scheduling delays, so a paused reader could receive most of a large result.
-grpc::ChannelArguments CreateFixedWindowArguments() {
+grpc::ChannelArguments CreateClientArguments() {
     constexpr int kDownloadWindowBytes = 8 << 20;
     grpc::ChannelArguments arguments;
+    // gRPC's adaptive window grows with scheduling delays, so a paused reader could receive most of a large result.
     arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
     arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kDownloadWindowBytes);
+    LimitUnsentBytes(arguments);
     return arguments;
 }
 
@@ -112,7 +113,8 @@ std::shared_ptr<grpc::ChannelCredentials> CreateClientCredentials(const Address&
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(const ClientOptions& partial_options) {
+ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::chrono::seconds failover_timeout)
+    : failover_timeout_(failover_timeout) {
     const ClientOptions options = ResolveClientOptions(partial_options);
     // gRPC would print each failed handshake to the user's terminal; the call's error reports it.
     absl::SetMinLogLevel(absl::LogSeverityAtLeast::kError);
@@ -125,17 +127,28 @@ ClusterConnection::ClusterConnection(const ClientOptions& partial_options) {
     const std::string ca_file = options.ca_file;
     for (const auto& address : addresses) {
         const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
-        endpoints_.emplace_back(address, CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive,
-                                                                    CreateFixedWindowArguments()));
+        endpoints_.emplace_back(address, [=] {
+            return CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive, CreateClientArguments());
+        });
     }
     // A random first endpoint spreads clients over the coordinators.
     endpoint_index_ = std::random_device()() % endpoints_.size();
 }
 
+ClusterConnection::ClusterConnection(const ClusterConnection& other, size_t endpoint_offset)
+    : failover_timeout_(other.failover_timeout_),
+      endpoint_index_((other.endpoint_index_ + endpoint_offset) % other.endpoints_.size()),
+      has_connected_(other.has_connected_.load()) {
+    for (const Endpoint& endpoint : other.endpoints_) {
+        endpoints_.emplace_back(endpoint.address, endpoint.create_channel);
+    }
+}
+
 void ClusterConnection::CallWithFailover(
-    const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call) {
+    const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call,
+    const std::function<bool()>& restarts_timeout) {
     auto backoff = kInitialBackoff;
-    auto first_failure_time = std::chrono::steady_clock::time_point::max();
+    std::chrono::steady_clock::time_point first_failure_time;
     for (size_t attempt_count = 1;; ++attempt_count) {
         size_t index = endpoint_index_;
         const Endpoint& endpoint = endpoints_[index];
@@ -154,9 +167,12 @@ void ClusterConnection::CallWithFailover(
             }
             endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
             const auto now = std::chrono::steady_clock::now();
-            first_failure_time = std::min(first_failure_time, now);
+            if (attempt_count == 1 || (restarts_timeout && restarts_timeout())) {
+                first_failure_time = now;
+                attempt_count = 1;
+            }
             if (attempt_count >= std::max(kMinAttemptCount, endpoints_.size()) &&
-                now - first_failure_time >= (has_connected_ ? kFailoverTimeout : kFirstConnectionTimeout)) {
+                now - first_failure_time >= (has_connected_ ? failover_timeout_ : kFirstConnectionTimeout)) {
                 throw;
             }
         }

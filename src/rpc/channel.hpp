@@ -5,6 +5,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include <atomic>
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -23,19 +24,26 @@ inline constexpr int kMaxMessageBytes = 256 << 20;
 /// A client's connection to any one of a cluster's coordinators. Thread-safe.
 class ClusterConnection {
 public:
-    explicit ClusterConnection(const ClientOptions& partial_options);
+    explicit ClusterConnection(const ClientOptions& partial_options,
+                               std::chrono::seconds failover_timeout = std::chrono::seconds(30));
+    /// Creates a connection with the options of `other` and its own sockets, `endpoint_offset` endpoints further on.
+    ClusterConnection(const ClusterConnection& other, size_t endpoint_offset);
 
     /// Invokes `call` with the current endpoint. If it throws UNAVAILABLE or COMMIT_RESULT_UNKNOWN, moves to the next
     /// endpoint and invokes it again, with backoff, until the failover timeout. `call` must be safe to repeat.
+    /// The timeout starts at the first failure, and again at each one for which `restarts_timeout` returns true.
     void CallWithFailover(
-        const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call);
+        const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call,
+        const std::function<bool()>& restarts_timeout = nullptr);
 
 private:
     struct Endpoint {
         std::string address;
-        std::shared_ptr<grpc::Channel> channel;
+        std::function<std::shared_ptr<grpc::Channel>()> create_channel;
+        std::shared_ptr<grpc::Channel> channel = create_channel();
     };
 
+    std::chrono::seconds failover_timeout_;
     std::vector<Endpoint> endpoints_;
     std::atomic<size_t> endpoint_index_ = 0;
     std::atomic<bool> has_connected_ = false;

@@ -76,10 +76,12 @@ class CountingProxy:
             threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
 
     def _count_upload(self, byte_count: int) -> None:
-        self.bytes_uploaded += byte_count
-        if self._upload_callback and self.bytes_uploaded >= self._upload_callback[0]:
-            self._upload_callback[1]()
-            self._upload_callback = None
+        with self._lock:
+            self.bytes_uploaded += byte_count
+            if not self._upload_callback or self.bytes_uploaded < self._upload_callback[0]:
+                return
+            callback, self._upload_callback = self._upload_callback[1], None
+        callback()  # Blocks only this connection.
 
     def _wait_for_uplink(self, byte_count: int) -> None:
         """All connections share the uplink. A late wakeup shortens the next wait, so it does not lower the rate."""
@@ -94,10 +96,10 @@ class CountingProxy:
             self.uploaded_streams.append(stream)
         with suppress(OSError):
             while data := source.recv(1 << 20):
-                with self._lock:
-                    if is_upload:
-                        self._count_upload(len(data))
-                    else:
+                if is_upload:
+                    self._count_upload(len(data))
+                else:
+                    with self._lock:
                         self.bytes_downloaded += len(data)
                 if is_upload and self._record_uploads:
                     stream += data

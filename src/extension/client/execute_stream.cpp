@@ -21,6 +21,7 @@ bool ExecuteStream::WriteRequest(const proto::ExecuteRequest& request) {
     if (is_writable_) {
         stream_->Write(request, this);
         is_writable_ = WaitForOperation();
+        has_sent_request_ |= is_writable_;
     }
     return is_writable_;
 }
@@ -31,10 +32,9 @@ proto::ExecuteResponse ExecuteStream::ReadResponse() {
     if (WaitForOperation()) {
         return response;
     }
-    grpc::Status status;
-    stream_->Finish(&status, this);
+    stream_->Finish(&status_, this);
     WaitForOperation();
-    CheckStatus(status, endpoint_);
+    CheckStatus(status_, endpoint_);
     throw Error(ErrorCode::kUnavailable, "{} ended the result without a summary; run the query again", endpoint_);
 }
 

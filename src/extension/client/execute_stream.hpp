@@ -21,6 +21,10 @@ public:
     bool WriteRequest(const proto::ExecuteRequest& request);
     /// Throws the call's error if it has ended.
     proto::ExecuteResponse ReadResponse();
+    /// Returns whether the call sent a request and then ended without a status from the coordinator.
+    [[nodiscard]] bool HasLostConnection() const {
+        return has_sent_request_ && status_.error_code() == grpc::StatusCode::UNAVAILABLE;
+    }
 
 private:
     /// Returns whether the one pending operation succeeded.
@@ -32,6 +36,8 @@ private:
     grpc::ClientContext context_;
     std::unique_ptr<grpc::ClientAsyncReaderWriter<proto::ExecuteRequest, proto::ExecuteResponse>> stream_;
     bool is_writable_ = true;
+    bool has_sent_request_ = false;
+    grpc::Status status_;
 };
 
 }  // namespace splitplan

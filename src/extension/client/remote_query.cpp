@@ -11,14 +11,13 @@ namespace {
 constexpr uint64_t kMessageHeaderBytes = 5;
 /// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
 constexpr uint32_t kMaxSentPlanCount = 8;
-/// A larger upload takes longer than the round trip that tells whether another session of the user has sent it.
-constexpr uint64_t kMaxIncludedUploadBytes = 1 << 20;
 constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
 
-ClusterConnection& SelectConnection(RemoteSession& session, const proto::StartQuery& start) {
-    constexpr uint64_t kMinBulkUploadBytes = 1 << 20;
-    const auto is_large = [](const proto::Upload& upload) { return upload.byte_count() > kMinBulkUploadBytes; };
-    return std::ranges::any_of(start.uploads(), is_large) ? session.GetBulkConnection() : session.GetConnection();
+/// A large upload takes much longer than a round trip. The client therefore first asks whether the cluster has it, and
+/// keeps it off the connections of other queries.
+bool IsLargeUpload(const proto::Upload& upload) {
+    constexpr uint64_t kMaxSmallUploadBytes = 1 << 20;
+    return upload.byte_count() > kMaxSmallUploadBytes;
 }
 
 }  // namespace
@@ -32,6 +31,7 @@ RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQue
         description.set_input_id(input_id);
         statistics_.rows_uploaded += upload->description.row_count();
     }
+    connection_ = session_->AcquireQueryConnection(std::ranges::any_of(start_.uploads(), IsLargeUpload));
 }
 
 bool RemoteQuery::PollBatch(std::function<void()> on_ready) {
@@ -79,24 +79,27 @@ void RemoteQuery::CheckRowCount(uint64_t row_count) const {
 
 void RemoteQuery::ReceiveWithFailover() {
     std::exception_ptr final_error;
-    SelectConnection(*session_, start_)
-        .CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
-            CheckInterrupt(IsInterrupted());
-            try {
-                if (!stream_) {
-                    StartCall(channel, endpoint);
-                }
-                while (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
-                    ReceiveResponse();
-                }
-            } catch (const Error&) {
-                stream_.reset();
-                if (sent_plan_count_ < kMaxSentPlanCount) {
-                    throw;
-                }
-                final_error = std::current_exception();
+    bool has_lost_connection = false;
+    const auto receive = [&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+        CheckInterrupt(IsInterrupted());
+        try {
+            if (!stream_) {
+                StartCall(channel, endpoint);
             }
-        });
+            while (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
+                ReceiveResponse();
+            }
+        } catch (const Error&) {
+            has_lost_connection = stream_ && stream_->HasLostConnection();
+            stream_.reset();
+            if (sent_plan_count_ < kMaxSentPlanCount) {
+                throw;
+            }
+            final_error = std::current_exception();
+        }
+    };
+    // The time for which a query ran before it lost its connection is not time spent finding a coordinator.
+    connection_->CallWithFailover(receive, [&] { return has_lost_connection; });
     if (final_error) {
         std::rethrow_exception(final_error);
     }
@@ -111,7 +114,7 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
         *start.mutable_snapshot()->mutable_pin() = pin_;
     }
     for (const auto& upload : start.uploads()) {
-        if (session_->RecordUpload(upload.digest()) && upload.byte_count() <= kMaxIncludedUploadBytes) {
+        if (session_->RecordUpload(upload.digest()) && !IsLargeUpload(upload)) {
             start.add_included_digests(upload.digest());
         }
     }

@@ -60,6 +60,7 @@ private:
     void ReceiveWithFailover();
 
     std::shared_ptr<RemoteSession> session_;
+    std::shared_ptr<ClusterConnection> connection_;
     proto::StartQuery start_;
     std::map<uint32_t, SharedUpload> uploads_;
     const InterruptFlag& interrupted_;

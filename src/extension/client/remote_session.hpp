@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 #include <unordered_set>
+#include <vector>
 
 #include "proto/query.grpc.pb.h"
 #include "rpc/channel.hpp"
@@ -27,11 +28,13 @@ public:
     template <typename Request, typename Response>
     using UnaryMethod = splitplan::UnaryMethod<proto::QueryService::Stub, Request, Response>;
 
-    explicit RemoteSession(const ClientOptions& options) : connection_(options), bulk_connection_(options) {}
+    explicit RemoteSession(const ClientOptions& options);
 
+    /// Returns the connection for calls other than queries.
     ClusterConnection& GetConnection() { return connection_; }
-    /// For queries with large uploads, whose messages would delay those of concurrent queries. Connects on first use.
-    ClusterConnection& GetBulkConnection() { return bulk_connection_; }
+    /// Returns the connection for a query, which counts as running until it releases the pointer. Large uploads have
+    /// their own connection, and many concurrent queries are spread over several. See journal/client-connections.md.
+    std::shared_ptr<ClusterConnection> AcquireQueryConnection(bool has_large_upload);
 
     /// Calls the idempotent `method`, with failover.
     template <typename Request, typename Response>
@@ -55,9 +58,10 @@ public:
 private:
     static constexpr std::chrono::seconds kCallTimeout{15};
 
-    ClusterConnection connection_;
-    ClusterConnection bulk_connection_;
     mutable std::mutex mutex_;
+    std::vector<std::shared_ptr<ClusterConnection>> query_connections_;
+    ClusterConnection& connection_;  ///< The first of query_connections_.
+    std::shared_ptr<ClusterConnection> large_upload_connection_;
     uint64_t highest_snapshot_id_ = 0;
     std::unordered_set<std::string> upload_digests_;
 };

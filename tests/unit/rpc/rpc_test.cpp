@@ -1,11 +1,14 @@
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
+#include <filesystem>
 #include <future>
 
 #include "proto/catalog_member.grpc.pb.h"
 #include "rpc/address.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/server.hpp"
+#include "rpc/socket_options.hpp"
 #include "rpc/unary_call.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/reserved_port.hpp"
@@ -74,6 +77,28 @@ TEST_F(RpcTest, ClientRepeatsOnlyUnavailableCalls) {
     };
     EXPECT_THAT([&] { CallAsUser(port.GetAddress()); }, ThrowsErrorCode(ErrorCode::kOverloaded));
     EXPECT_EQ(call_count, 3);
+}
+
+TEST_F(RpcTest, FailoverTimeoutRestartsOnlyWhenRequested) {
+    ClusterConnection connection({.endpoints = port.GetAddress(), .token = "token"}, std::chrono::seconds(0));
+    int call_count = 0;
+    const auto fail_call = [&](const auto&, const auto&) { throw Error(ErrorCode::kUnavailable, "{}", ++call_count); };
+    EXPECT_THAT([&] { connection.CallWithFailover(fail_call, [&] { return call_count <= 5; }); },
+                ThrowsErrorCode(ErrorCode::kUnavailable));
+    EXPECT_EQ(call_count, 7);
+}
+
+TEST_F(RpcTest, ClientSocketLimitsUnsentBytes) {
+    handler = [](const auto&) { return ""; };
+    ClusterConnection connection({.endpoints = port.GetAddress(), .token = "token"});
+    CallCoordinator(connection, kMethod, {});
+    std::vector<int> limits;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+        socklen_t byte_count = sizeof(int);
+        getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limits.emplace_back(),
+                   &byte_count);
+    }
+    EXPECT_THAT(limits, testing::Contains(kMaxUnsentBytes));
 }
 
 TEST_F(RpcTest, LongErrorKeepsItsCode) {
