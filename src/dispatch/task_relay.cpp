@@ -37,7 +37,8 @@ public:
                 HandleResult(std::move(outcome.result));
             }
             const auto now = SchedulerClock::now();
-            if (now >= next_check_time) {
+            const bool is_check_due = now >= next_check_time;
+            if (is_check_due) {
                 if (context.IsCancelled()) {
                     return;
                 }
@@ -47,7 +48,9 @@ public:
             if (!merge_inputs_.empty() && (awaited_tasks_.empty() || now >= merge_deadline_)) {
                 StartMerge();
             }
-            writer.WriteResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts());
+            if (is_check_due || !CanDelayResults()) {
+                writer.WriteResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts());
+            }
         }
     }
 
@@ -95,6 +98,13 @@ private:
         } else {
             unsent_results_.push_back(std::move(result));
         }
+    }
+
+    /// Each write wakes the coordinator, which usually has no use for a result until the stage is complete.
+    [[nodiscard]] bool CanDelayResults() const {
+        return !awaited_tasks_.empty() && !is_streamed_ &&
+               std::ranges::all_of(unsent_results_,
+                                   [](const proto::TaskResult& result) { return result.error().empty(); });
     }
 
     void ReportStalledTasks(SchedulerClock::time_point now) {
@@ -175,6 +185,7 @@ private:
     proto::RunTasksRequest request_;
     uint64_t max_inline_bytes_ = request_.max_inline_bytes();  ///< Per task, in results for the coordinator.
     SchedulerClock::time_point start_time_ = SchedulerClock::now();
+    bool is_streamed_ = request_.is_client_output() || request_.stage().has_row_limit();
     bool should_merge_ = false;
     std::map<uint32_t, AwaitedTask> awaited_tasks_;  ///< Neither finished nor stalled, by attempt_id.
     ResultMap merge_inputs_;

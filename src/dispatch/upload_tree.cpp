@@ -7,14 +7,13 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kMaxDirectUploadBytes = 1 << 20;
 constexpr size_t kTreeDegree = 3;
 
 }  // namespace
 
 UploadTree::UploadTree(const proto::RunTasksRequest& request, const std::set<std::string>& recipient_addresses) {
     for (const proto::TaskInput& input : request.complete_inputs()) {
-        if (input.upload().byte_count() <= kMaxDirectUploadBytes) {
+        if (input.upload().byte_count() <= kMaxSmallUploadBytes) {
             continue;
         }
         Tree& tree = trees_[input.input_id()] = {.source_addresses = input.upload_addresses()};

@@ -63,10 +63,7 @@ void WorkerClient::MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay) 
     probing_relay_ = relay;
 }
 
-void WorkerClient::SetProbeTimeout(std::chrono::milliseconds probe_timeout) {
-    const std::scoped_lock lock(mutex_);
-    probe_timeout_ = probe_timeout;
-}
+void WorkerClient::SetProbeTimeout(std::chrono::milliseconds probe_timeout) { probe_timeout_ = probe_timeout; }
 
 void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
     const std::scoped_lock lock(mutex_);
@@ -125,7 +122,8 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
 }
 
 bool WorkerClient::IsCallStalled(SchedulerClock::time_point start_time, SchedulerClock::time_point now) {
-    if (now - start_time >= 2 * typical_latency_.load() || !IsResponsive(now)) {
+    if (now - start_time >= std::max(2 * typical_latency_.load(), GetMinProbeInterval(probe_timeout_) / 2) ||
+        !IsResponsive(now)) {
         StartProbe(now);
     }
     return !IsResponsive(now);
@@ -145,7 +143,7 @@ SchedulerClock::duration WorkerClient::GetProbeInterval() const {
 
 SchedulerClock::duration WorkerClient::GetProbeTimeout() const {
     return std::max<SchedulerClock::duration>(
-        {probe_timeout_, 3 * max_probe_latency_, IsConnected() ? typical_latency_.load() : kMaxLatency});
+        {probe_timeout_.load(), 3 * max_probe_latency_, IsConnected() ? typical_latency_.load() : kMaxLatency});
 }
 
 }  // namespace splitplan

@@ -73,7 +73,7 @@ private:
     std::unique_ptr<proto::WorkerService::Stub> stub_;
     ScannedRowGroups scanned_row_groups_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
-    std::chrono::milliseconds probe_timeout_;
+    std::atomic<std::chrono::milliseconds> probe_timeout_;
     std::weak_ptr<WorkerClient> probing_relay_;
     std::atomic<SchedulerClock::time_point> last_task_time_;
     std::atomic<double> backlog_ = 0;

@@ -35,8 +35,9 @@ std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const std::string& ad
 
 std::unique_ptr<grpc::Server> StartServer(const std::string& address,
                                           const std::shared_ptr<grpc::ServerCredentials>& credentials,
-                                          const std::vector<grpc::Service*>& services) {
+                                          const std::vector<grpc::Service*>& services, bool pings_idle_connections) {
     grpc::ServerBuilder builder;
+    builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, pings_idle_connections ? 1 : 0);
     for (const auto& [name, value] : GetTransportArguments(kServerKeepalive)) {
         builder.AddChannelArgument(name, value);
     }
@@ -62,14 +63,15 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
                                                 const std::vector<grpc::Service*>& services) {
     return StartServer(address, CreateCredentials(address, security, GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE),
-                       services);
+                       services, /*pings_idle_connections=*/false);
 }
 
 std::unique_ptr<grpc::Server> StartInternalServer(const std::string& address, const proto::SecurityConfig& security,
                                                   const std::vector<grpc::Service*>& services) {
+    // Overlay networks and firewalls discard the state of a silent path, which delays the next call on it.
     return StartServer(address,
                        CreateCredentials(address, security, GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY),
-                       services);
+                       services, /*pings_idle_connections=*/true);
 }
 
 }  // namespace splitplan

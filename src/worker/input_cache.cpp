@@ -2,6 +2,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "dispatch/upload_tree.hpp"
 #include "planner/plan_codec.hpp"
 #include "worker/input_source.hpp"
 
@@ -64,14 +65,17 @@ std::unique_ptr<InputRelation> DecodeRelation(uint64_t row_count, const duckdb::
 
 InputCache::InputCache(uint64_t relation_capacity_bytes, std::chrono::milliseconds upload_ttl)
     : relation_pool_(relation_capacity_bytes),
-      uploads_(relation_capacity_bytes / 3, upload_ttl),
+      small_uploads_(relation_capacity_bytes / 8, upload_ttl),
+      large_uploads_(relation_capacity_bytes / 4, upload_ttl),
       broadcasts_(relation_capacity_bytes / 16, std::min(upload_ttl, kBroadcastTtl)),
       table_broadcasts_(relation_capacity_bytes / 8, upload_ttl) {}
 
 template <typename Message>
 InputCache::EntryAddress InputCache::LocateEntry(const std::string& user, const Message& input) {
     if (input.has_upload()) {
-        return {.store = uploads_, .owner = user, .digest = input.upload().digest()};
+        return {.store = input.upload().byte_count() <= kMaxSmallUploadBytes ? small_uploads_ : large_uploads_,
+                .owner = user,
+                .digest = input.upload().digest()};
     }
     const bool is_table = !input.units().empty() && input.units(0).has_broadcast_table_id();
     return {.store = is_table ? table_broadcasts_ : broadcasts_,

@@ -61,8 +61,9 @@ private:
                                       const BatchFetcher& fetch_batches);
 
     InputRelationPool relation_pool_;
-    UploadStore<Entry> uploads_;
-    UploadStore<Entry> broadcasts_;  ///< Separate, so that single-use broadcasts do not evict uploads.
+    UploadStore<Entry> small_uploads_;
+    UploadStore<Entry> large_uploads_;  ///< Separate, because each would evict many small ones.
+    UploadStore<Entry> broadcasts_;     ///< Separate, so that single-use broadcasts do not evict uploads.
     UploadStore<Entry> table_broadcasts_;
 };
 

@@ -5,6 +5,7 @@ import json
 import shutil
 import socket
 import ssl
+from contextlib import suppress
 
 import duckdb
 import psutil
@@ -155,6 +156,23 @@ def test_sessions_leave_a_paused_coordinator(deployment):
             assert client.execute("SELECT max(n) FROM wh.numbers").fetchone() == (ROW_COUNT - 1,)
     finally:
         process.resume()
+
+
+def test_load_balancer_closes_connections_to_a_paused_coordinator(deployment):
+    context = ssl.create_default_context(cafile=deployment.hosts[0].ca_path)
+    context.set_alpn_protocols(["h2"])
+    name = deployment.hosts[5].name
+    processes = [psutil.Process(host.list_pids("coordinator")[0]) for host in deployment.hosts[3:5]]
+    with context.wrap_socket(socket.create_connection((name, 7400), timeout=120), server_hostname=name) as stream:
+        try:
+            for process in processes:
+                process.suspend()
+            with suppress(ssl.SSLError, ConnectionError):
+                stream.makefile("rb").read()  # Raises TimeoutError if the connection stays open.
+        finally:
+            for process in processes:
+                process.resume()
+    wait_until(lambda: deployment.hosts[0].run_command("pins", check=False).returncode == 0)
 
 
 def test_worker_joins_and_drains(deployment):

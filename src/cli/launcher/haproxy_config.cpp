@@ -19,13 +19,15 @@ constexpr std::string_view kDefaults = R"(defaults
     timeout client-fin 30s
 )";
 
+// `inter` is also the timeout of a check's handshake, which must allow for a saturated coordinator.
 constexpr std::string_view kLoadBalancerTemplate = R"({}
 listen coordinators
     bind {}
     balance leastconn
     retries 3
     option redispatch 1
-    default-server check inter 1s fall 2 rise 1 init-addr libc,none{}
+    default-server inter 2s fastinter 100ms downinter 1s fall 2 rise 1 on-marked-down shutdown-sessions
+    default-server check init-addr libc,none{}
 )";
 
 // On a reused connection, Garage's small responses wait 40 ms for a delayed acknowledgement.

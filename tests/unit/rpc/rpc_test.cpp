@@ -134,6 +134,25 @@ TEST(KeepaliveTest, CallFailsBeforeItsDeadlineWhenPeerStopsResponding) {
     close(connection.get());
 }
 
+TEST_F(RpcTest, InternalServerPingsAnIdleConnection) {
+    using namespace std::string_view_literals;
+    // The preface, an empty SETTINGS frame, and the acknowledgement of the server's settings.
+    constexpr auto kHandshake = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0\0\0\0\4\1\0\0\0\0"sv;
+    constexpr auto kPingHeader = "\0\0\x08\6\0\0\0\0\0"sv;
+    sockaddr address{};
+    socklen_t address_size = sizeof(address);
+    getsockname(port.GetDescriptor(), &address, &address_size);
+    const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    ASSERT_EQ(connect(descriptor, &address, address_size), 0);
+    send(descriptor, kHandshake.data(), kHandshake.size(), 0);
+    std::string received_bytes;
+    for (char byte = 0; !received_bytes.ends_with(kPingHeader) && recv(descriptor, &byte, 1, 0) == 1;) {
+        received_bytes += byte;
+    }
+    EXPECT_TRUE(received_bytes.ends_with(kPingHeader));
+    close(descriptor);
+}
+
 TEST(AddressTest, ClassifiesLoopbackHosts) {
     for (const char* address : {"127.0.0.1:1", "127.9.8.7:1", "localhost:1", "[::1]:1"}) {
         EXPECT_TRUE(IsLoopbackHost(ParseAddress(address).host)) << address;
