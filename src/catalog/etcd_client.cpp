@@ -1,8 +1,9 @@
 #include "catalog/etcd_client.hpp"
 
 #include <algorithm>
-#include <thread>
+#include <random>
 
+#include "base/backoff.hpp"
 #include "base/error.hpp"
 #include "proto/etcd.grpc.pb.h"
 
@@ -15,7 +16,7 @@ using etcdserverpb::Compare;
 constexpr auto kReadTimeout = 300ms;
 constexpr auto kWriteTimeout = 1500ms;
 constexpr auto kFailoverTimeout = 10s;
-constexpr auto kBackoff = 50ms;
+constexpr auto kBackgroundTimeout = 2500ms;
 constexpr int64_t kPageKeyCount = 1000;
 
 etcdserverpb::LeaseRequest MakeLeaseRequest(LeaseId lease_id) {
@@ -65,6 +66,11 @@ EtcdTransaction& EtcdTransaction::ReadRange(const KeyRange& range, int64_t limit
     return *this;
 }
 
+EtcdTransaction& EtcdTransaction::CountKeys(const KeyRange& range) {
+    SetRange(*request_.add_success()->mutable_request_range(), range).set_count_only(true);
+    return *this;
+}
+
 EtcdTransaction& EtcdTransaction::PutValue(const std::string& key, const std::string& value, LeaseId lease_id) {
     auto& put = *request_.add_success()->mutable_request_put();
     put.set_key(key);
@@ -85,14 +91,19 @@ struct EtcdClient::Member {
     std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
 };
 
-EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels) {
+EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels, CatalogTraffic traffic)
+    : traffic_(traffic) {
     if (config.endpoints().empty()) {
         throw Error(ErrorCode::kInvalidArgument, "catalog.endpoints is empty; list the host:port of each member");
     }
     for (const auto& address : config.endpoints()) {
-        const auto channel = channels.GetChannel(address);
+        const auto channel = traffic == CatalogTraffic::kBackground ? channels.CreateBackgroundChannel(address)
+                                                                    : channels.GetChannel(address);
         members_.emplace_back(address, etcdserverpb::KV::NewStub(channel), etcdserverpb::Lease::NewStub(channel),
                               etcdserverpb::Maintenance::NewStub(channel));
+    }
+    if (traffic == CatalogTraffic::kBackground) {
+        current_index_ = std::random_device()() % members_.size();
     }
 }
 
@@ -133,6 +144,10 @@ void EtcdClient::ScanRange(KeyRange range, const std::function<bool(const etcdse
         }
         range.begin = page.kvs().rbegin()->key() + '\0';
     }
+}
+
+int64_t EtcdClient::CountKeys(const KeyRange& range) {
+    return RunTransaction(EtcdTransaction().CountKeys(range)).responses().at(0).response_range().count();
 }
 
 LeaseId EtcdClient::GrantLease(std::chrono::seconds ttl) {
@@ -180,6 +195,11 @@ void EtcdClient::SelectLeader() {
 
 bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt) {
     const auto deadline = std::chrono::steady_clock::now() + kFailoverTimeout;
+    Backoff backoff(25ms, 200ms);
+    if (traffic_ == CatalogTraffic::kBackground) {
+        backoff = Backoff(100ms, 1s);
+        attempt_timeout = kBackgroundTimeout;
+    }
     for (size_t attempt_count = 1;; ++attempt_count) {
         size_t index = current_index_;
         Member& member = members_[index];
@@ -208,7 +228,7 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         if (status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED) {
             attempt_timeout += attempt_timeout / 2;
         } else if (attempt_count % members_.size() == 0) {
-            std::this_thread::sleep_for(kBackoff);
+            backoff.WaitBeforeRetry();
         }
     }
 }

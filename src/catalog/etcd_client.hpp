@@ -37,6 +37,7 @@ public:
                                   const std::string& value);
 
     EtcdTransaction& ReadRange(const KeyRange& range, int64_t limit = 0);
+    EtcdTransaction& CountKeys(const KeyRange& range);
     EtcdTransaction& PutValue(const std::string& key, const std::string& value, LeaseId lease_id = 0);
     EtcdTransaction& DeleteRange(const KeyRange& range);
 
@@ -46,12 +47,21 @@ private:
     etcdserverpb::TxnRequest request_;
 };
 
+enum class CatalogTraffic : uint8_t {
+    /// A query or commit waits for the call, so a slow member is replaced quickly.
+    kInteractive,
+    /// Every node makes the call. The client starts at a random member and tolerates seconds of latency, so that it
+    /// needs one connection and its retries do not add to an overload.
+    kBackground,
+};
+
 /// A call that fails or times out is repeated on the next member, so a write can apply more than once and must be
 /// idempotent or conditional. Methods throw UNAVAILABLE after bounded retries, and the outcome of a write is then
 /// unknown. Thread-safe.
 class EtcdClient {
 public:
-    EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels);
+    EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels,
+               CatalogTraffic traffic = CatalogTraffic::kInteractive);
     ~EtcdClient();
 
     /// Throws LEASE_EXPIRED if the transaction attaches a key to a lease that has ended.
@@ -60,6 +70,7 @@ public:
     void PutValue(const std::string& key, const std::string& value, LeaseId lease_id = 0);
     /// Invokes `visit` in key order until it returns false. Each page of 1,000 keys is read at its own revision.
     void ScanRange(KeyRange range, const std::function<bool(const etcdserverpb::KeyValue&)>& visit);
+    int64_t CountKeys(const KeyRange& range);
 
     LeaseId GrantLease(std::chrono::seconds ttl);
     /// Returns false if the lease has ended.
@@ -80,6 +91,7 @@ private:
     /// Returns false if etcd reports that a lease does not exist. `attempt_timeout` grows with each timeout.
     bool CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt);
 
+    CatalogTraffic traffic_;
     std::vector<Member> members_;
     std::atomic<size_t> current_index_ = 0;
     std::atomic<bool> has_retries_ = true;

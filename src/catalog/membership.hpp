@@ -1,6 +1,7 @@
-// Node membership, recorded in the catalog under short leases.
+// Node membership, recorded in the catalog under leases.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,11 +22,13 @@ struct NodeDescription {
     bool operator==(const NodeDescription&) const = default;
 };
 
-/// Keeps a node registered for this object's lifetime, and registers it again if its lease expires.
+/// Keeps a node registered for this object's lifetime, and registers it again if its lease expires. The lease
+/// lengthens with the number of nodes, which bounds the rate of renewals in the cluster. Thread-safe.
 class NodeRegistration {
 public:
-    NodeRegistration(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription node,
-                     NodeRole role = NodeRole::kWorker);
+    NodeRegistration(
+        const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription node,
+        NodeRole role = NodeRole::kWorker, std::function<void()> on_registered = [] {});
     ~NodeRegistration();
 
 private:
@@ -33,7 +36,8 @@ private:
     std::unique_ptr<State> state_;
 };
 
-/// An eventually consistent view of the registered nodes of one role. Thread-safe.
+/// An eventually consistent view of the registered nodes of one role. A node whose lease has ended stays listed
+/// while it confirms its membership, so a slow catalog does not remove running nodes. Thread-safe.
 class NodeDirectory {
 public:
     NodeDirectory(const proto::CatalogConfig& config, ChannelPool& channels, NodeRole role = NodeRole::kWorker);

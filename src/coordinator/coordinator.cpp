@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/shutdown_signal.hpp"
+#include "catalog/membership_service.hpp"
 #include "coordinator/admin/admin_service.hpp"
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/write/write_service.hpp"
@@ -24,6 +27,11 @@ void RunCoordinator(const proto::NodeConfig& config) {
     AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);
     WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels);
+    MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {
+        return std::ranges::any_of(*worker_directory.ListNodes(), [&](const NodeDescription& worker) {
+            return worker.name == node.name() && worker.address == node.address();
+        });
+    });
 
     const QueryLimits limits = ReadQueryLimits(config.coordinator());
     const auto spill_directory = std::filesystem::path(config.data_directory()) / "spill";
@@ -39,8 +47,8 @@ void RunCoordinator(const proto::NodeConfig& config) {
     QueryService query_service(environment, registry_service);
     const auto write_service = CreateWriteService(config, tokens, database, *object_store, worker_directory, channels);
 
-    const auto internal_server =
-        StartInternalServer(config.internal_address(), config.security(), {&upload_service, &registry_service});
+    const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
+                                                     {&upload_service, &registry_service, &membership_service});
     const auto client_server = StartClientServer(config.coordinator().client_address(), config.security(),
                                                  {&query_service, write_service.get(), &admin_service});
     spdlog::info("coordinator is serving: client_address={}", config.coordinator().client_address());

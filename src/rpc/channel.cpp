@@ -7,8 +7,8 @@
 
 #include <algorithm>
 #include <random>
-#include <thread>
 
+#include "base/backoff.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "rpc/address.hpp"
@@ -22,11 +22,21 @@ namespace {
 using namespace std::chrono_literals;
 using Header = std::pair<std::string, std::string>;
 
-constexpr KeepalivePolicy kNodeKeepalive{.interval = 2s, .timeout = 5s};
-/// A client's ping can wait in the queue of a slow link.
-constexpr KeepalivePolicy kClientKeepalive{.interval = 3s, .timeout = 10s};
 constexpr auto kInitialBackoff = 20ms;
 constexpr auto kMaxBackoff = 500ms;
+
+struct ConnectionPolicy {
+    KeepalivePolicy keepalive;
+    /// gRPC multiplies the delay between connection attempts by 1.6 and adds 20% of jitter.
+    std::chrono::milliseconds initial_backoff = kInitialBackoff;
+    std::chrono::milliseconds max_backoff = kMaxBackoff;
+};
+
+constexpr ConnectionPolicy kNodePolicy{.keepalive = {.interval = 2s, .timeout = 5s}};
+/// A client's ping can wait in the queue of a slow link.
+constexpr ConnectionPolicy kClientPolicy{.keepalive = {.interval = 3s, .timeout = 10s}};
+constexpr ConnectionPolicy kBackgroundPolicy{
+    .keepalive = {.interval = 2s, .timeout = 20s}, .initial_backoff = 100ms, .max_backoff = 2s};
 /// Applies until an endpoint has accepted a connection, so that a wrong endpoint is reported quickly.
 constexpr auto kFirstConnectionTimeout = 2s;
 constexpr size_t kMinAttemptCount = 3;
@@ -62,19 +72,19 @@ private:
 
 std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& address,
                                                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                                                          Header header, const KeepalivePolicy& keepalive,
+                                                          Header header, const ConnectionPolicy& policy,
                                                           grpc::ChannelArguments arguments = {}) {
-    for (const auto& [name, value] : GetTransportArguments(keepalive)) {
+    for (const auto& [name, value] : GetTransportArguments(policy.keepalive)) {
         arguments.SetInt(name, value);
     }
     arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
     arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
     arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
     arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kInitialBackoff.count());
-    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kMaxBackoff.count());
+    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, static_cast<int>(policy.initial_backoff.count()));
+    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, static_cast<int>(policy.max_backoff.count()));
     // Despite its name, this argument is the timeout of one connection attempt.
-    arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(keepalive.timeout.count()));
+    arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(policy.keepalive.timeout.count()));
     std::vector<std::unique_ptr<grpc::experimental::ClientInterceptorFactoryInterface>> interceptors;
     interceptors.push_back(std::make_unique<HeaderInterceptorFactory>(std::move(header)));
     return grpc::experimental::CreateCustomChannelWithInterceptors("dns:///" + address, credentials, arguments,
@@ -128,7 +138,7 @@ ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::
     for (const auto& address : addresses) {
         const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
         endpoints_.emplace_back(address, [=] {
-            return CreateAuthenticatedChannel(address, credentials, header, kClientKeepalive, CreateClientArguments());
+            return CreateAuthenticatedChannel(address, credentials, header, kClientPolicy, CreateClientArguments());
         });
     }
     // A random first endpoint spreads clients over the coordinators.
@@ -147,7 +157,7 @@ ClusterConnection::ClusterConnection(const ClusterConnection& other, size_t endp
 void ClusterConnection::CallWithFailover(
     const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call,
     const std::function<bool()>& restarts_timeout) {
-    auto backoff = kInitialBackoff;
+    Backoff backoff(kInitialBackoff, kMaxBackoff);
     std::chrono::steady_clock::time_point first_failure_time;
     for (size_t attempt_count = 1;; ++attempt_count) {
         size_t index = endpoint_index_;
@@ -177,8 +187,7 @@ void ClusterConnection::CallWithFailover(
             }
         }
         if (attempt_count % endpoints_.size() == 0) {
-            std::this_thread::sleep_for(backoff);
-            backoff = std::min(backoff * 2, kMaxBackoff);
+            backoff.WaitBeforeRetry();
         }
     }
 }
@@ -195,14 +204,23 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const std::string& addres
     const std::scoped_lock lock(mutex_);
     auto& channel = channels_[address];
     if (!channel) {
-        if (!tls_credentials_) {
-            RequireLoopbackAddress(address);
-        }
-        channel = CreateAuthenticatedChannel(address,
-                                             tls_credentials_ ? tls_credentials_ : grpc::InsecureChannelCredentials(),
-                                             {std::string(kClusterSecretHeader), cluster_secret_}, kNodeKeepalive);
+        channel = CreateAuthenticatedChannel(address, GetCredentials(address),
+                                             {std::string(kClusterSecretHeader), cluster_secret_}, kNodePolicy);
     }
     return channel;
+}
+
+std::shared_ptr<grpc::Channel> ChannelPool::CreateBackgroundChannel(const std::string& address) const {
+    return CreateAuthenticatedChannel(address, GetCredentials(address),
+                                      {std::string(kClusterSecretHeader), cluster_secret_}, kBackgroundPolicy);
+}
+
+std::shared_ptr<grpc::ChannelCredentials> ChannelPool::GetCredentials(const std::string& address) const {
+    if (tls_credentials_) {
+        return tls_credentials_;
+    }
+    RequireLoopbackAddress(address);
+    return grpc::InsecureChannelCredentials();
 }
 
 }  // namespace splitplan

@@ -55,8 +55,13 @@ public:
     explicit ChannelPool(const proto::SecurityConfig& security);
 
     std::shared_ptr<grpc::Channel> GetChannel(const std::string& address);
+    /// Returns an unshared channel to a server that every node calls. Its timeouts and reconnect backoff are long,
+    /// because replacing the connections of a slow server would add a TLS handshake per node to its load.
+    std::shared_ptr<grpc::Channel> CreateBackgroundChannel(const std::string& address) const;
 
 private:
+    std::shared_ptr<grpc::ChannelCredentials> GetCredentials(const std::string& address) const;
+
     std::shared_ptr<grpc::ChannelCredentials> tls_credentials_;  ///< Null if the node has no certificate.
     std::string cluster_secret_;
     std::mutex mutex_;

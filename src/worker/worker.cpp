@@ -4,6 +4,7 @@
 
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership.hpp"
+#include "catalog/membership_service.hpp"
 #include "rpc/server.hpp"
 #include "worker/compaction/compaction_service.hpp"
 #include "worker/heap_usage.hpp"
@@ -30,14 +31,20 @@ void RunWorker(const proto::NodeConfig& config) {
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);
     CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);
-    const auto server = StartInternalServer(config.internal_address(), config.security(),
-                                            {&worker_service, &exchange_service, &compaction_service});
+    std::atomic<bool> has_registered = false;
+    MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {
+        return has_registered && node.name() == config.name();
+    });
+    const auto server =
+        StartInternalServer(config.internal_address(), config.security(),
+                            {&worker_service, &exchange_service, &compaction_service, &membership_service});
     {
         const NodeRegistration registration(config.catalog(), worker.channels,
                                             {.name = config.name(),
                                              .address = config.internal_address(),
                                              .thread_count = limits.thread_count(),
-                                             .memory_limit_bytes = limits.memory_limit_bytes()});
+                                             .memory_limit_bytes = limits.memory_limit_bytes()},
+                                            NodeRole::kWorker, [&] { has_registered = true; });
         spdlog::info("worker started address={} thread_count={} memory_limit_bytes={}", config.internal_address(),
                      limits.thread_count(), limits.memory_limit_bytes());
         WaitForShutdownSignal();

@@ -46,8 +46,12 @@ public:
         }
     }
 
-    void WaitForStorage(const std::vector<proto::Node>& nodes) {
-        RetryUntilReady("the catalog or the object store", nodes, [&] { probe_.CheckStorage(); });
+    void WaitForCatalog(const std::vector<proto::Node>& nodes) {
+        RetryUntilReady("the catalog", nodes, [&] { probe_.CheckCatalogQuorum(); });
+    }
+
+    void WaitForObjectStore(const std::vector<proto::Node>& nodes) {
+        RetryUntilReady("the object store", nodes, [&] { probe_.CheckBucket(); });
     }
 
 private:
@@ -112,9 +116,13 @@ void LaunchHost(const proto::Topology& topology, ProcessTable& processes, const 
     processes.RemoveNodes([&](const std::string& name) { return !names.contains(name); });
     HostLauncher launcher(topology, processes, options);
     launcher.LaunchNodes(storage_nodes);
+    // A worker's registration shows that the catalog has a quorum.
+    if (std::ranges::count(stateless_nodes, proto::Node::coordinator, &proto::Node::role) > 0) {
+        launcher.WaitForCatalog(storage_nodes);
+    }
     // A host that runs only a catalog member or a load balancer has no credentials for the object store.
     if (topology.settings().has_object_store()) {
-        launcher.WaitForStorage(storage_nodes);
+        launcher.WaitForObjectStore(storage_nodes);
     }
     launcher.LaunchNodes(stateless_nodes);
 }

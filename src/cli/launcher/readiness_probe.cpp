@@ -1,6 +1,5 @@
 #include "cli/launcher/readiness_probe.hpp"
 
-#include <algorithm>
 #include <duckdb/main/database.hpp>
 
 #include "base/error.hpp"
@@ -8,6 +7,7 @@
 #include "cli/catalog_member/member_clients.hpp"
 #include "cli/launcher/topology.hpp"
 #include "object_store/object_store.hpp"
+#include "proto/catalog.grpc.pb.h"
 #include "proto/query.grpc.pb.h"
 #include "rpc/unary_call.hpp"
 
@@ -16,7 +16,20 @@ namespace {
 
 constexpr std::chrono::seconds kCallTimeout{5};
 
-void CheckBucket(const proto::ObjectStoreConfig& config) { CreateS3ObjectStore(config)->ListObjects("readiness", ""); }
+void ListBucket(const proto::ObjectStoreConfig& config) { CreateS3ObjectStore(config)->ListObjects("readiness", ""); }
+
+void RequireMembership(ChannelPool& channels, const proto::Node& server, const proto::NodeRecord& worker) {
+    const std::string address = GetAddress(server, PortKind::kInternal);
+    try {
+        CallUnaryMethod(channels.GetChannel(address), address, &proto::MembershipService::Stub::ConfirmMembership,
+                        worker, kCallTimeout);
+    } catch (const Error& error) {
+        // A running node of an earlier release does not implement the call.
+        if (error.GetCode() != ErrorCode::kVersionMismatch) {
+            throw;
+        }
+    }
+}
 
 }  // namespace
 
@@ -40,16 +53,15 @@ void ReadinessProbe::CheckNode(const proto::Node& node) {
     }
 }
 
-void ReadinessProbe::CheckStorage() {
-    EtcdClient(settings_.catalog(), channels_).GetValue("readiness");
-    CheckBucket(settings_.object_store());
-}
+void ReadinessProbe::CheckCatalogQuorum() { EtcdClient(settings_.catalog(), channels_).GetValue("readiness"); }
+
+void ReadinessProbe::CheckBucket() const { ListBucket(settings_.object_store()); }
 
 void ReadinessProbe::CheckObjectStore(const proto::Node& node) const {
     proto::ObjectStoreConfig config = settings_.object_store();
     config.clear_endpoints();
     config.add_endpoints(GetS3Url(node));
-    CheckBucket(config);
+    ListBucket(config);
 }
 
 void ReadinessProbe::CheckCatalogMember(const proto::Node& node) {
@@ -61,17 +73,16 @@ void ReadinessProbe::CheckCatalogMember(const proto::Node& node) {
     const QuorumClient quorum(channels_, GetAddress(node, PortKind::kClient));
 }
 
+/// Asks the worker and the coordinators on its host. It does not call the catalog, which all hosts share.
 void ReadinessProbe::CheckWorker(const proto::Node& node) {
-    // The registration of a worker that was killed remains for a few seconds, so it alone proves nothing.
-    const std::string address = GetAddress(node, PortKind::kInternal);
-    if (!channels_.GetChannel(address)->WaitForConnected(std::chrono::system_clock::now() + kCallTimeout)) {
-        throw Error(ErrorCode::kUnavailable, "address {} accepts no connection", address);
-    }
-    if (!workers_) {
-        workers_.emplace(settings_.catalog(), channels_);
-    }
-    if (std::ranges::count(*workers_->ListNodes(), address, &NodeDescription::address) == 0) {
-        throw Error(ErrorCode::kUnavailable, "it has not registered in the catalog");
+    proto::NodeRecord record;
+    record.set_name(node.name());
+    record.set_address(GetAddress(node, PortKind::kInternal));
+    RequireMembership(channels_, node, record);
+    for (const auto& coordinator : ListNodes(topology_, proto::Node::coordinator)) {
+        if (coordinator.host() == node.host()) {
+            RequireMembership(channels_, coordinator, record);
+        }
     }
 }
 

@@ -1,10 +1,8 @@
 // Checks that started nodes serve requests.
 #pragma once
 
-#include <optional>
 #include <string>
 
-#include "catalog/membership.hpp"
 #include "proto/cluster.pb.h"
 #include "rpc/channel.hpp"
 
@@ -16,8 +14,8 @@ public:
     ReadinessProbe(const proto::Topology& topology, const std::string& host);
 
     void CheckNode(const proto::Node& node);
-    /// Checks the catalog's quorum and the bucket, on which coordinators and workers depend.
-    void CheckStorage();
+    void CheckCatalogQuorum();
+    void CheckBucket() const;
 
 private:
     void CheckCatalogMember(const proto::Node& node);
@@ -28,7 +26,6 @@ private:
     const proto::Topology& topology_;
     proto::NodeConfig settings_;
     ChannelPool channels_;
-    std::optional<NodeDirectory> workers_;
 };
 
 }  // namespace splitplan

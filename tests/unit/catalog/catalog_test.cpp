@@ -5,6 +5,9 @@
 #include "base/polling.hpp"
 #include "catalog/leader_election.hpp"
 #include "catalog/membership.hpp"
+#include "catalog/membership_service.hpp"
+#include "proto/etcd.grpc.pb.h"
+#include "rpc/server.hpp"
 #include "unit/catalog/etcd_server.hpp"
 #include "unit/error_matchers.hpp"
 
@@ -27,6 +30,31 @@ struct CatalogTest : testing::Test {
         return lease_id;
     }
 
+    /// Returns 0 if the worker is not registered.
+    LeaseId FindWorkerLease(const std::string& name) {
+        LeaseId lease_id = 0;
+        client.ScanRange({.begin = "workers/" + name}, [&](const auto& entry) {
+            lease_id = entry.lease();
+            return false;
+        });
+        return lease_id;
+    }
+
+    /// Returns 0 if the lease has ended.
+    int64_t GetLeaseTtlSeconds(LeaseId lease_id) {
+        etcdserverpb::Lease::Stub stub(server.GetChannels().GetChannel(server.GetConfig().endpoints(0)));
+        grpc::ClientContext context;
+        etcdserverpb::LeaseRequest request;
+        request.set_id(lease_id);
+        etcdserverpb::LeaseResponse response;
+        const auto stream = stub.LeaseKeepAlive(&context);
+        stream->Write(request);
+        stream->Read(&response);
+        return response.ttl();
+    }
+
+    ReservedPort worker_port;
+    NodeDescription worker{.name = "worker-0", .address = worker_port.GetAddress(), .thread_count = 3};
     EtcdServer server;
     Catalog catalog{server.GetConfig(), server.GetChannels()};
     EtcdClient& client = catalog.GetClient();
@@ -109,17 +137,48 @@ TEST_F(CatalogTest, LeadershipPassesOnAfterRelease) {
 
 TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
     const NodeDirectory directory(server.GetConfig(), server.GetChannels());
-    auto registration = std::make_unique<NodeRegistration>(server.GetConfig(), server.GetChannels(),
-                                                           NodeDescription{.name = "worker-0", .thread_count = 3});
+    auto registration = std::make_unique<NodeRegistration>(server.GetConfig(), server.GetChannels(), worker);
     ASSERT_TRUE(WaitUntil([&] { return !directory.ListNodes()->empty(); }, 60s));
     EXPECT_EQ(directory.ListNodes()->front().thread_count, 3);
 
-    client.ScanRange(MakePrefixRange("workers/"), [&](const auto& entry) {
-        client.RevokeLease(entry.lease());
-        return true;
-    });
+    client.RevokeLease(FindWorkerLease(worker.name));
     EXPECT_TRUE(WaitUntil([&] { return client.GetValue("workers/worker-0").has_value(); }, 60s));
     registration.reset();
+    EXPECT_TRUE(WaitUntil([&] { return directory.ListNodes()->empty(); }, 60s));
+}
+
+TEST_F(CatalogTest, NodeLeaseLengthensWithTheNodeCount) {
+    const NodeRegistration registration(server.GetConfig(), server.GetChannels(), worker);
+    ASSERT_TRUE(WaitUntil([&] { return GetLeaseTtlSeconds(FindWorkerLease(worker.name)) == 6; }, 60s));
+    for (int batch_index = 0; batch_index < 10; ++batch_index) {
+        EtcdTransaction transaction;
+        for (int index = 0; index < 100; ++index) {
+            transaction.PutValue(std::format("workers/{}-{}", batch_index, index), "");
+        }
+        client.RunTransaction(transaction);
+    }
+    EXPECT_TRUE(WaitUntil([&] { return GetLeaseTtlSeconds(FindWorkerLease(worker.name)) == 48; }, 60s));
+}
+
+TEST_F(CatalogTest, DirectoryListsWorkerWithoutLeaseUntilItStopsConfirming) {
+    proto::SecurityConfig security;
+    security.set_cluster_secret("secret");
+    std::atomic<int> call_count = 0;
+    std::atomic<bool> is_member = true;
+    MembershipService service(security, [&](const auto& /*node*/) {
+        ++call_count;
+        return is_member.load();
+    });
+    const auto worker_server = StartInternalServer(worker.address, security, {&service});
+    ChannelPool channels(security);
+    const NodeDirectory directory(server.GetConfig(), channels);
+    {
+        const NodeRegistration registration(server.GetConfig(), channels, worker);
+        ASSERT_TRUE(WaitUntil([&] { return !directory.ListNodes()->empty(); }, 60s));
+    }
+    ASSERT_TRUE(WaitUntil([&] { return call_count >= 2; }, 60s));
+    EXPECT_THAT(*directory.ListNodes(), testing::ElementsAre(worker));
+    is_member = false;
     EXPECT_TRUE(WaitUntil([&] { return directory.ListNodes()->empty(); }, 60s));
 }
 
