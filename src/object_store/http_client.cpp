@@ -10,6 +10,8 @@ namespace {
 
 namespace http = Aws::Http;
 
+thread_local std::chrono::milliseconds progress_timeout;
+
 /// A libcurl progress callback. The kernel clears TCP_QUICKACK, so it must be set again during each transfer.
 int EnableQuickAck(void* handle, curl_off_t /*download_size*/, curl_off_t /*downloaded_bytes*/,
                    curl_off_t /*upload_size*/, curl_off_t /*uploaded_bytes*/) {
@@ -31,6 +33,8 @@ protected:
         curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, EnableQuickAck);
         curl_easy_setopt(handle, CURLOPT_XFERINFODATA, handle);
         curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+        curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, progress_timeout / std::chrono::seconds(1));
+        curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, progress_timeout.count() * 2 / 5);
     }
 };
 
@@ -58,5 +62,7 @@ public:
 }  // namespace
 
 std::shared_ptr<http::HttpClientFactory> CreateHttpClientFactory() { return std::make_shared<QuickAckClientFactory>(); }
+
+void SetProgressTimeout(std::chrono::milliseconds timeout) { progress_timeout = timeout; }
 
 }  // namespace splitplan

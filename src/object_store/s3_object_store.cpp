@@ -1,4 +1,5 @@
 // The ObjectStore implementation on the S3 API.
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <aws/core/Aws.h>
@@ -19,15 +20,15 @@
 #include <csignal>
 #include <mutex>
 #include <optional>
-#include <random>
 #include <set>
 #include <span>
 #include <sstream>
-#include <thread>
 
+#include "base/backoff.hpp"
 #include "base/error.hpp"
 #include "object_store/http_client.hpp"
 #include "object_store/object_store.hpp"
+#include "object_store/read_limiter.hpp"
 
 namespace splitplan {
 namespace {
@@ -37,10 +38,15 @@ namespace model = Aws::S3::Model;
 using Aws::Http::HttpResponseCode;
 using Aws::S3::S3Client;
 using Aws::S3::S3Errors;
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
 
 constexpr auto kRetryTimeout = 15s;
 constexpr size_t kMinSpreadObjectBytes = 16 << 20;
-constexpr auto kMaxBackoff = 1000ms;
+constexpr milliseconds kMinProgressTimeout = 5s;
+constexpr milliseconds kMaxProgressTimeout = 20s;
+/// Smaller reads, such as those of manifests and of small commits, never wait for others.
+constexpr uint64_t kMinLimitedReadBytes = 256 << 10;
 /// S3 allows 1,000, but Garage syncs once per key and would exceed the request timeout.
 constexpr size_t kMaxKeysPerDelete = 100;
 
@@ -69,8 +75,7 @@ std::unique_ptr<S3Client> CreateClient(const proto::ObjectStoreConfig& config, c
     options.caFile = config.ca_file().empty() ? "/etc/ssl/certs/ca-certificates.crt" : config.ca_file();
     options.useVirtualAddressing = false;
     options.maxConnections = 256;
-    options.connectTimeoutMs = 2000;
-    options.requestTimeoutMs = 5000;  // Without any progress.
+    options.tcpKeepAliveIntervalMs = 15'000;  // Some networks drop the state of a path that is idle for 30 s.
     options.disableExpectHeader = true;
     options.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);
     options.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
@@ -114,12 +119,6 @@ Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
 Failure GetPutFailure(const model::PutObjectOutcome& outcome) {
     return outcome.IsSuccess() && outcome.GetResult().GetETag().empty() ? "the response has no ETag"
                                                                         : GetFailure(outcome);
-}
-
-/// Keeps the nodes that received SlowDown at the same time from retrying at the same time.
-std::chrono::duration<double> AddJitter(std::chrono::milliseconds backoff) {
-    std::random_device random;
-    return backoff * std::uniform_real_distribution(0.5, 1.0)(random);
 }
 
 /// Garage refuses the whitespace that the SDK puts between XML elements.
@@ -167,7 +166,7 @@ public:
         };
         // An endpoint hashes and replicates what it receives, so a single one would limit the rate of a bulk load.
         const bool should_spread = content.size() >= kMinSpreadObjectBytes && clients_.size() > 1;
-        if (!should_spread || put_object(*clients_[std::hash<std::string>()(key) % clients_.size()])) {
+        if (!should_spread || RunAttempt(put_object, std::hash<std::string>()(key) % clients_.size())) {
             CallWithRetries("PutObject", key, put_object);
         }
     }
@@ -181,7 +180,9 @@ public:
             return {};
         }
         const std::string range = std::format("bytes={}-{}", offset, offset + byte_count - 1);
-        return ReadObject(model::GetObjectRequest().WithKey(key).WithRange(range), byte_count);
+        auto request = model::GetObjectRequest().WithKey(key).WithRange(range);
+        return byte_count < kMinLimitedReadBytes ? ReadObject(std::move(request), byte_count)
+                                                 : ReadWithinLimit(std::move(request), byte_count);
     }
 
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
@@ -225,6 +226,22 @@ private:
             request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
         } while (page.GetResult().GetIsTruncated());
         return keys;
+    }
+
+    /// A read counts as running during its retries, so retries do not add to the load.
+    std::string ReadWithinLimit(model::GetObjectRequest request, uint64_t byte_count) {
+        read_limiter_.EnqueueRead(byte_count, Clock::now()).get();
+        const auto start_time = Clock::now();
+        const absl::Cleanup finish_read = [&] { read_limiter_.FinishRead(byte_count, start_time, Clock::now()); };
+        try {
+            return ReadObject(std::move(request), byte_count);
+        } catch (const Error& error) {
+            if (error.GetCode() == ErrorCode::kUnavailable &&
+                Clock::now() - last_success_time_.load() > kRetryTimeout) {
+                read_limiter_.FailQueuedReads(std::make_exception_ptr(error));
+            }
+            throw;
+        }
     }
 
     /// A replica with an old disk can deny that an object exists; see journal/stale-object-replicas.md.
@@ -296,35 +313,53 @@ private:
         });
     }
 
+    /// The timeout follows recent latencies. A slow store still does the work of a request that its client abandons, so
+    /// a fixed timeout would turn an overload into a collapse.
+    Failure RunAttempt(const std::function<Failure(const S3Client&)>& attempt, size_t endpoint_index) {
+        const milliseconds timeout = progress_timeout_;
+        SetProgressTimeout(timeout);
+        const auto start_time = Clock::now();
+        Failure failure = attempt(*clients_[endpoint_index]);
+        const auto latency = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
+        progress_timeout_ = std::clamp(std::max(std::min(4 * latency, 2 * timeout), progress_timeout_.load() * 7 / 8),
+                                       kMinProgressTimeout, kMaxProgressTimeout);
+        if (!failure) {
+            last_success_time_ = Clock::now();
+        }
+        return failure;
+    }
+
     /// Invokes `attempt` on successive endpoints until it succeeds. Later calls start at the endpoint that succeeded.
     /// With `endpoint_index`, it uses only that endpoint.
     void CallWithRetries(std::string_view operation, std::string_view key,
                          const std::function<Failure(const S3Client&)>& attempt,
                          std::optional<size_t> endpoint_index = std::nullopt) {
-        std::optional<std::chrono::steady_clock::time_point> deadline;  // Counted from the first failure.
-        auto backoff = 10ms;
+        std::optional<Clock::time_point> deadline;  // Counted from the first failure.
+        Backoff backoff(10ms, 1s);
         for (size_t index = endpoint_index.value_or(current_index_.load());;
              index = endpoint_index.value_or((index + 1) % clients_.size())) {
-            const Failure failure = attempt(*clients_[index]);
+            const Failure failure = RunAttempt(attempt, index);
             if (!failure) {
                 return;
             }
             size_t expected_index = index;
             current_index_.compare_exchange_strong(expected_index, (index + 1) % clients_.size());
-            const auto now = std::chrono::steady_clock::now();
+            const auto now = Clock::now();
             deadline = deadline.value_or(now + kRetryTimeout);
-            if (now + backoff > *deadline) {
+            if (now > *deadline) {
                 throw Error(ErrorCode::kUnavailable, "{} of {} failed at endpoint={}: {}; check the object store",
                             operation, key, config_.endpoints(static_cast<int>(index)), *failure);
             }
-            std::this_thread::sleep_for(AddJitter(backoff));
-            backoff = std::min(2 * backoff, kMaxBackoff);
+            backoff.WaitBeforeRetry();
         }
     }
 
     proto::ObjectStoreConfig config_;
     std::vector<std::unique_ptr<S3Client>> clients_;
     std::atomic<size_t> current_index_ = 0;
+    std::atomic<milliseconds> progress_timeout_ = kMinProgressTimeout;
+    std::atomic<Clock::time_point> last_success_time_;
+    ReadLimiter read_limiter_;
 };
 
 }  // namespace

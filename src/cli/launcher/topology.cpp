@@ -4,12 +4,27 @@
 
 #include <algorithm>
 #include <format>
+#include <set>
 
 #include "base/digest.hpp"
 #include "rpc/address.hpp"
 #include "rpc/authentication.hpp"
 
 namespace splitplan {
+namespace {
+
+/// Unlike a hash of the name, consecutive indexes assign the same number of hosts to each object store.
+size_t GetHostIndex(const proto::Topology& topology, const std::string& host) {
+    std::set<std::string_view> preceding_hosts;
+    for (const auto& node : topology.nodes()) {
+        if (node.host() < host) {
+            preceding_hosts.insert(node.host());
+        }
+    }
+    return preceding_hosts.size();
+}
+
+}  // namespace
 
 std::string FormatNodeName(proto::Node::Role role, const std::string& suffix) {
     std::string role_name = proto::Node::Role_Name(role);
@@ -60,8 +75,9 @@ proto::NodeConfig GetHostSettings(const proto::Topology& topology, const std::st
         return node.role() == (node.host() == host ? proto::Node::object_store : proto::Node::object_store_proxy);
     });
     // The host's own object store comes first. The order of the others differs between hosts, to spread their load.
+    const std::string assigned_name = stores.empty() ? "" : stores[GetHostIndex(topology, host) % stores.size()].name();
     std::ranges::sort(stores, {}, [&](const proto::Node& store) {
-        return std::pair(store.host() != host, ComputeChecksum(host + store.name()));
+        return std::tuple(store.host() != host, store.name() != assigned_name, ComputeChecksum(host + store.name()));
     });
     for (const auto& store : stores) {
         settings.mutable_object_store()->add_endpoints(GetS3Url(store));
