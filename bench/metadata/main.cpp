@@ -21,6 +21,10 @@ int main(int argc, char** argv) try {
     const auto* thread_count = pins->add_option("--threads")->required();
     const auto* write = pins->add_flag("--write");
     const auto* batched = pins->add_flag("--batched");
+    const auto* node_count = app.add_option("--nodes", "The number of simulated nodes");
+    const auto* registration = app.add_subcommand("registration");
+    const auto* reads = app.add_subcommand("reads");
+    const auto* commits = app.add_subcommand("commits");
     CLI11_PARSE(app, argc, argv);
 
     spdlog::set_level(spdlog::level::err);
@@ -34,6 +38,12 @@ int main(int argc, char** argv) try {
         std::cout << MeasureTable(database);
     } else if (*maintain) {
         std::cout << MeasureMaintenance(database);
+    } else if (*registration) {
+        std::cout << MeasureRegistration(config, node_count->as<size_t>());
+    } else if (*reads) {
+        std::cout << MeasureColdReads(config, node_count->as<size_t>());
+    } else if (*commits) {
+        std::cout << MeasureCompetingCommits(config, node_count->as<size_t>());
     } else {
         std::cout << MeasurePins(database, *write ? PinMethod::kWrite : PinMethod::kRead, !batched->empty(),
                                  thread_count->as<size_t>());

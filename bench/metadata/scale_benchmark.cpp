@@ -52,25 +52,6 @@ proto::Segment CreateSegment(Database& database, LeaseId lease_id, uint64_t time
     return segment;
 }
 
-/// Returns the duration of the commit, without the time to store its segments.
-double AppendSegments(Committer& committer, uint64_t first_time, uint64_t segment_count) {
-    TableChange change{.added_segments = SegmentGroup(segment_count)};
-    change.table.set_name(kTableName);
-    for (uint32_t column_id = 1; column_id <= kColumnCount; ++column_id) {
-        proto::ColumnSchema& column = *change.table.add_columns();
-        column.set_column_id(column_id);
-        column.set_name(std::format("column_{}", column_id));
-        column.set_type("BIGINT");
-    }
-    const auto lease = committer.GetDatabase().CreateWriter();
-    RunThreads(segment_count, [&](size_t index) {
-        change.added_segments[index] = CreateSegment(committer.GetDatabase(), lease->GetId(), first_time + index);
-    });
-    const WriteIdentity write{
-        .lease_id = lease->GetId(), .batch_id = GenerateRandomId(), .content_digest = ComputeDigest("")};
-    return MeasureMilliseconds([&] { committer.CommitChange(write, change); });
-}
-
 /// Leaves what expiry would after `commit_count` commits: a week of records, with the horizon a day behind the head.
 void ExtendHistory(Database& database, uint64_t commit_count) {
     constexpr size_t kThreadCount = 32;
@@ -109,6 +90,24 @@ double GetPeakMemoryMebibytes() {
 }
 
 }  // namespace
+
+double AppendSegments(Committer& committer, uint64_t first_time, uint64_t segment_count) {
+    TableChange change{.added_segments = SegmentGroup(segment_count)};
+    change.table.set_name(kTableName);
+    for (uint32_t column_id = 1; column_id <= kColumnCount; ++column_id) {
+        proto::ColumnSchema& column = *change.table.add_columns();
+        column.set_column_id(column_id);
+        column.set_name(std::format("column_{}", column_id));
+        column.set_type("BIGINT");
+    }
+    const auto lease = committer.GetDatabase().CreateWriter();
+    RunThreads(segment_count, [&](size_t index) {
+        change.added_segments[index] = CreateSegment(committer.GetDatabase(), lease->GetId(), first_time + index);
+    });
+    const WriteIdentity write{
+        .lease_id = lease->GetId(), .batch_id = GenerateRandomId(), .content_digest = ComputeDigest("")};
+    return MeasureMilliseconds([&] { committer.CommitChange(write, change); });
+}
 
 Measurements BuildTable(Database& database, uint64_t segment_count, uint64_t commit_count) {
     if (const uint64_t head_id = database.PinHead()->GetId(); head_id != 0) {
