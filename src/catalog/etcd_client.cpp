@@ -86,6 +86,7 @@ EtcdTransaction& EtcdTransaction::DeleteRange(const KeyRange& range) {
 
 struct EtcdClient::Member {
     std::string address;
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<etcdserverpb::KV::Stub> values;
     std::unique_ptr<etcdserverpb::Lease::Stub> leases;
     std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
@@ -99,8 +100,8 @@ EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels
     for (const auto& address : config.endpoints()) {
         const auto channel = traffic == CatalogTraffic::kBackground ? channels.CreateBackgroundChannel(address)
                                                                     : channels.GetChannel(address);
-        members_.emplace_back(address, etcdserverpb::KV::NewStub(channel), etcdserverpb::Lease::NewStub(channel),
-                              etcdserverpb::Maintenance::NewStub(channel));
+        members_.emplace_back(address, channel, etcdserverpb::KV::NewStub(channel),
+                              etcdserverpb::Lease::NewStub(channel), etcdserverpb::Maintenance::NewStub(channel));
     }
     if (traffic == CatalogTraffic::kBackground) {
         current_index_ = std::random_device()() % members_.size();
@@ -219,8 +220,13 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
                         "the catalog has exceeded its space quota and refuses writes; run `splitplan gc`, then "
                         "`etcdctl defrag` on each member and `etcdctl alarm disarm`");
         }
-        current_index_.compare_exchange_strong(index, (index + 1) % members_.size());
-        if (!has_retries_ || std::chrono::steady_clock::now() > deadline) {
+        const bool is_last_attempt = !has_retries_ || std::chrono::steady_clock::now() > deadline;
+        // When all nodes start together, leaving a slow TLS handshake would only add one on another member.
+        if (traffic_ == CatalogTraffic::kInteractive || is_last_attempt ||
+            member.channel->GetState(false) != GRPC_CHANNEL_CONNECTING) {
+            current_index_.compare_exchange_strong(index, (index + 1) % members_.size());
+        }
+        if (is_last_attempt) {
             throw Error(ErrorCode::kUnavailable,
                         "no catalog member answered (address={}: {}); a majority of the members must be reachable",
                         member.address, status.error_message());
