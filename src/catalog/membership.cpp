@@ -21,6 +21,7 @@ constexpr auto kMinNodeLeaseTtl = 6s;
 constexpr uint64_t kNodesPerMinLeaseTtl = 128;
 /// The node count is too low while many nodes start together, and after an overloaded catalog has lost leases.
 constexpr auto kInitialLeaseTtl = 48s;
+constexpr auto kMaxUnloadedLatency = 100ms;
 constexpr auto kPollInterval = 200ms;
 /// Bounds the load that one directory puts on the catalog.
 constexpr auto kMinRefreshIntervalPerNode = 2ms;
@@ -78,9 +79,12 @@ struct NodeRegistration::State {
         } else if (std::chrono::steady_clock::now() < next_count_time) {
             return;
         }
+        const auto start_time = std::chrono::steady_clock::now();
         const int64_t previous_count = std::exchange(node_count, client.CountKeys(MakePrefixRange(GetKeyPrefix(role))));
         const auto ttl = GetNodeLeaseTtl(node_count);
-        if (ttl > lease_ttl || (ttl < lease_ttl && node_count <= previous_count)) {
+        const bool is_count_reliable =
+            node_count == previous_count && std::chrono::steady_clock::now() - start_time < kMaxUnloadedLatency;
+        if (ttl > lease_ttl || (ttl < lease_ttl && is_count_reliable)) {
             ReplaceLease(ttl);
         }
         next_count_time = std::chrono::steady_clock::now() + AddJitter(ttl);

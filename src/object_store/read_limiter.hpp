@@ -25,7 +25,7 @@ public:
 
 private:
     using Seconds = std::chrono::duration<double>;
-    static constexpr double kInitialLimit = 4;
+    static constexpr double kInitialLimit = 2;
 
     // The caller of these methods holds `mutex_`.
     void UpdateLimit(uint64_t byte_count, Clock::time_point start_time, Clock::time_point now);

@@ -42,44 +42,45 @@ struct ReadLimiterTest : testing::Test {
 
 TEST_F(ReadLimiterTest, DoublesThenHalvesThenGrowsLinearly) {
     EnqueueReads(1000);
-    EXPECT_THAT(RunRounds(3, 10ms), testing::ElementsAre(4, 8, 16));
+    EXPECT_THAT(RunRounds(4, 10ms), testing::ElementsAre(2, 4, 8, 16));
     EXPECT_THAT(RunRounds(7, 1s), testing::ElementsAre(32, 16, 8, 4, 2, 1, 1));
     EXPECT_THAT(RunRounds(5, 10ms), testing::ElementsAre(1, 2, 2, 3, 4));
 }
 
 TEST_F(ReadLimiterTest, GrowsOnADistantStore) {
     EnqueueReads(1000);
-    EXPECT_GT(RunRounds(20, 800ms).back(), 16);
+    EXPECT_GT(RunRounds(20, 800ms).back(), 12);
 }
 
 TEST_F(ReadLimiterTest, RestartsAfterIdleTime) {
     EnqueueReads(60);
-    RunRounds(4, 10ms);
+    RunRounds(5, 10ms);
     now += 1min;
     EnqueueReads(60);
-    EXPECT_EQ(RunRound(10ms), 4);
+    EXPECT_EQ(RunRound(10ms), 2);
 }
 
 TEST_F(ReadLimiterTest, SmallerReadOvertakesOnlyRecentReads) {
-    EnqueueReads(4);
+    EnqueueReads(2);
     const auto start_time = now;
     const auto old_read = limiter.EnqueueRead(4 * kBlockBytes, now);
     now += 1min;
     const auto recent_read = limiter.EnqueueRead(4 * kBlockBytes, now);
     const auto small_read = limiter.EnqueueRead(kBlockBytes, now);
-    for (size_t index = 0; index < reads.size(); ++index) {
-        limiter.FinishRead(kBlockBytes, start_time, now);
-    }
+    limiter.FinishRead(kBlockBytes, start_time, now);
+    limiter.FinishRead(kBlockBytes, start_time, now);
     EXPECT_TRUE(HasStarted(old_read));
+    EXPECT_FALSE(HasStarted(small_read));
+    limiter.FinishRead(4 * kBlockBytes, now, now + 1min);
     EXPECT_TRUE(HasStarted(small_read));
     EXPECT_FALSE(HasStarted(recent_read));
 }
 
 TEST_F(ReadLimiterTest, FailsOnlyQueuedReads) {
-    EnqueueReads(5);
+    EnqueueReads(3);
     limiter.FailQueuedReads(std::make_exception_ptr(Error(ErrorCode::kUnavailable, "unreachable")));
-    EXPECT_NO_THROW(reads[3].get());
-    EXPECT_THAT([&] { reads[4].get(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    EXPECT_NO_THROW(reads[1].get());
+    EXPECT_THAT([&] { reads[2].get(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
 }
 
 }  // namespace
