@@ -55,6 +55,25 @@ To keep an autocommit pin across a dropped connection, each streamed result coul
 catalog writes per query. Or the coordinator could hold the snapshot for a lease TTL after each call, but it cannot tell
 a dropped connection from Ctrl-C, which must free the pin. The default retention of 24 hours covers the gap.
 
+## Longer runs
+
+These used two tables and 11 of the queries, and a build without the partial-result cache and relays. On one shared
+32-core machine:
+
+| Run | Faults | Reads | Batches | Violations | Reads that failed |
+|---|---|---|---|---|---|
+| All faults, seeds 1 to 7 | 1,011 | 16,043 | 3,590 | 0 | 33 retryable (0.21%); 233 while a segment was damaged |
+| One worker at a time | 59 | 839 | 250 | 0 | 0 |
+| Beside the long query | 29 worker kills | 264 | 745 | 0 | 0 |
+
+In the first run the slowest read took 27 s and the slowest write 40 s, and no download exceeded a third of its bound.
+The long query ran 241 tasks for 1,047 s while its table was compacted and partly replaced. Its result was exact, and its
+240 segments were deleted within 8 s of its end.
+
+On ten separate machines, over 20 power losses, pauses and partitions of single hosts or groups gave no violation in 2,069 reads
+and 130 batches; 2 reads ended in a retryable error. With 150 queries in flight there, each of 11 zero-retention collections
+advanced the horizon to the head and deleted objects, and none of 35,736 queries failed.
+
 ## Faults of the harness itself
 
 - The library read the null buffer of HAProxy's `recv` and crashed it. The check for unexpected exits caught that.
