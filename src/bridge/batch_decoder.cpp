@@ -41,17 +41,15 @@ public:
     ColumnReader(const duckdb::LogicalType& type, uint64_t row_count, ByteStreamReader& reader)
         : type_(type), width_(GetStoredWidth(type)) {
         DecodeValidity(row_count, reader);
-        if (width_ > 0) {
-            values_ = reader.ReadValues(valid_count_, width_);
-        }
         uint64_t child_row_count = valid_count_;
         if (type.InternalType() == PhysicalType::VARCHAR) {
-            strings_ = duckdb::make_buffer<StringBuffer>(reader.ReadBytes(DecodeLengths()));
-            accepts_all_strings_ = type.id() == LogicalTypeId::VARCHAR && IsAscii(strings_->bytes);
+            DecodeStrings(reader);
         } else if (type.InternalType() == PhysicalType::LIST) {
-            child_row_count = DecodeLengths();
+            child_row_count = DecodeLengths(valid_count_, reader);
         } else if (type.InternalType() == PhysicalType::ARRAY) {
             child_row_count *= duckdb::ArrayType::GetSize(type);
+        } else if (width_ > 0) {
+            values_ = reader.ReadValues(valid_count_, width_);
         }
         for (const auto& child_type : GetChildTypes(type)) {
             children_.emplace_back(child_type, child_row_count, reader);
@@ -99,10 +97,23 @@ private:
     }
 
     /// Returns their sum.
-    uint64_t DecodeLengths() {
-        lengths_.resize(valid_count_);
-        std::exchange(values_, {}).ReadValues(valid_count_, lengths_.data());
+    uint64_t DecodeLengths(uint64_t length_count, ByteStreamReader& reader) {
+        ValueArray lengths = reader.ReadValues(length_count, width_);
+        lengths_.resize(length_count);
+        lengths.ReadValues(length_count, lengths_.data());
         return std::accumulate(lengths_.begin(), lengths_.end(), uint64_t{0});
+    }
+
+    void DecodeStrings(ByteStreamReader& reader) {
+        const auto entry_count = valid_count_ > 0 ? reader.TryReadDictionarySize() : std::nullopt;
+        const uint64_t byte_count = DecodeLengths(entry_count ? *entry_count : valid_count_, reader);
+        strings_ = duckdb::make_buffer<StringBuffer>(reader.ReadBytes(byte_count));
+        accepts_all_strings_ = type_.id() == LogicalTypeId::VARCHAR && IsAscii(strings_->bytes);
+        if (entry_count) {
+            std::generate_n(std::back_inserter(dictionary_), *entry_count, [this] { return ReadString(); });
+            CheckValue(!dictionary_.empty() && std::ranges::all_of(dictionary_, &duckdb::string_t::IsInlined));
+            values_ = reader.ReadValues(valid_count_, sizeof(uint8_t));
+        }
     }
 
     uint32_t ReadLength() { return lengths_[length_index_++]; }
@@ -169,18 +180,32 @@ private:
         }
     }
 
+    duckdb::string_t ReadString() {
+        const uint32_t length = ReadLength();
+        const char* bytes = &strings_->bytes[string_offset_];
+        string_offset_ += length;
+        if (!accepts_all_strings_) {
+            CheckString(bytes, length);
+        }
+        return MakeString(bytes, length, std::to_address(strings_->bytes.end()));
+    }
+
     void ReadStrings(duckdb::Vector& vector, std::span<const uint32_t> rows) {
         auto* output = FlatVector::GetData<duckdb::string_t>(vector);
-        for (const uint32_t row : rows) {
-            const uint32_t length = ReadLength();
-            const char* bytes = &strings_->bytes[string_offset_];
-            string_offset_ += length;
-            if (!accepts_all_strings_) {
-                CheckString(bytes, length);
+        if (dictionary_.empty()) {
+            for (const uint32_t row : rows) {
+                output[row] = ReadString();
             }
-            output[row] = MakeString(bytes, length, std::to_address(strings_->bytes.end()));
+            duckdb::StringVector::AddBuffer(vector, strings_);
+            return;
         }
-        duckdb::StringVector::AddBuffer(vector, strings_);
+        std::vector<uint8_t> codes(rows.size());
+        values_.ReadValues(codes.size(), codes.data());
+        const std::span entries = dictionary_;
+        for (size_t index = 0; index < rows.size(); ++index) {
+            CheckValue(codes[index] < entries.size());
+            output[rows[index]] = entries[codes[index]];
+        }
     }
 
     void ReadLists(duckdb::Vector& vector, std::span<const uint32_t> rows) {
@@ -199,7 +224,8 @@ private:
     size_t width_;
     std::string validity_;  ///< Empty if no row is NULL.
     uint64_t valid_count_ = 0;
-    ValueArray values_;
+    ValueArray values_;  ///< Fixed-width values, or indexes into `dictionary_`.
+    std::vector<duckdb::string_t> dictionary_;
     std::vector<uint32_t> lengths_;
     duckdb::buffer_ptr<StringBuffer> strings_;
     bool accepts_all_strings_ = false;

@@ -1,5 +1,6 @@
 // A batch is its row count followed by its columns. A column is one validity byte per row followed by the content of
-// its non-NULL rows: fixed-width values or 32-bit lengths, then string bytes, then child columns.
+// its non-NULL rows: fixed-width values or 32-bit lengths, then string bytes, then child columns. A string column
+// can instead have the size, lengths and bytes of a dictionary, followed by one code byte per non-NULL row.
 
 #include <algorithm>
 #include <numeric>
@@ -11,6 +12,7 @@
 #include "bridge/batch_codec.hpp"
 #include "bridge/byte_stream.hpp"
 #include "bridge/column_layout.hpp"
+#include "bridge/short_string_dictionary.hpp"
 
 namespace splitplan {
 namespace {
@@ -23,10 +25,13 @@ constexpr uint64_t kFullBatchRows = 1 << 17;
 /// Accumulates the streams of one column.
 class ColumnWriter {
 public:
-    explicit ColumnWriter(const duckdb::LogicalType& type)
+    ColumnWriter(const duckdb::LogicalType& type, BatchCompression compression)
         : width_(GetStoredWidth(type)), is_double_(type.InternalType() == PhysicalType::DOUBLE) {
         for (const auto& child_type : GetChildTypes(type)) {
-            children_.emplace_back(child_type);
+            children_.emplace_back(child_type, compression);
+        }
+        if (type.InternalType() == PhysicalType::VARCHAR && compression == BatchCompression::kFast) {
+            dictionary_ = std::make_unique<ShortStringDictionary>();
         }
     }
 
@@ -44,7 +49,7 @@ public:
         const auto indexes = AppendValidity(format, rows);
         switch (vector.GetType().InternalType()) {
             case PhysicalType::VARCHAR:
-                AppendStrings(format, indexes);
+                AppendStrings(duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format), indexes);
                 break;
             case PhysicalType::LIST:
                 AppendLists(vector, format, indexes);
@@ -65,7 +70,8 @@ public:
     }
 
     [[nodiscard]] uint64_t GetByteCount() const {
-        uint64_t byte_count = validity_.size() + values_.size() + string_bytes_.size();
+        uint64_t byte_count = validity_.size() + values_.size() + string_bytes_.size() +
+                              (dictionary_ ? dictionary_->GetCodes().size() : 0);
         for (const auto& child : children_) {
             byte_count += child.GetByteCount();
         }
@@ -74,10 +80,20 @@ public:
 
     void FlushStreams(ByteStreamWriter& writer) {
         writer.WriteBytes(validity_);
+        const bool has_codes = dictionary_ && !dictionary_->GetCodes().empty();
+        if (has_codes) {
+            std::vector<uint32_t> codes;
+            AppendIndexRange(codes, 0, dictionary_->GetEntries().size());
+            writer.WriteDictionarySize(codes.size());
+            AppendPlainStrings(dictionary_->GetEntries().data(), codes);
+        }
         if (width_ > 0) {
             writer.WriteValues(values_, width_, is_double_);
         }
         writer.WriteBytes(string_bytes_);
+        if (has_codes) {
+            writer.WriteBytes(std::exchange(*dictionary_, {}).GetCodes());
+        }
         for (auto& child : children_) {
             child.FlushStreams(writer);
         }
@@ -132,8 +148,19 @@ private:
 
     void AppendLength(uint32_t length) { values_.append(reinterpret_cast<const char*>(&length), sizeof(length)); }
 
-    void AppendStrings(const duckdb::UnifiedVectorFormat& format, std::span<const uint32_t> indexes) {
-        const auto* strings = duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format);
+    void AppendStrings(const duckdb::string_t* strings, std::span<const uint32_t> indexes) {
+        if (dictionary_ && dictionary_->TryAppendStrings(strings, indexes)) {
+            return;
+        }
+        if (const auto dictionary = std::move(dictionary_)) {
+            const auto* codes = duckdb::const_data_ptr_cast(dictionary->GetCodes().data());
+            AppendPlainStrings(dictionary->GetEntries().data(),
+                               std::vector<uint32_t>(codes, codes + dictionary->GetCodes().size()));
+        }
+        AppendPlainStrings(strings, indexes);
+    }
+
+    void AppendPlainStrings(const duckdb::string_t* strings, std::span<const uint32_t> indexes) {
         const size_t values_offset = values_.size();
         values_.resize(values_offset + (indexes.size() * sizeof(uint32_t)));
         auto* lengths = duckdb::data_ptr_cast(values_.data()) + values_offset;
@@ -176,6 +203,7 @@ private:
     std::string validity_;
     std::string values_;
     std::string string_bytes_;
+    std::unique_ptr<ShortStringDictionary> dictionary_;  ///< Null once a string has not fit.
     std::vector<ColumnWriter> children_;
     std::vector<uint32_t> valid_indexes_;
 };
@@ -194,7 +222,12 @@ struct BatchEncoder::State {
 };
 
 BatchEncoder::BatchEncoder(const duckdb::vector<duckdb::LogicalType>& types, BatchCompression compression)
-    : state_(std::make_unique<State>(compression, std::vector<ColumnWriter>(types.begin(), types.end()))) {}
+    : state_(std::make_unique<State>(compression)) {
+    state_->columns.reserve(types.size());
+    for (const auto& type : types) {
+        state_->columns.emplace_back(type, compression);
+    }
+}
 
 BatchEncoder::BatchEncoder(BatchEncoder&&) noexcept = default;
 BatchEncoder::~BatchEncoder() = default;

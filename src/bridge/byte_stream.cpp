@@ -14,6 +14,7 @@ constexpr char kRawMode = 0;
 constexpr char kRepeatedMode = 1;
 constexpr char kZstdMode = 2;
 constexpr char kTransformMode = 3;
+constexpr char kDictionaryMode = 4;
 constexpr size_t kMinZstdBytes = 64;
 constexpr size_t kMaxWidth = 16;
 constexpr size_t kBlockValueCount = 2048;
@@ -22,12 +23,12 @@ using PlanePointers = std::array<char*, kMaxWidth>;
 
 bool IsTransformable(size_t width) { return width == sizeof(uint32_t) || width == sizeof(uint64_t); }
 
-/// Transposes between an array of values and its byte planes. The constant width lets the compiler vectorize.
-template <bool kToPlanes, size_t kWidth = kMaxWidth>
+/// Assembles an array of values from its byte planes. The constant width lets the compiler vectorize.
+template <size_t kWidth = kMaxWidth>
 void TransposeBytes(char* __restrict values, const PlanePointers& planes, size_t value_count, size_t width) {
     if constexpr (kWidth > 1) {
         if (width < kWidth) {
-            TransposeBytes<kToPlanes, kWidth / 2>(values, planes, value_count, width);
+            TransposeBytes<kWidth / 2>(values, planes, value_count, width);
             return;
         }
     }
@@ -35,9 +36,7 @@ void TransposeBytes(char* __restrict values, const PlanePointers& planes, size_t
 #pragma GCC ivdep
     for (size_t value_index = 0; value_index < value_count; ++value_index) {
         for (size_t plane_index = 0; plane_index < kWidth; ++plane_index) {
-            char& value_byte = values[(value_index * kWidth) + plane_index];
-            char& plane_byte = local_planes[plane_index][value_index];
-            (kToPlanes ? plane_byte : value_byte) = kToPlanes ? value_byte : plane_byte;
+            values[(value_index * kWidth) + plane_index] = local_planes[plane_index][value_index];
         }
     }
 }
@@ -78,6 +77,29 @@ void ByteStreamWriter::WriteBytes(std::string_view bytes) {
     output_ += bytes;
 }
 
+template <typename Word, size_t kStride>
+void ByteStreamWriter::WritePlanes(const char* values, size_t value_count) {
+    const auto load_word = [values](size_t index) {
+        Word word = 0;
+        std::memcpy(&word, values + (index * kStride * sizeof(Word)), sizeof(Word));
+        return word;
+    };
+    Word varying_bits = 0;
+    for (size_t index = 0; index < value_count; ++index) {
+        varying_bits |= load_word(index) ^ load_word(0);
+    }
+    std::string plane(value_count, '\0');
+    for (size_t shift = 0; shift < 8 * sizeof(Word); shift += 8) {
+        // A repeated byte has the same stream for every length.
+        const size_t byte_count = static_cast<uint8_t>(varying_bits >> shift) == 0 ? 1 : value_count;
+        char* __restrict bytes = plane.data();
+        for (size_t index = 0; index < byte_count; ++index) {
+            bytes[index] = static_cast<char>(load_word(index) >> shift);
+        }
+        WriteBytes({bytes, byte_count});
+    }
+}
+
 void ByteStreamWriter::WriteValues(std::span<char> values, size_t width, bool is_double) {
     const size_t value_count = values.size() / width;
     if (use_zstd_ && value_count >= kMinZstdBytes && IsTransformable(width)) {
@@ -85,15 +107,27 @@ void ByteStreamWriter::WriteValues(std::span<char> values, size_t width, bool is
             WriteTransform(*transform);
         }
     }
-    std::string buffer(values.size(), '\0');
-    PlanePointers planes{};
-    for (size_t plane_index = 0; plane_index < width; ++plane_index) {
-        planes[plane_index] = buffer.data() + (plane_index * value_count);
+    switch (value_count == 0 ? 0 : width) {
+        case sizeof(uint16_t):
+            return WritePlanes<uint16_t>(values.data(), value_count);
+        case sizeof(uint32_t):
+            return WritePlanes<uint32_t>(values.data(), value_count);
+        case sizeof(uint64_t):
+            return WritePlanes<uint64_t>(values.data(), value_count);
+        case kMaxWidth:
+            WritePlanes<uint64_t, 2>(values.data(), value_count);
+            return WritePlanes<uint64_t, 2>(values.data() + sizeof(uint64_t), value_count);
+        default:
+            return WriteBytes({values.data(), values.size()});
     }
-    TransposeBytes<true>(values.data(), planes, value_count, width);
-    for (const char* plane : std::span(planes).first(width)) {
-        WriteBytes({plane, value_count});
-    }
+}
+
+void ByteStreamWriter::WriteDictionarySize(uint8_t entry_count) {
+    output_ += {kDictionaryMode, static_cast<char>(entry_count)};
+}
+
+std::optional<uint8_t> ByteStreamReader::TryReadDictionarySize() {
+    return input_.starts_with(kDictionaryMode) ? std::optional<uint8_t>(ConsumeInput(2).back()) : std::nullopt;
 }
 
 void ByteStreamWriter::WriteTransform(const ValueTransform& transform) {
@@ -125,7 +159,7 @@ void ValueArray::ReadValues(size_t value_count, void* output) {
         for (size_t index = 0; index < width; ++index) {
             planes[index] = planes_[index].bytes.get() + (planes_[index].is_repeated ? 0 : next_index_);
         }
-        TransposeBytes<false>(block.data(), planes, block_value_count, width);
+        TransposeBytes(block.data(), planes, block_value_count, width);
         if (transform_) {
             RestoreValues(*transform_, block, width);
         }

@@ -2,7 +2,7 @@
 //
 // A stream is a mode byte followed by the raw bytes, one repeated byte or one zstd frame. An array of fixed-width
 // values is stored as one stream per byte position, so that unused high bytes cost nothing. A ValueTransform,
-// with its own mode byte, can precede those streams.
+// with its own mode byte, can precede those streams. So can a dictionary's entry count.
 #pragma once
 
 #include <cstdint>
@@ -23,10 +23,14 @@ public:
     void WriteBytes(std::string_view bytes);
     /// `width` is 1, 2, 4, 8 or 16. It can overwrite `values`.
     void WriteValues(std::span<char> values, size_t width, bool is_double);
+    void WriteDictionarySize(uint8_t entry_count);
     std::string TakeOutput() { return std::move(output_); }
 
 private:
     void WriteTransform(const ValueTransform& transform);
+    /// Writes the byte planes of every `kStride`-th `Word` from `values`.
+    template <typename Word, size_t kStride = 1>
+    void WritePlanes(const char* values, size_t value_count);
 
     bool use_zstd_;
     std::string output_;
@@ -65,6 +69,8 @@ public:
 
     std::string ReadBytes(uint64_t byte_count);
     ValueArray ReadValues(uint64_t value_count, size_t width);
+    /// Returns nullopt, without consuming input, unless WriteDictionarySize wrote the next bytes.
+    std::optional<uint8_t> TryReadDictionarySize();
     [[nodiscard]] size_t GetRemainingBytes() const { return input_.size(); }
 
 private:

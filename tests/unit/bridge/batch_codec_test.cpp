@@ -66,7 +66,7 @@ std::vector<std::string> DecodeValues(const EncodedResult& encoded) {
 std::string MakeNestedQuery(int row_count) {
     return "SELECT i, nullif(i % 7, 3)::SMALLINT, repeat('é', i % 20), i % 3 = 0, if(i % 2, 'a', 'b')::ENUM('a', 'b'), "
            "if(i % 5, {'x': nullif(i % 4, 1), 'y': range(i % 4)}, NULL), if(i % 6, [[i, NULL], NULL, []], NULL), "
-           "if(i % 9, [i, nullif(i % 2, 0)], NULL)::BIGINT[2] FROM range(" +
+           "if(i % 9, [i, nullif(i % 2, 0)], NULL)::BIGINT[2], (i % 3)::VARCHAR FROM range(" +
            std::to_string(row_count) + ") source(i)";
 }
 
@@ -86,6 +86,18 @@ TEST(BatchCodecTest, OmitsUnusedHighBytes) {
         EncodeQuery("SELECT hash(i) % 1000000 FROM range(50000) source(i)", BatchCompression::kCompact);
     ASSERT_EQ(encoded.batches.size(), 1);
     EXPECT_LT(encoded.batches[0].size(), 50000 * 21 / 8);
+}
+
+TEST(BatchCodecTest, StoresFewShortStringsAsCodes) {
+    // The last two stop fitting in the dictionary within a later chunk.
+    for (const auto& [expression, has_dictionary] : {std::pair("'état-' || nullif(i % 256, 3)", true),
+                                                     {"'état-' || i // 19", false},
+                                                     {"if(i = 4000, 'thirteen byte', 'état-' || i % 9)", false}}) {
+        const auto encoded =
+            EncodeQuery(std::format("SELECT {} FROM range(5000) source(i)", expression), BatchCompression::kFast);
+        EXPECT_EQ(DecodeValues(encoded), encoded.values) << expression;
+        EXPECT_EQ(encoded.batches[0].size() < 5000UL * 3, has_dictionary) << expression;
+    }
 }
 
 TEST(BatchCodecTest, TransformsNumbersExactly) {
