@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 #include <duckdb/function/function_set.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 
@@ -16,6 +17,8 @@ using duckdb::idx_t;
 using duckdb::LogicalTypeId;
 using duckdb::Vector;
 using Integers = std::span<const int64_t>;
+/// A small group needs no allocation. The type holds no pointer to itself, so DuckDB can move a state with memcpy.
+using StateIntegers = absl::InlinedVector<int64_t, 6>;
 
 constexpr SummaryFunctions kSetFunctions{.summarize_name = "__splitplan_collect_set",
                                          .merge_name = "__splitplan_merge_sets",
@@ -38,15 +41,14 @@ public:
         }
     }
     void MergeList(Integers list) { AddValues(list); }
-    Integers BuildList() {
+    void AppendList(std::vector<int64_t>& elements) {
         RemoveDuplicates();
-        return values_;
+        elements.insert(elements.end(), values_.begin(), values_.end());
     }
 
 private:
     void RemoveDuplicates() {
-        constexpr uint64_t kMaxBitmapBitsPerValue = 4096;
-        constexpr uint64_t kMaxBitmapBits = 1 << 26;
+        constexpr uint64_t kBitmapBits = 1 << 22;
         if (values_.size() == unique_count_) {
             return;
         }
@@ -57,13 +59,19 @@ private:
             maximum = std::max(maximum, value);
         }
         const uint64_t width = static_cast<uint64_t>(maximum) - minimum;
-        if (width < std::min(values_.size() * kMaxBitmapBitsPerValue, kMaxBitmapBits)) {
-            std::vector<uint64_t> bitmap((width / 64) + 1);
+        if (width < kBitmapBits) {
+            // It is all zeros between calls, so the cost does not depend on `width`.
+            thread_local std::vector<uint64_t> bitmap(kBitmapBits / 64);
+            const auto get_word = [words = bitmap.data(), minimum](int64_t value) -> uint64_t& {
+                return words[static_cast<uint64_t>(value - minimum) / 64];
+            };
             KeepValues([&](int64_t value) {
-                const uint64_t bit = static_cast<uint64_t>(value) - minimum;
-                const uint64_t mask = uint64_t{1} << (bit % 64);
-                return (std::exchange(bitmap[bit / 64], bitmap[bit / 64] | mask) & mask) == 0;
+                const uint64_t mask = uint64_t{1} << (static_cast<uint64_t>(value) % 64);
+                return (std::exchange(get_word(value), get_word(value) | mask) & mask) == 0;
             });
+            for (const int64_t value : values_) {
+                get_word(value) = 0;
+            }
         } else {
             absl::flat_hash_set<int64_t> seen_values;
             seen_values.reserve(values_.size());
@@ -75,50 +83,21 @@ private:
     template <typename Predicate>
     void KeepValues(const Predicate& is_first_occurrence) {
         size_t count = 0;
-        for (const int64_t value : values_) {
-            values_[count] = value;
+        for (int64_t* output = values_.data(); const int64_t value : values_) {
+            output[count] = value;
             count += static_cast<size_t>(is_first_occurrence(value));
         }
         values_.resize(count);
         unique_count_ = count;
     }
 
-    std::vector<int64_t> values_;
+    StateIntegers values_;
     size_t unique_count_ = 0;  ///< The size after the last deduplication.
 };
 
-/// Its list alternates between a value and its count, in no particular order. A value can occur twice.
-class Histogram {
+/// The count of each value of a large group.
+class ValueCounts {
 public:
-    void AddValues(Integers values) {
-        for (const int64_t value : values) {
-            AddCount(value, 1);
-        }
-    }
-    void MergeList(Integers list) {
-        for (size_t index = 1; index < list.size(); index += 2) {
-            AddCount(list[index - 1], list[index]);
-        }
-    }
-    [[nodiscard]] std::vector<int64_t> BuildList() const {
-        std::vector<int64_t> list;
-        list.reserve(2 * (small_value_counts_.size() + counts_.size()));
-        const auto append_entry = [&](int64_t value, int64_t count) {
-            list.push_back(value);
-            list.push_back(count);
-        };
-        for (int64_t value = 0; value < std::ssize(small_value_counts_); ++value) {
-            if (small_value_counts_[value] > 0) {
-                append_entry(value, small_value_counts_[value]);
-            }
-        }
-        for (const auto& [value, count] : counts_) {
-            append_entry(value, count);
-        }
-        return list;
-    }
-
-private:
     void AddCount(int64_t value, int64_t count) {
         if (static_cast<uint64_t>(value) < small_value_counts_.size()) {
             small_value_counts_[value] += count;
@@ -130,10 +109,71 @@ private:
             small_value_counts_.resize(value + 1);
         }
     }
+    void MergeList(Integers list) {
+        for (size_t index = 1; index < list.size(); index += 2) {
+            AddCount(list[index - 1], list[index]);
+        }
+    }
+    void AppendList(std::vector<int64_t>& elements) const {
+        for (int64_t value = 0; value < std::ssize(small_value_counts_); ++value) {
+            if (small_value_counts_[value] > 0) {
+                elements.insert(elements.end(), {value, small_value_counts_[value]});
+            }
+        }
+        for (const auto& [value, count] : counts_) {
+            elements.insert(elements.end(), {value, count});
+        }
+    }
 
+private:
     /// The count of a value is the sum of its entries in both.
     std::vector<int64_t> small_value_counts_;
     absl::flat_hash_map<int64_t, int64_t> counts_;
+};
+
+/// Its list alternates between a value and its count, in no particular order. A value can occur several times.
+class Histogram {
+public:
+    void AddValues(Integers values) {
+        if (FitsShortList(2 * values.size())) {
+            for (const int64_t value : values) {
+                short_list_.push_back(value);
+                short_list_.push_back(1);
+            }
+            return;
+        }
+        for (ValueCounts& counts = *counts_; const int64_t value : values) {
+            counts.AddCount(value, 1);
+        }
+    }
+    void MergeList(Integers list) {
+        if (FitsShortList(list.size())) {
+            short_list_.insert(short_list_.end(), list.begin(), list.end());
+        } else {
+            counts_->MergeList(list);
+        }
+    }
+    void AppendList(std::vector<int64_t>& elements) const {
+        if (counts_) {
+            counts_->AppendList(elements);
+        } else {
+            elements.insert(elements.end(), short_list_.begin(), short_list_.end());
+        }
+    }
+
+private:
+    /// Unless it returns true, it replaces `short_list_` with `counts_`.
+    bool FitsShortList(size_t added_element_count) {
+        constexpr size_t kMaxShortListLength = 192;
+        if (!counts_ && short_list_.size() + added_element_count > kMaxShortListLength) {
+            counts_ = std::make_unique<ValueCounts>();
+            counts_->MergeList(std::exchange(short_list_, {}));
+        }
+        return !counts_;
+    }
+
+    StateIntegers short_list_;
+    std::unique_ptr<ValueCounts> counts_;
 };
 
 /// Calls `visit(row_index, integers)` for each row of a BIGINT or BIGINT[] vector that is not NULL.
@@ -157,7 +197,7 @@ void VisitIntegers(Vector& vector, idx_t row_count, const Function& visit) {
     }
 }
 
-/// The callbacks of an aggregate whose state points to a `Summary`, because DuckDB moves states with memcpy.
+/// The callbacks of an aggregate whose state is a `Summary`.
 template <typename Summary>
 class SummaryAggregate {
 public:
@@ -166,8 +206,8 @@ public:
         const auto make_function = [&](const char* name, const duckdb::LogicalType& argument_type,
                                        duckdb::aggregate_update_t update) {
             return duckdb::AggregateFunction(
-                name, {argument_type}, list_type, duckdb::AggregateFunction::StateSize<State>, InitializeState, update,
-                CombineStates, FinalizeStates, /*simple_update=*/nullptr, /*bind=*/nullptr, DestroyStates);
+                name, {argument_type}, list_type, duckdb::AggregateFunction::StateSize<Summary>, InitializeState,
+                update, CombineStates, FinalizeStates, /*simple_update=*/nullptr, /*bind=*/nullptr, DestroyStates);
         };
         duckdb::AggregateFunctionSet overloads(names.summarize_name);
         for (const duckdb::LogicalType& type : {duckdb::LogicalType(LogicalTypeId::BIGINT), list_type}) {
@@ -178,15 +218,13 @@ public:
     }
 
 private:
-    using State = std::unique_ptr<Summary>;
-
-    static State& GetState(Vector& states, idx_t index) {
+    static Summary& GetState(Vector& states, idx_t index) {
         const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
-        return *duckdb::FlatVector::GetData<State*>(states)[is_constant ? 0 : index];
+        return *duckdb::FlatVector::GetData<Summary*>(states)[is_constant ? 0 : index];
     }
 
     static void InitializeState(const duckdb::AggregateFunction& /*function*/, duckdb::data_ptr_t state) {
-        new (state) State(std::make_unique<Summary>());
+        new (state) Summary();
     }
 
     template <void (Summary::*kAddIntegers)(Integers)>
@@ -200,39 +238,46 @@ private:
     }
 
     static void CombineStates(Vector& sources, Vector& targets, AggregateInputData& /*data*/, idx_t count) {
+        std::vector<int64_t> list;
         for (idx_t index = 0; index < count; ++index) {
-            GetState(targets, index)->MergeList(GetState(sources, index)->BuildList());
+            list.clear();
+            GetState(sources, index).AppendList(list);
+            GetState(targets, index).MergeList(list);
         }
     }
 
     static void FinalizeStates(Vector& states, AggregateInputData& /*data*/, Vector& result, idx_t count,
                                idx_t offset) {
+        const idx_t first_element = duckdb::ListVector::GetListSize(result);
+        std::vector<int64_t> elements;
         for (idx_t index = 0; index < count; ++index) {
-            const auto list = GetState(states, index)->BuildList();
-            const idx_t first_element = duckdb::ListVector::GetListSize(result);
-            duckdb::ListVector::Reserve(result, first_element + list.size());
-            duckdb::ListVector::SetListSize(result, first_element + list.size());
-            std::ranges::copy(
-                list, duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(result)) + first_element);
-            duckdb::ListVector::GetData(result)[offset + index] = {first_element, list.size()};
+            const size_t begin = elements.size();
+            GetState(states, index).AppendList(elements);
+            duckdb::ListVector::GetData(result)[offset + index] = {first_element + begin, elements.size() - begin};
         }
+        duckdb::ListVector::Reserve(result, first_element + elements.size());
+        duckdb::ListVector::SetListSize(result, first_element + elements.size());
+        std::ranges::copy(elements,
+                          duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(result)) + first_element);
     }
 
     static void DestroyStates(Vector& states, AggregateInputData& /*data*/, idx_t count) {
         for (idx_t index = 0; index < count; ++index) {
-            GetState(states, index).reset();
+            std::destroy_at(&GetState(states, index));
         }
     }
 };
 
-/// Interpolates as DuckDB's median does. Returns nullopt for an empty histogram.
-std::optional<double> ComputeMedian(Integers histogram) {
-    std::vector<std::pair<int64_t, uint64_t>> entries;
+using HistogramEntry = std::pair<int64_t, uint64_t>;
+
+/// Interpolates as DuckDB's median does. Returns nullopt for an empty histogram. `entries` is a buffer.
+std::optional<double> ComputeMedian(Integers histogram, std::vector<HistogramEntry>& entries) {
+    entries.clear();
     uint64_t total_count = 0;
     for (size_t index = 1; index < histogram.size(); index += 2) {
         total_count += entries.emplace_back(histogram[index - 1], histogram[index]).second;
     }
-    std::ranges::sort(entries);
+    std::ranges::sort(entries, {}, &HistogramEntry::first);
     std::optional<double> lower_value;
     uint64_t cumulative_count = 0;
     for (const auto& [value, count] : entries) {
@@ -250,8 +295,9 @@ std::optional<double> ComputeMedian(Integers histogram) {
 void FinalizeMedian(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
     auto& validity = duckdb::FlatVector::Validity(result);
     validity.SetAllInvalid(arguments.size());
+    std::vector<HistogramEntry> entries;
     VisitIntegers(arguments.data[0], arguments.size(), [&](idx_t index, Integers histogram) {
-        if (const auto median = ComputeMedian(histogram)) {
+        if (const auto median = ComputeMedian(histogram, entries)) {
             duckdb::FlatVector::GetData<double>(result)[index] = *median;
             validity.SetValid(index);
         }

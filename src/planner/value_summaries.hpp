@@ -1,5 +1,6 @@
 // Exact, mergeable summaries of a group's integers: the set of its values for count(DISTINCT), and their histogram for
-// median. Tasks exchange one summary per group, as a BIGINT[], instead of the rows. A summary cannot spill.
+// median. Tasks exchange one summary per group, as a BIGINT[], instead of the rows. DuckDB cannot spill a summary;
+// see worker/operators/hash_aggregate.cpp.
 #pragma once
 
 #include <duckdb/main/database.hpp>
@@ -25,7 +26,7 @@ const SummaryFunctions* FindSummaryFunctions(std::string_view name);
 bool IsPartialSummary(const duckdb::BoundAggregateExpression& aggregate);
 
 /// Returns true if GROUP BY compares values of `type` by their bytes. Only with such keys can a worker bound the memory
-/// of partial summaries.
+/// of summaries.
 bool HasBitwiseEquality(const duckdb::LogicalType& type);
 
 void RegisterSummaryFunctions(duckdb::DatabaseInstance& database);

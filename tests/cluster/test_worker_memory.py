@@ -22,6 +22,10 @@ QUERIES = {
         FROM wh.events child JOIN wh.events parent ON child.parent_id = parent.id""",
     "median": "SELECT median(amount // 200) FROM wh.events",
     "median_of_distinct_values": "SELECT median(amount) FROM wh.events",
+    "summaries_of_many_string_groups": """
+        SELECT count(*), sum(hash(groups)) FROM (
+            SELECT (id % 3000000)::VARCHAR, count(DISTINCT bucket), median(bucket)
+            FROM wh.events WHERE id < 9000000 GROUP BY 1) groups""",
     "grouped_quantile": "SELECT id % 200, quantile_disc(amount, 0.9) FROM wh.events GROUP BY 1 ORDER BY 1",
 }
 
@@ -31,7 +35,8 @@ def events_path(tmp_path_factory):
     path = tmp_path_factory.mktemp("input") / "events.parquet"
     with connect_plain_duckdb(threads=4) as connection:
         connection.execute(f"""
-            COPY (SELECT range AS id, (range * 7919) % {ROW_COUNT} AS parent_id, (range * 31) % 100000007 AS amount
+            COPY (SELECT range AS id, (range * 7919) % {ROW_COUNT} AS parent_id, (range * 31) % 100000007 AS amount,
+                         range // 1000 AS bucket
                   FROM range({ROW_COUNT})) TO '{path}' (PARQUET_VERSION v2)""")
     yield path
     path.unlink()

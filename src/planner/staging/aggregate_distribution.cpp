@@ -107,12 +107,16 @@ bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& agg
 std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAggregate& aggregate) {
     constexpr double kMinRowsPerGroup = 16;
     constexpr double kSmallGroupCount = 1024;
-    // Summaries cannot spill, so they get more partitions than as many rows would, and the partitions must suffice.
+    // A task that must spill summaries starts again, so they get more partitions than as many rows would.
     constexpr double kRowsPerValue = 2;
     constexpr double kMaxValueCount = 1e9;
 
     auto& input = *aggregate.children[0];
     const double row_count = EstimateRowCount(builder, input);
+    // Workers cannot spill the summaries of grouping sets.
+    const double resident_group_count = aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty()
+                                            ? EstimateGroupCount(builder, input, aggregate.groups)
+                                            : 1;
     double value_count = 0;
     for (const auto& expression : aggregate.expressions) {
         const auto& call = expression->Cast<BoundAggregateExpression>();
@@ -122,12 +126,13 @@ std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAg
         const SummaryFunctions* functions = FindSummaryFunctions(call);
         const double distinct_count = EstimateGroupCount(builder, input, call.children);
         if (functions == nullptr || distinct_count > functions->max_distinct_count ||
-            distinct_count > static_cast<double>(builder.GetOptions().max_in_memory_median_rows)) {
+            resident_group_count * distinct_count >
+                static_cast<double>(builder.GetOptions().max_in_memory_median_rows)) {
             return std::nullopt;
         }
         value_count += std::min(row_count, EstimateRowCount(builder, aggregate) * distinct_count);
     }
-    // Statistics do not bound the values of a string key. If it has many, summaries cost time, but little memory.
+    // Statistics do not bound the values of a string key. If it has many, summaries cost about as much as rows.
     auto keys = CopyExpressions(aggregate.groups);
     std::erase_if(keys,
                   [](const auto& key) { return key->return_type.InternalType() == duckdb::PhysicalType::VARCHAR; });

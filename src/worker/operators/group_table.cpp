@@ -91,6 +91,11 @@ size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) 
     return skipped_count;
 }
 
+bool GroupTable::TryAddAllRows(duckdb::DataChunk& input) {
+    VectorArray<uint32_t> skipped_indexes;
+    return AddRows(input, skipped_indexes.data()) == 0 && (!is_full_ || group_count_ <= 1);
+}
+
 void GroupTable::ReserveSlots(size_t group_count) {
     const size_t slot_count = std::bit_ceil(group_count * kSlotsPerGroup);
     if (slot_count <= slots_.size()) {

@@ -24,6 +24,9 @@ public:
     /// Aggregates a chunk of the aggregate's input. If the table was full, it skips the rows of absent groups, writes
     /// their indexes and returns their count.
     size_t AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes);
+    /// Like AddRows, for states that grow with their input. Returns false once several groups exceed the memory limit;
+    /// the table must then be discarded.
+    bool TryAddAllRows(duckdb::DataChunk& input);
     /// Fills `output` with the results of the next groups. Returns false after the last.
     bool ReadGroups(duckdb::DataChunk& output);
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "planner/value_summaries.hpp"
-#include "worker/operators/group_table.hpp"
+#include "worker/operators/partitioned_group_table.hpp"
 
 namespace splitplan {
 namespace {
@@ -33,15 +33,21 @@ private:
     PhysicalHashAggregate& aggregate_;
 };
 
-/// The groups that occur before the table is full are computed in it. The rows of all other groups go to DuckDB's
-/// operator, which can spill. The result is the concatenation of both.
-class HybridAggregate final : public AggregateReplacement {
+/// A replacement that consumes all its input before it emits a group.
+class BlockingAggregate : public AggregateReplacement {
 public:
     using AggregateReplacement::AggregateReplacement;
 
     [[nodiscard]] bool IsSink() const override { return true; }
     [[nodiscard]] bool IsSource() const override { return true; }
     [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override { return GetAggregate().SourceOrder(); }
+};
+
+/// The groups that occur before the table is full are computed in it. The rows of all other groups go to DuckDB's
+/// operator, which can spill. The result is the concatenation of both.
+class HybridAggregate final : public BlockingAggregate {
+public:
+    using BlockingAggregate::BlockingAggregate;
 
     duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
         GetAggregate().sink_state.reset();  // A recursive CTE runs the operator repeatedly.
@@ -176,17 +182,72 @@ private:
     };
 };
 
-PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root) {
+/// Merges value summaries in memory. If they do not fit, it fails so that the task is repeated with force_external,
+/// and then partitions its input.
+class SummaryMerge final : public BlockingAggregate {
+public:
+    SummaryMerge(duckdb::PhysicalPlan& plan, PhysicalHashAggregate& aggregate, std::function<void()> yield_cpu)
+        : BlockingAggregate(plan, aggregate), yield_cpu_(std::move(yield_cpu)) {}
+
+    duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
+        auto state = duckdb::make_uniq<SinkState>();
+        if (context.config.force_external) {
+            state->partitions = std::make_unique<PartitionedGroupTable>(context, GetAggregate());
+        } else {
+            state->table = std::make_unique<GroupTable>(context, GetAggregate());
+        }
+        return state;
+    }
+
+    duckdb::SinkResultType Sink(ExecutionContext& context, DataChunk& chunk,
+                                duckdb::OperatorSinkInput& input) const override {
+        const auto& state = sink_state->Cast<SinkState>();
+        if (state.partitions) {
+            state.partitions->AddRows(chunk);
+        } else if (!state.table->TryAddAllRows(chunk)) {
+            throw duckdb::OutOfMemoryException("the value summaries do not fit in memory");
+        }
+        return duckdb::SinkResultType::NEED_MORE_INPUT;
+    }
+
+    duckdb::SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
+                                     duckdb::OperatorSourceInput& input) const override {
+        const auto& state = sink_state->Cast<SinkState>();
+        while (chunk.size() == 0) {
+            yield_cpu_();
+            if (!(state.partitions ? state.partitions->ReadGroups(chunk) : state.table->ReadGroups(chunk))) {
+                return duckdb::SourceResultType::FINISHED;
+            }
+        }
+        return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
+    }
+
+private:
+    /// One member is set.
+    struct SinkState final : duckdb::GlobalSinkState {
+        std::unique_ptr<GroupTable> table;
+        std::unique_ptr<PartitionedGroupTable> partitions;
+    };
+
+    std::function<void()> yield_cpu_;
+};
+
+PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root,
+                                   const std::function<void()>& yield_cpu) {
     for (auto& child : root.children) {
-        child = ReplaceInSubtree(context, plan, child);
+        child = ReplaceInSubtree(context, plan, child, yield_cpu);
     }
     auto* aggregate = dynamic_cast<PhysicalHashAggregate*>(&root);
     if (aggregate == nullptr || !GroupTable::SupportsAggregate(*aggregate)) {
         return root;
     }
-    if (std::ranges::any_of(aggregate->grouped_aggregate_data.bindings,
-                            [](const auto* call) { return IsPartialSummary(*call); })) {
-        return plan.Make<FlushingAggregate>(*aggregate);
+    for (const auto* call : aggregate->grouped_aggregate_data.bindings) {
+        if (IsPartialSummary(*call)) {
+            return plan.Make<FlushingAggregate>(*aggregate);
+        }
+        if (FindSummaryFunctions(call->function.name) != nullptr) {
+            return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
+        }
     }
     // With many distinct strings, DuckDB's table is faster; see journal/hash-aggregate.md.
     const bool has_string_key = std::ranges::any_of(
@@ -198,8 +259,8 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
 
 }  // namespace
 
-void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan) {
-    plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root()));
+void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan, const std::function<void()>& yield_cpu) {
+    plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), yield_cpu));
 }
 
 }  // namespace splitplan

@@ -7,6 +7,7 @@ namespace splitplan {
 
 /// Replaces the hash aggregates of `plan` for which a GroupTable is faster or bounds memory. The plan must then run
 /// on one thread.
-void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan);
+void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan,
+                           const std::function<void()>& yield_cpu);
 
 }  // namespace splitplan

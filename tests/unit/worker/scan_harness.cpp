@@ -140,8 +140,8 @@ ScanExecution ScanHarness::ExecutePlan(const ScanPlan& plan, const ScanOptions& 
                    [&](uint32_t input_id, const auto&) { return MakeRelationReader(plan.inputs.at(input_id)); });
         return bound_plan;
     };
-    executor_.ExecutePlan({},
-                          {.create_plan = create_plan, .consume_chunk = consume_chunk, .yield_cpu = task.yield_cpu});
+    executor_.ExecutePlan({}, {.create_plan = create_plan, .consume_chunk = consume_chunk, .yield_cpu = task.yield_cpu},
+                          plan.spill_mode);
     return execution;
 }
 

@@ -11,6 +11,7 @@ struct ScanPlan {
     std::string bytes;
     proto::StageScan scan;
     std::map<uint32_t, std::shared_ptr<const InputRelation>> inputs;
+    SpillMode spill_mode = SpillMode::kAtLimit;
 };
 
 struct ScanExecution {

@@ -188,11 +188,12 @@ TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
         for (const auto* argument : {"v", "sparse", "extreme"}) {
             const auto source =
                 std::format("FROM facts JOIN (SELECT g, id AS n FROM uniques) USING (g) GROUP BY {}", keys);
-            const auto plan = harness->PlanQuery(std::format(
+            auto plan = harness->PlanQuery(std::format(
                 "SELECT count(*), sum(hash(t)) FROM (SELECT key, len(__splitplan_merge_sets(s)), "
                 "__splitplan_finalize_median(__splitplan_merge_histograms(h)) FROM (SELECT hash({0}) AS key, "
                 "__splitplan_collect_set({1}) s, __splitplan_collect_histogram({1}) FILTER (flag) h {2}) GROUP BY 1) t",
                 keys, argument, source));
+            plan.spill_mode = std::string_view(keys).starts_with("id") ? SpillMode::kEager : SpillMode::kAtLimit;
             ExpectCorrectResult(
                 std::format("SELECT count(*), sum(hash(t)) FROM (SELECT hash({0}), count(DISTINCT {1}), "
                             "median({1}) FILTER (flag) {2}) t",
@@ -200,6 +201,19 @@ TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
                 plan, {});
         }
     }
+}
+
+TEST_P(ScanResultsTest, DividesPartitionsOfSummariesThatExceedMemory) {
+    RegisterSummaryFunctions(*database.instance);
+    LimitTaskMemory();
+    const std::string source =
+        " FROM (SELECT id, unnest(range(120)) AS n FROM facts) GROUP BY id, n // 2 * 2 + n // 90 * (n % 2)) t";
+    auto plan =
+        harness->PlanQuery("SELECT count(*), sum(hash(t)) FROM (SELECT id, len(__splitplan_merge_sets([n]))" + source);
+    EXPECT_THAT([&] { harness->ExecutePlan(plan, {}, [](duckdb::DataChunk&) {}); },
+                ThrowsErrorCode(ErrorCode::kLimitExceeded));
+    plan.spill_mode = SpillMode::kEager;
+    ExpectCorrectResult("SELECT count(*), sum(hash(t)) FROM (SELECT id, count(DISTINCT n)" + source, plan, {});
 }
 
 TEST_P(ScanResultsTest, AppliesKeyFiltersBelowUnfusedJoins) {
