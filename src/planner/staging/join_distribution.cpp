@@ -22,6 +22,7 @@ using duckdb::LogicalOperator;
 constexpr double kShuffleAndJoinCost = 180;
 constexpr double kGatherCost = 100;
 constexpr double kProbeInOneTaskCost = 80;
+constexpr double kDeduplicationCost = 100;
 constexpr double kIntegerIndexCost = 15;
 constexpr double kByteIndexCost = 60;
 
@@ -100,6 +101,20 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     return cheapest_side;
 }
 
+/// Removes the key filters of the shuffled `side` whose keys cost more to extract, broadcast and index than shuffling
+/// half of the scanned rows.
+void RemoveExpensiveKeyFilters(const StageBuilder& builder, LogicalOperator& join, size_t side) {
+    const auto& options = builder.GetOptions();
+    RemoveKeyFilters(
+        join, side, *join.children[1 - side], [&](LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
+            const double key_count = builder.EstimateDistinctCount(filter.input_id(), filter.input_column_index());
+            const double key_cost =
+                kDeduplicationCost + kGatherCost + (GetIndexCost(join) * EstimateRecipientCount(options, scan));
+            return key_count > static_cast<double>(options.max_gather_rows) &&
+                   key_count * key_cost > static_cast<double>(scan.estimated_cardinality) * kShuffleAndJoinCost / 2;
+        });
+}
+
 KeyList GetJoinKeys(LogicalOperator& join, size_t side) {
     KeyList keys;
     for (auto* condition : GetKeyConditions(join)) {
@@ -150,6 +165,8 @@ Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const Bindi
         inputs.node = std::move(join);
         return ApplyBroadcastJoin(builder, std::move(inputs), required);
     }
+    RemoveExpensiveKeyFilters(builder, *join, kLeftSide);
+    RemoveExpensiveKeyFilters(builder, *join, kRightSide);
     if (IsMembershipTest(*join)) {
         return ShuffleMembershipTest(builder, std::move(join), required);
     }

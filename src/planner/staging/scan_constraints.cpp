@@ -101,9 +101,12 @@ void AddKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::Lo
     }
 }
 
-void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source) {
+void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source,
+                      const KeyFilterPredicate& should_remove) {
     for (const auto& [scan, filter] : FindKeyFilters(join, target_side, source)) {
-        EraseKeyFilter(*scan, filter);
+        if (!should_remove || should_remove(*scan, filter)) {
+            EraseKeyFilter(*scan, filter);
+        }
     }
 }
 

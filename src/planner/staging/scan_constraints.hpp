@@ -6,6 +6,8 @@
 
 namespace splitplan::staging {
 
+using KeyFilterPredicate = std::function<bool(LogicalRemoteScan& scan, const proto::KeyFilter& filter)>;
+
 /// Adds the ranges that the filters of `plan` imply.
 void DeriveColumnRanges(duckdb::LogicalOperator& plan);
 
@@ -15,8 +17,10 @@ void DeriveKeyFilters(duckdb::LogicalOperator& plan);
 /// Adds the key filters that `join` implies for its child `target_side`, with `source` as its other child.
 void AddKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source);
 
-/// Inverts AddKeyFilters, before a more selective input replaces `source`.
-void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source);
+/// Inverts AddKeyFilters.
+/// If `should_remove` is set, the filters that fail it remain.
+void RemoveKeyFilters(duckdb::LogicalOperator& join, size_t target_side, duckdb::LogicalOperator& source,
+                      const KeyFilterPredicate& should_remove = {});
 
 proto::StageScan DescribeScan(const LogicalRemoteScan& scan);
 

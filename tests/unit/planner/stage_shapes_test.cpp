@@ -98,6 +98,31 @@ TEST_F(StageShapesTest, LargeUploadReachesScansAsDistinctKeys) {
     ExpectCorrectResult(sql);
 }
 
+TEST_F(StageShapesTest, ShuffledJoinOmitsKeyFilterThatCostsMoreThanItCanSave) {
+    ForceShuffles();
+    const auto count_key_filters = [&](const std::string& sql) {
+        ExpectCorrectResult(sql);
+        const auto plan = DividePlan(PlanQuery(sql));
+        return std::ranges::count_if(plan.stages(), [](auto& stage) { return !stage.scan().key_filters().empty(); });
+    };
+    EXPECT_EQ(count_key_filters("SELECT a.v, b.v FROM events a JOIN local_wide b USING (id)"), 0);
+    EXPECT_EQ(count_key_filters("SELECT a.v, b.v FROM events a JOIN local_keys b USING (id)"), 1);
+}
+
+TEST_F(StageShapesTest, OnlyBroadcastsWithoutQueryValuesAreShared) {
+    const auto is_shared = [&](const std::string& source) {
+        const auto plan =
+            DividePlan(PlanQuery(std::format("SELECT a.v, b.v FROM facts a JOIN ({}) b USING (k)", source)));
+        return std::ranges::any_of(plan.stages(), &proto::Stage::has_broadcast_table_id);
+    };
+    EXPECT_TRUE(is_shared("FROM dimensions"));
+    for (const char* source :
+         {"FROM dimensions WHERE v > 7", "SELECT k, v + 7 AS v FROM dimensions",
+          "FROM dimensions SEMI JOIN local_keys USING (id)", "FROM dimensions UNION ALL FROM local_keys"}) {
+        EXPECT_FALSE(is_shared(source)) << source;
+    }
+}
+
 TEST_F(StageShapesTest, NestedOuterJoinsDoNotGrowExponentially) {
     std::string sql = "SELECT id FROM facts";
     for (int depth = 0; depth < 25; ++depth) {

@@ -216,6 +216,20 @@ TEST_F(WorkerServiceTest, ReadsUnitsOfAlternatingWorkersInOrder) {
     EXPECT_EQ(ReadValues(result), expected_values);
 }
 
+TEST_F(WorkerServiceTest, SharesBroadcastOfATableBetweenUsers) {
+    auto scan_request = MakeRequest(0, "SELECT hash(range) FROM range(100000)");
+    scan_request.mutable_stage()->set_broadcast_table_id(1);
+    auto request = MakeRequest(1, "SELECT count(key)::UBIGINT FROM input");
+    *request.add_complete_inputs()->mutable_units() = producer_.RunTasks(scan_request).at(0).units();
+    for (const char* user : {"alice", "bob"}) {
+        request.set_user(user);
+        EXPECT_EQ(ReadValues(consumer_.RunTasks(request).at(0)).at(0), 100'000);
+        producer_.resources.units.ReleaseQuery("query");
+    }
+    request.mutable_complete_inputs(0)->mutable_units(0)->set_broadcast_table_id(2);
+    EXPECT_THAT(consumer_.RunTasks(request).at(0).error(), StartsWith("UNIT_LOST"));
+}
+
 TEST_F(WorkerServiceTest, RefusesUnitWithWrongChecksumAttemptOrUser) {
     auto valid_request = MakeRequest(1, "SELECT max(key) FROM input");
     *valid_request.mutable_tasks(0)->add_partitioned_inputs()->mutable_units() = ProduceKeys(100'000, 1);
