@@ -36,23 +36,26 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
 
 /// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
 /// So do those of a table's broadcast, which workers cache by its units.
-std::vector<double> ChooseShares(const ExecutableQuery& query, const proto::Stage& stage, const WorkerList& workers) {
+std::vector<double> EstimateBacklogs(const ExecutableQuery& query, const proto::Stage& stage,
+                                     const WorkerList& workers) {
     std::vector<double> backlogs(workers.size());
     if (std::cmp_less(stage.stage_id() + 1, query.plan.stages_size()) && !stage.has_broadcast_table_id()) {
         std::ranges::transform(workers, backlogs.begin(), [now = SchedulerClock::now()](const auto& worker) {
             return worker->EstimateBacklog(now);
         });
     }
-    return ComputeShares(std::move(backlogs));
+    return backlogs;
 }
 
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
-                                       std::span<const double> shares) {
+                                       const std::vector<double>& backlogs) {
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, shares)) {
-        auto divisions = DivideRowGroups(row_groups, worker->GetDescription().thread_count, limits);
+    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, ComputeShares(backlogs))) {
+        const double backlog = backlogs[std::ranges::find(workers, worker) - workers.begin()];
+        auto divisions =
+            DivideRowGroups(row_groups, ChooseParallelism(worker->GetDescription().thread_count, backlog), limits);
         rounds.resize(std::max(rounds.size(), divisions.size()));
         for (size_t index = 0; index < divisions.size(); ++index) {
             rounds[index].push_back({.row_groups = std::move(divisions[index]), .preferred_worker = worker});
@@ -178,7 +181,7 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
     auto scan_tasks = CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
-                                      ChooseShares(query, stage, workers));
+                                      EstimateBacklogs(query, stage, workers));
     if (routes.GetGrid() != nullptr && &stage != &*query.plan.stages().rbegin()) {
         scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), workers);
     }

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/task_sizing.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace splitplan {
 namespace {
@@ -14,6 +15,8 @@ constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
 constexpr uint64_t kMaxTaskMilliseconds = 25;
 constexpr uint64_t kMaxTasksPerThread = 64;
+/// Behind queries of its own size, a scan on fewer threads still waits at least this many times as long as it runs.
+constexpr double kMinWaitPerRunTime = 4;
 
 constexpr uint64_t kSourceRowsPerPartition = 500'000;
 constexpr uint64_t kMaxEstimatedRowsPerPartition = 4'000'000;
@@ -95,6 +98,10 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
     return {.min_weight = min_milliseconds * rows_per_millisecond,
             .max_weight = max_milliseconds * rows_per_millisecond,
             .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread};
+}
+
+uint32_t ChooseParallelism(uint32_t thread_count, double backlog) {
+    return static_cast<uint32_t>(std::ceil(thread_count / std::max(1.0, backlog / kMinWaitPerRunTime)));
 }
 
 std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,

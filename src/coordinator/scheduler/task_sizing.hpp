@@ -22,6 +22,10 @@ struct ScanTaskLimits {
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count);
 
+/// Returns how many of a worker's threads one scan should use. With a `backlog`, other queries occupy the rest, and
+/// fewer tasks have a lower fixed cost.
+uint32_t ChooseParallelism(uint32_t thread_count, double backlog);
+
 /// Divides one worker's `row_groups` into consecutive, non-empty tasks of similar weight.
 std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
                                                             uint32_t thread_count, const ScanTaskLimits& limits);

@@ -89,6 +89,13 @@ TEST(TaskSizingTest, TaskCountFollowsTheWork) {
     EXPECT_EQ(count_tasks(10'000), 40);
 }
 
+TEST(TaskSizingTest, ParallelismFallsWithTheBacklog) {
+    EXPECT_EQ(ChooseParallelism(8, 0), 8);
+    EXPECT_EQ(ChooseParallelism(8, 4), 8);
+    EXPECT_EQ(ChooseParallelism(8, 16), 2);
+    EXPECT_EQ(ChooseParallelism(8, 1000), 1);
+}
+
 TEST(TaskSizingTest, ProducersOfOneConsumerHaveEqualPartitionCounts) {
     ExecutableQuery query{.stage_segments = {MakeSegments(1, 1), MakeSegments(50, 4), {}}};
     for (uint32_t stage_id = 0; stage_id < 3; ++stage_id) {
