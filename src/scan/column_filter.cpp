@@ -1,6 +1,5 @@
 #include "scan/column_filter.hpp"
 
-#include <hwy/cache_control.h>
 #include <duckdb/common/error_data.hpp>
 
 #include <algorithm>
@@ -103,38 +102,39 @@ public:
         if (!IsRunIndexCheaper(column, key_count_)) {
             return false;
         }
-        constexpr size_t kPrefetchKeyCount = 64;
-        const FrameOfReference frame = column.GetFrame();
+        const FrameOfReference& frame = column.GetFrame();
         const auto keys = index_.GetIntegerKeys().GetSortedKeys().subspan(first_rank_, key_count_);
-        size_t run_count = runs.size();
-        runs.resize(run_count + keys.size());
-        const auto append_runs = [&, output = runs.data(), first_rank = first_rank_](const auto& find_run) {
-            for (size_t index = 0; index < keys.size(); ++index) {
-                const auto [begin, end] = find_run(index, GetDistance(frame, keys[index]));
-                output[run_count] = {.begin = begin, .end = end, .key_id = index_.GetKeyId(first_rank + index)};
-                run_count += static_cast<size_t>(begin < end);
-            }
-        };
         if (column.HasExactRunIndex() && frame.step == 1) {
-            append_runs([&, first_rows = column.GetRunIndex()](size_t index, uint64_t code) {
-                const int64_t later_key = keys[std::min(index + kPrefetchKeyCount, keys.size() - 1)];
-                hwy::Prefetch(first_rows.GetAddress(GetDistance(frame, later_key)));
-                return std::pair<uint32_t, uint32_t>(first_rows.GetValue(code), first_rows.GetValue(code + 1));
-            });
-        } else {
-            append_runs([&](size_t /*index*/, uint64_t distance) {
-                const uint64_t code = distance / frame.step;
-                const uint32_t begin = column.FindFirstRow(code);
-                return std::pair(begin, code * frame.step == distance ? column.FindFirstRow(code + 1) : begin);
-            });
+            AppendExactRuns(column, keys, runs);
+            return true;
         }
-        runs.resize(run_count);
+        for (size_t index = 0; index < keys.size(); ++index) {
+            const uint64_t distance = GetDistance(frame, keys[index]);
+            const uint64_t code = distance / frame.step;
+            const uint32_t begin = column.FindFirstRow(code);
+            const uint32_t end = code * frame.step == distance ? column.FindFirstRow(code + 1) : begin;
+            if (begin < end) {
+                runs.push_back({.begin = begin, .end = end, .key_id = index_.GetKeyId(first_rank_ + index)});
+            }
+        }
         return true;
     }
 
     [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return &index_; }
 
 private:
+    void AppendExactRuns(const EncodedColumn& column, std::span<const int64_t> keys, std::vector<RowRun>& runs) const {
+        VectorArray<uint32_t> key_ids;
+        VectorArray<RowRun> found_runs;
+        for (size_t offset = 0; offset < keys.size(); offset += kMaxRunLookupCount) {
+            const size_t key_count = std::min(kMaxRunLookupCount, keys.size() - offset);
+            index_.GetKeyIds(first_rank_ + offset, key_count, key_ids.data());
+            const size_t run_count = FindKeyRuns(column.GetRunIndex(), column.GetFrame().base,
+                                                 keys.subspan(offset, key_count), key_ids.data(), found_runs.data());
+            runs.insert(runs.end(), found_runs.data(), found_runs.data() + run_count);
+        }
+    }
+
     const KeyIndex& index_;
     uint32_t first_rank_ = 0;  ///< With `key_count_`, the keys within the column's range.
     uint32_t key_count_ = 0;

@@ -18,7 +18,9 @@ namespace simd = hwy::HWY_NAMESPACE;
 constexpr simd::CappedTag<uint32_t, 16> kLanes;
 constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
 constexpr size_t kGatherPrefetchRows = 128;
-constexpr size_t kGatherPrefetchLines = 48;
+constexpr size_t kScatteredPrefetchRows = 320;
+constexpr size_t kClusteredPrefetchRows = 1024;
+constexpr size_t kClusteredPrefetchStride = 8;
 /// Such a code lies within the 4 bytes from its first.
 constexpr uint32_t kMaxOneWordBitWidth = 25;
 constexpr size_t kScatterPrefetchRows = 32;
@@ -55,103 +57,106 @@ void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, 
     }
 }
 
-/// The addresses of a selection's codes. Prefetches run a fixed number of distinct cache lines ahead, so that equally
-/// many cache misses overlap for short and for long runs of rows.
-class CodeAddresses {
-public:
-    CodeAddresses(PackedArray array, RowSelection selection) : bytes_(array.bytes) {
-        const auto bit_width = simd::Set(kLanes, array.bit_width);
-        const auto line_mask = simd::Set(kLanes, ~(kCacheLineBytes - 1));
-        const auto last_byte = simd::Set(kLanes, array.bit_width > kMaxOneWordBitWidth ? 7 : 3);
-        uint32_t previous_line = UINT32_MAX;
-        size_t line_count = 0;
-        for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
-            const auto rows = LoadRows(selection, index);
-            // `rows * bit_width` can exceed 32 bits.
-            const auto offsets =
-                simd::Add(simd::Mul(simd::ShiftRight<3>(rows), bit_width),
-                          simd::ShiftRight<3>(simd::Mul(simd::And(rows, simd::Set(kLanes, 7)), bit_width)));
-            simd::Store(offsets, kLanes, byte_offsets_.data() + index);
-            const auto first_lines = simd::And(offsets, line_mask);
-            const auto last_lines = simd::And(simd::Add(offsets, last_byte), line_mask);
-            const auto previous_lines = simd::IfThenElse(simd::FirstN(kLanes, 1), simd::Set(kLanes, previous_line),
-                                                         simd::Slide1Up(kLanes, last_lines));
-            line_count += StoreSelected(first_lines, simd::Ne(first_lines, previous_lines), &line_offsets_[line_count]);
-            line_count += StoreSelected(last_lines, simd::Ne(last_lines, first_lines), &line_offsets_[line_count]);
-            line_counts_[index / simd::Lanes(kLanes)] = line_count;
-            previous_line = simd::ExtractLane(last_lines, simd::Lanes(kLanes) - 1);
-        }
-        std::fill_n(line_offsets_.data() + line_count, kGatherPrefetchLines + kPrefetchStride, previous_line);
+/// Lanes beyond the end of `selection` repeat the row at `index`.
+HWY_INLINE Lanes LoadRows(RowSelection selection, size_t index) {
+    const uint32_t* rows = selection.rows + index;
+    if (index + simd::Lanes(kLanes) <= selection.count) {
+        return simd::LoadU(kLanes, rows);
     }
+    return simd::LoadNOr(simd::Set(kLanes, *rows), kLanes, rows, selection.count - index);
+}
 
-    /// Lanes beyond the end of `selection` repeat the row at `index`.
-    static HWY_INLINE Lanes LoadRows(RowSelection selection, size_t index) {
-        const uint32_t* rows = selection.rows + index;
-        if (index + simd::Lanes(kLanes) <= selection.count) {
-            return simd::LoadU(kLanes, rows);
-        }
-        return simd::LoadNOr(simd::Set(kLanes, *rows), kLanes, rows, selection.count - index);
-    }
-
-    /// Returns the byte offsets of the vector of codes at `index`, and advances the prefetches.
-    HWY_INLINE const uint32_t* PrefetchVector(size_t index) {
-        const size_t end = line_counts_[index / simd::Lanes(kLanes)] + kGatherPrefetchLines;
-        for (; prefetched_line_count_ < end; prefetched_line_count_ += kPrefetchStride) {
-            for (size_t line_index = 0; line_index < kPrefetchStride; ++line_index) {
-                hwy::Prefetch(bytes_ + line_offsets_[prefetched_line_count_ + line_index]);
-            }
-        }
-        return byte_offsets_.data() + index;
-    }
-
-private:
-    static constexpr uint32_t kCacheLineBytes = 64;
-    static constexpr size_t kPrefetchStride = 4;
-
-    alignas(64) VectorArray<uint32_t> byte_offsets_;
-    std::array<uint32_t, (2 * kVectorSize) + kGatherPrefetchLines + kPrefetchStride> line_offsets_;
-    std::array<uint16_t, kVectorSize> line_counts_;  ///< By vector: the lines up to its end.
-    const uint8_t* bytes_;
-    size_t prefetched_line_count_ = 0;
-};
-
-/// Rows that lie close together, as in a run, share one vector load. The others are gathered.
-void GatherNarrowCodes(PackedArray array, RowSelection selection, uint32_t* HWY_RESTRICT codes) {
-    CodeAddresses addresses(array, selection);
+/// Calls `visit(index, byte_offsets)` for each vector of `selection`. It prefetches every code, even those that share
+/// a cache line, which is faster than one prefetch per line; see journal/scan-roofline.md.
+template <typename Visitor>
+HWY_INLINE void VisitCodeOffsets(PackedArray array, RowSelection selection, const Visitor& visit) {
+    alignas(64) std::array<uint32_t, kVectorSize + kScatteredPrefetchRows + kLanes.MaxLanes()> byte_offsets;
     const auto bit_width = simd::Set(kLanes, array.bit_width);
-    const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
-    const auto max_distance = simd::Set(kLanes, ((32 * simd::Lanes(kLanes)) - 8) / array.bit_width);
+    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
+        const auto rows = LoadRows(selection, index);
+        // `rows * bit_width` can exceed 32 bits.
+        const auto remainder_bits = simd::Mul(simd::And(rows, simd::Set(kLanes, 7)), bit_width);
+        simd::Store(simd::MulAdd(simd::ShiftRight<3>(rows), bit_width, simd::ShiftRight<3>(remainder_bits)), kLanes,
+                    byte_offsets.data() + index);
+    }
+    std::fill_n(byte_offsets.data() + selection.count, kScatteredPrefetchRows + kLanes.MaxLanes(), 0);
+    for (size_t index = 0; index < std::min(kScatteredPrefetchRows, selection.count); ++index) {
+        hwy::Prefetch(array.bytes + byte_offsets[index]);
+    }
+    const size_t lane_count = simd::Lanes(kLanes);
+    for (size_t index = 0; index < selection.count; index += lane_count) {
+#pragma GCC unroll 16
+        for (size_t lane = 0; lane < lane_count; ++lane) {
+            hwy::Prefetch(array.bytes + byte_offsets[index + kScatteredPrefetchRows + lane]);
+        }
+        visit(index, byte_offsets.data() + index);
+    }
+}
+
+void GatherScatteredCodes(PackedArray array, RowSelection selection, uint32_t* HWY_RESTRICT codes) {
     // GatherOffset does not require alignment.
     const auto* base = reinterpret_cast<const uint32_t*>(array.bytes);
-    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
-        const uint32_t* byte_offsets = addresses.PrefetchVector(index);
-        const uint32_t first_row = selection.rows[index];
-        const auto distances = simd::Sub(CodeAddresses::LoadRows(selection, index), simd::Set(kLanes, first_row));
-        const auto bit_offsets = simd::MulAdd(distances, bit_width, simd::Set(kLanes, first_row * array.bit_width % 8));
-        Lanes words;
-        if (simd::AllTrue(kLanes, simd::Le(distances, max_distance))) {
-            words = ExtractWords(array.bytes + byte_offsets[0], bit_offsets);
-        } else {
-            const auto offsets = simd::BitCast(kSignedLanes, simd::Load(kLanes, byte_offsets));
-            const auto shifts = simd::And(bit_offsets, simd::Set(kLanes, 7));
-            words = simd::Shr(simd::GatherOffset(kLanes, base, offsets), shifts);
-            if (array.bit_width > kMaxOneWordBitWidth) {
-                const auto high = simd::ShiftLeft<1>(simd::GatherOffset(kLanes, base + 1, offsets));
-                words = simd::Or(words, simd::Shl(high, simd::Sub(simd::Set(kLanes, 31), shifts)));
-            }
+    VisitCodeOffsets(array, selection, [&](size_t index, const uint32_t* byte_offsets) HWY_ATTR {
+        const auto offsets = simd::BitCast(kSignedLanes, simd::Load(kLanes, byte_offsets));
+        const auto shifts =
+            simd::And(simd::Mul(LoadRows(selection, index), simd::Set(kLanes, array.bit_width)), simd::Set(kLanes, 7));
+        auto words = simd::Shr(simd::GatherOffset(kLanes, base, offsets), shifts);
+        if (array.bit_width > kMaxOneWordBitWidth) {
+            const auto high = simd::ShiftLeft<1>(simd::GatherOffset(kLanes, base + 1, offsets));
+            words = simd::Or(words, simd::Shl(high, simd::Sub(simd::Set(kLanes, 31), shifts)));
         }
-        simd::StoreU(simd::And(words, mask), kLanes, codes + index);
+        simd::StoreU(simd::And(words, simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()))), kLanes,
+                     codes + index);
+    });
+}
+
+/// Returns how many codes can follow the first in one call of ExtractWords.
+uint32_t GetMaxSharedLoadDistance(PackedArray array) { return ((32 * simd::Lanes(kLanes)) - 8) / array.bit_width; }
+
+/// Returns true if the rows of at least three quarters of the vectors lie close together.
+bool IsClustered(PackedArray array, RowSelection selection) {
+    const uint32_t max_distance = GetMaxSharedLoadDistance(array);
+    const size_t lane_count = simd::Lanes(kLanes);
+    size_t dense_row_count = 0;
+    for (size_t index = 0; index + lane_count <= selection.count; index += lane_count) {
+        const uint32_t distance = selection.rows[index + lane_count - 1] - selection.rows[index];
+        dense_row_count += distance <= max_distance ? lane_count : 0;
+    }
+    return 4 * dense_row_count >= 3 * selection.count;
+}
+
+/// The rows of a vector share one load if they lie close together.
+void GatherClusteredCodes(PackedArray array, RowSelection selection, uint32_t* HWY_RESTRICT codes) {
+    const auto bit_width = simd::Set(kLanes, array.bit_width);
+    const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
+    const auto max_distance = simd::Set(kLanes, GetMaxSharedLoadDistance(array));
+    size_t prefetch_index = 0;
+    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
+        for (; prefetch_index < std::min(index + kClusteredPrefetchRows, selection.count);
+             prefetch_index += kClusteredPrefetchStride) {
+            hwy::Prefetch(array.GetAddress(selection.rows[prefetch_index]));
+        }
+        const uint32_t first_row = selection.rows[index];
+        const auto distances = simd::Sub(LoadRows(selection, index), simd::Set(kLanes, first_row));
+        if (simd::AllTrue(kLanes, simd::Le(distances, max_distance))) {
+            const auto bit_offsets =
+                simd::MulAdd(distances, bit_width, simd::Set(kLanes, first_row * array.bit_width % 8));
+            simd::StoreU(simd::And(ExtractWords(array.GetAddress(first_row), bit_offsets), mask), kLanes,
+                         codes + index);
+            continue;
+        }
+        for (size_t lane = 0; lane < std::min(simd::Lanes(kLanes), selection.count - index); ++lane) {
+            codes[index + lane] = array.GetValue(selection.rows[index + lane]);
+        }
     }
 }
 
 void GatherWideCodes(PackedArray array, RowSelection selection, uint64_t* HWY_RESTRICT codes) {
-    CodeAddresses addresses(array, selection);
-    for (size_t index = 0; index < selection.count; index += simd::Lanes(kLanes)) {
-        const uint32_t* byte_offsets = addresses.PrefetchVector(index);
+    VisitCodeOffsets(array, selection, [&](size_t index, const uint32_t* byte_offsets) HWY_ATTR {
         for (size_t lane = 0; lane < simd::Lanes(kLanes); ++lane) {
             std::memcpy(codes + index + lane, array.bytes + byte_offsets[lane], sizeof(uint64_t));
         }
-    }
+    });
     const uint64_t mask = array.GetMask();
     for (size_t index = 0; index < selection.count; ++index) {
         codes[index] = (codes[index] >> (selection.rows[index] * uint64_t{array.bit_width} % 8)) & mask;
@@ -161,8 +166,10 @@ void GatherWideCodes(PackedArray array, RowSelection selection, uint64_t* HWY_RE
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
     if (selection.is_contiguous) {
         UnpackContiguousCodes(array, selection.rows[0], selection.count, codes);
+    } else if (IsClustered(array, selection)) {
+        GatherClusteredCodes(array, selection, codes);
     } else {
-        GatherNarrowCodes(array, selection, codes);
+        GatherScatteredCodes(array, selection, codes);
     }
 }
 
@@ -272,6 +279,30 @@ void FillSequence(uint32_t first, size_t count, uint32_t* output) {
     for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
         simd::StoreU(simd::Iota(kLanes, static_cast<uint32_t>(first + index)), kLanes, output + index);
     }
+}
+
+size_t FindKeyRuns(PackedArray run_index, int64_t base, std::span<const int64_t> keys, const uint32_t* key_ids,
+                   RowRun* HWY_RESTRICT runs) {
+    alignas(64) VectorArray<uint32_t> codes;
+    for (size_t index = 0; index < keys.size(); ++index) {
+        codes[2 * index] = keys[index] - base;
+        codes[(2 * index) + 1] = keys[index] - base + 1;
+    }
+    alignas(64) std::array<uint32_t, kVectorSize + (2 * kLanes.MaxLanes())> bounds;
+    GatherScatteredCodes(run_index, {.rows = codes.data(), .count = 2 * keys.size()}, bounds.data());
+    std::fill_n(bounds.data() + (2 * keys.size()), 2 * kLanes.MaxLanes(), 0);
+    size_t run_count = 0;
+    for (size_t index = 0; index < keys.size(); index += simd::Lanes(kLanes)) {
+        Lanes begins;
+        Lanes ends;
+        simd::LoadInterleaved2(kLanes, bounds.data() + (2 * index), begins, ends);
+        const auto has_rows = simd::Lt(begins, ends);
+        simd::StoreInterleaved3(simd::Compress(begins, has_rows), simd::Compress(ends, has_rows),
+                                simd::Compress(simd::LoadU(kLanes, key_ids + index), has_rows), kLanes,
+                                reinterpret_cast<uint32_t*>(runs + run_count));
+        run_count += simd::CountTrue(kLanes, has_rows);
+    }
+    return run_count;
 }
 
 size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* HWY_RESTRICT rows,
@@ -457,6 +488,12 @@ void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const Ra
 HWY_EXPORT(HashKeys);
 void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes) {
     HWY_DYNAMIC_DISPATCH(HashKeys)(keys, bit_count, hashes);
+}
+
+HWY_EXPORT(FindKeyRuns);
+size_t FindKeyRuns(PackedArray run_index, int64_t base, std::span<const int64_t> keys, const uint32_t* key_ids,
+                   RowRun* runs) {
+    return HWY_DYNAMIC_DISPATCH(FindKeyRuns)(run_index, base, keys, key_ids, runs);
 }
 
 HWY_EXPORT(ExpandRuns);

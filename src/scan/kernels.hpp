@@ -97,6 +97,13 @@ void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const Ra
 /// Writes the upper `bit_count` bits, at most 32, of a hash of each key.
 void HashKeys(std::span<const int64_t> keys, int bit_count, uint32_t* hashes);
 
+inline constexpr size_t kMaxRunLookupCount = kVectorSize / 2;
+
+/// Writes the run of each of at most kMaxRunLookupCount `keys` that has rows, and returns their count. Element
+/// `key - base` of `run_index` is the first row of a key.
+size_t FindKeyRuns(PackedArray run_index, int64_t base, std::span<const int64_t> keys, const uint32_t* key_ids,
+                   RowRun* runs);
+
 /// Moves up to `capacity` rows from the front of `runs` to `rows`, with their key ids. Returns their count.
 size_t ExpandRuns(std::span<RowRun>& runs, size_t capacity, uint32_t* rows, uint32_t* key_ids);
 

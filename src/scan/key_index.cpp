@@ -328,6 +328,14 @@ void KeyIndex::ReadKeyIds(RowSelection selection, uint32_t* key_ids) const {
     }
 }
 
+void KeyIndex::GetKeyIds(uint32_t first_number, size_t count, uint32_t* key_ids) const {
+    if (unique_rows_.empty()) {
+        FillSequence(first_number, count, key_ids);
+    } else {
+        std::copy_n(unique_rows_.data() + first_number + 1, count, key_ids);
+    }
+}
+
 void KeyIndex::ConvertToKeyIds(std::span<uint32_t> numbers) const {
     if (!unique_rows_.empty()) {
         std::ranges::transform(numbers, numbers.begin(), [&](uint32_t number) { return GetKeyId(number); });

@@ -61,6 +61,8 @@ public:
     [[nodiscard]] uint32_t GetKeyId(uint32_t number) const {
         return unique_rows_.empty() ? number : unique_rows_[std::min(number, keyed_row_count_)];
     }
+    /// Writes the key ids of `count` consecutive numbers to a VectorArray.
+    void GetKeyIds(uint32_t first_number, size_t count, uint32_t* key_ids) const;
 
     [[nodiscard]] uint32_t GetRowCount() const { return columns_[0]->GetRowCount(); }
     [[nodiscard]] bool IsEmpty() const { return keyed_row_count_ == 0; }

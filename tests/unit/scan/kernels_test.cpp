@@ -83,6 +83,34 @@ TEST_P(KernelsTest, FindsKeysInABitmap) {
     }
 }
 
+TEST_P(KernelsTest, FindsTheRunsOfKeysThatHaveRows) {
+    constexpr int64_t kBase = -100;
+    std::vector<uint64_t> first_rows((3 * kMaxRunLookupCount) + 1);
+    std::ranges::generate(first_rows, [&, row = uint64_t{0}]() mutable { return row += random() % 3; });
+    const auto get_fields = [](RowRun run) { return std::tuple(run.begin, run.end, run.key_id); };
+    for (const uint32_t bit_width : {13, 29}) {
+        std::vector<uint8_t> bytes(PackedArray::GetByteCount(first_rows.size(), bit_width));
+        BitPacker(bytes.data(), bit_width).AppendValues(first_rows);
+        for (const size_t key_count : {size_t{1}, size_t{17}, kMaxRunLookupCount - 1, kMaxRunLookupCount}) {
+            std::vector<int64_t> keys;
+            std::vector<RowRun> expected_runs;
+            for (uint32_t index = 0; index < key_count; ++index) {
+                const uint32_t code = (3 * index) + static_cast<uint32_t>(random() % 3);
+                keys.push_back(kBase + code);
+                rows[index] = random();
+                if (first_rows[code] < first_rows[code + 1]) {
+                    expected_runs.emplace_back(first_rows[code], first_rows[code + 1], rows[index]);
+                }
+            }
+            VectorArray<RowRun> runs;
+            const size_t run_count =
+                FindKeyRuns({.bytes = bytes.data(), .bit_width = bit_width}, kBase, keys, rows.data(), runs.data());
+            EXPECT_TRUE(
+                std::ranges::equal(std::span(runs).first(run_count), expected_runs, {}, get_fields, get_fields));
+        }
+    }
+}
+
 TEST_P(KernelsTest, ExpandsRunsAcrossCalls) {
     std::vector<RowRun> runs;
     std::vector<std::pair<uint32_t, uint32_t>> expected_rows;
