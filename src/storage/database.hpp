@@ -23,8 +23,11 @@ public:
              const std::string& node_name = "coordinator");
     ~Database();
 
-    /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read.
-    SnapshotPointer PinHead() { return head_call_.GetResult(); }
+    /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read,
+    /// for which a call waits at most `batching_interval`.
+    SnapshotPointer PinHead(std::chrono::nanoseconds batching_interval = {}) {
+        return head_call_.GetResult(batching_interval);
+    }
     /// Throws SNAPSHOT_NOT_FOUND if `snapshot_id` is above the head or below the garbage collection horizon.
     SnapshotPointer PinSnapshot(uint64_t snapshot_id);
     /// Stops protecting the snapshots that this process no longer uses. Also runs in the background.

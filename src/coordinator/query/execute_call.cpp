@@ -13,6 +13,9 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kProgressInterval{500};
+/// When even the shortest queries take long, a query waits for a small part of that time to share its catalog read.
+constexpr int kRunTimePerPinInterval = 8;
+constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(50);
 
 class ExecuteCall final : public QueryListener {
 public:
@@ -37,8 +40,10 @@ public:
 
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });
-        SelectedSnapshot selected =
-            SelectSnapshot(environment_.database, start_.snapshot(), start_.session(), principal_.user);
+        const auto batching_interval =
+            std::min(environment_.registry.GetShortestRunTime() / kRunTimePerPinInterval, kMaxPinInterval);
+        SelectedSnapshot selected = SelectSnapshot(environment_.database, start_.snapshot(), start_.session(),
+                                                   principal_.user, batching_interval);
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned =
             environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());

@@ -45,6 +45,8 @@ QueryRegistry::Registration::~Registration() {
     const std::scoped_lock lock(registry_.mutex_);
     if (entry_->is_admitted) {
         --registry_.running_count_;
+        registry_.shortest_run_time_ = std::min(std::chrono::steady_clock::now() - entry_->admission_time,
+                                                (registry_.shortest_run_time_ * 9 / 8) + std::chrono::milliseconds(1));
         --registry_.running_counts_by_user_[entry_->description.user()];
     } else {
         registry_.waiting_entries_.remove(&*entry_);
@@ -115,6 +117,11 @@ bool QueryRegistry::CancelQuery(const proto::QueryRegistryRequest& request) {
     return is_found;
 }
 
+std::chrono::nanoseconds QueryRegistry::GetShortestRunTime() {
+    const std::scoped_lock lock(mutex_);
+    return shortest_run_time_;
+}
+
 void QueryRegistry::AdmitWaitingQueries() {
     const uint32_t max_user_count = limits_.max_running_queries - (limits_.max_running_queries / 4);
     while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries) {
@@ -129,6 +136,7 @@ void QueryRegistry::AdmitWaitingQueries() {
         ++running_count_;
         ++running_counts_by_user_[entry.description.user()];
         entry.is_admitted = true;
+        entry.admission_time = std::chrono::steady_clock::now();
         entry.state_changed.notify_one();
     }
 }

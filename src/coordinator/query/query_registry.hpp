@@ -23,6 +23,7 @@ class QueryRegistry {
         proto::QueryDescription description;
         std::function<void()> interrupt_query;
         std::condition_variable state_changed;
+        std::chrono::steady_clock::time_point admission_time;
         bool is_admitted = false;
         bool is_cancelled = false;
     };
@@ -57,6 +58,8 @@ public:
     std::vector<proto::QueryDescription> ListQueries(const proto::QueryRegistryRequest& request);
     /// Returns false if there is no such query.
     bool CancelQuery(const proto::QueryRegistryRequest& request);
+    /// Returns the least time from admission to completion among recent queries.
+    std::chrono::nanoseconds GetShortestRunTime();
 
 private:
     void AdmitWaitingQueries();
@@ -67,6 +70,7 @@ private:
     std::list<Entry*> waiting_entries_;  ///< Oldest first.
     std::map<std::string, uint32_t> running_counts_by_user_;
     uint32_t running_count_ = 0;
+    std::chrono::nanoseconds shortest_run_time_{0};  ///< Grows by a bounded step with each slower query.
     /// The most recent ones. A client repeats a call whose stream was reset, and the repeat must fail too.
     std::deque<proto::QueryRegistryRequest> cancellations_;
 };

@@ -7,8 +7,9 @@
 namespace splitplan {
 namespace {
 
-std::shared_ptr<const Snapshot> PinMonotonicHead(Database& database, const proto::ClientSession& session) {
-    auto snapshot = database.PinHead();
+std::shared_ptr<const Snapshot> PinMonotonicHead(Database& database, const proto::ClientSession& session,
+                                                 std::chrono::nanoseconds batching_interval) {
+    auto snapshot = database.PinHead(batching_interval);
     if (const uint64_t head_id = snapshot->GetReference().snapshot_id(); head_id < session.highest_snapshot_id()) {
         throw Error(ErrorCode::kSnapshotNotFound,
                     "the head is snapshot_id={}, but this session has read snapshot_id={}, so the endpoint now serves "
@@ -47,11 +48,12 @@ void CheckClientVersions(const proto::ClientSession& session) {
 }
 
 SelectedSnapshot SelectSnapshot(Database& database, const proto::SnapshotSelector& selector,
-                                const proto::ClientSession& session, const std::string& user) {
+                                const proto::ClientSession& session, const std::string& user,
+                                std::chrono::nanoseconds batching_interval) {
     SelectedSnapshot selected;
     if (selector.pin().pin_id().empty()) {
         selected.snapshot = selector.has_pin() ? PinSnapshotAgain(database, selector.pin().snapshot())
-                                               : PinMonotonicHead(database, session);
+                                               : PinMonotonicHead(database, session, batching_interval);
         if (selector.retain_pin()) {
             selected.pin = database.CreateClientPin(*selected.snapshot, user);
         }
