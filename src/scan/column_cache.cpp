@@ -2,6 +2,7 @@
 
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
+#include <duckdb/common/types/type_map.hpp>
 
 #include <format>
 
@@ -25,10 +26,20 @@ uint64_t GetPageBufferBytes(const ColumnCacheOptions& options) {
     return std::min(options.memory_capacity_bytes / 4, options.thread_count * (uint64_t{48} << 20));
 }
 
+/// Remembers its results, because constructing a serializer costs more than the rest of a cache hit.
+const std::string& SerializeType(const duckdb::LogicalType& type) {
+    thread_local duckdb::type_map_t<std::string> serialized_types;
+    std::string& bytes = serialized_types[type];
+    if (bytes.empty()) {
+        duckdb::MemoryStream stream;
+        duckdb::BinarySerializer::Serialize(type, stream);
+        bytes.assign(duckdb::const_char_ptr_cast(stream.GetData()), stream.GetPosition());
+    }
+    return bytes;
+}
+
 std::string MakeColumnKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    duckdb::MemoryStream stream;
-    duckdb::BinarySerializer::Serialize(chunk_id.type, stream);
-    const std::string_view type(duckdb::const_char_ptr_cast(stream.GetData()), stream.GetPosition());
+    const std::string& type = SerializeType(chunk_id.type);
     return std::format("{}:{}:{}:{}:{}:{}", kColumnImageVersion, chunk_id.row_group_index, chunk_id.column_id,
                        type.size(), type, segment.object_key());
 }

@@ -4,7 +4,9 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{50};
-constexpr size_t kMaxCallsPerPoll = 200;
+/// Each check is a system call, so a busy worker checks a call only at some of the polls.
+constexpr size_t kMinCallsPerPoll = 16;
+constexpr size_t kMaxPollsPerCheck = 8;
 
 }  // namespace
 
@@ -26,7 +28,8 @@ CancellationMonitor::CancellationMonitor()
 
 void CancellationMonitor::PollCalls() {
     const std::scoped_lock lock(mutex_);
-    for (size_t count = std::min(calls_.size(), kMaxCallsPerPoll); count > 0; --count) {
+    for (size_t count = std::min(calls_.size(), kMinCallsPerPoll + (calls_.size() / kMaxPollsPerCheck)); count > 0;
+         --count) {
         calls_.splice(calls_.end(), calls_, calls_.begin());
         if (Call& call = calls_.back(); call.on_cancelled && call.context->IsCancelled()) {
             std::exchange(call.on_cancelled, nullptr)();

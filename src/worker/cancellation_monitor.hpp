@@ -9,7 +9,7 @@
 
 namespace splitplan {
 
-/// Polls the registered calls from one thread at a bounded rate, so that waiting handlers use no CPU. Thread-safe.
+/// Polls the registered calls from one thread, so that waiting handlers use no CPU. Thread-safe.
 class CancellationMonitor {
     struct Call {
         const grpc::ServerContext* context = nullptr;
