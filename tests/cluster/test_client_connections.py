@@ -42,7 +42,10 @@ def test_query_is_not_queued_behind_a_large_upload(cluster):
 
 
 def test_only_concurrent_queries_open_further_connections(cluster):
-    with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:
+    with (
+        CountingProxy(cluster.endpoint) as proxy,
+        connect_warehouse(proxy.endpoint, cluster.token, threads=1) as connection,
+    ):
         for cursor in [connection.cursor() for _ in range(8)]:
             cursor.execute("SELECT count(*) FROM wh.facts").fetchall()
         assert len(proxy.uploaded_streams) == 1

@@ -23,6 +23,7 @@ TEST(HugePageAllocatorTest, LiveAllocationsDoNotOverlap) {
 
 TEST(HugePageAllocatorTest, RetainsBoundedFreedMemoryUntilItIsReleased) {
     constexpr size_t kByteCount = 256 << 20;
+    ReleaseFreeHugePages();  // What earlier tests freed would count toward the retained bytes.
     void* pointer = AllocateOnHugePages(kByteCount);
     std::fill_n(static_cast<char*>(pointer), kByteCount, 1);
     const auto count_resident_bytes = [&] {
