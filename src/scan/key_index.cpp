@@ -332,7 +332,7 @@ void KeyIndex::GetKeyIds(uint32_t first_number, size_t count, uint32_t* key_ids)
     if (unique_rows_.empty()) {
         FillSequence(first_number, count, key_ids);
     } else {
-        std::copy_n(unique_rows_.data() + first_number + 1, count, key_ids);
+        std::copy_n(unique_rows_.data() + first_number, count, key_ids);
     }
 }
 
