@@ -10,8 +10,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "planner/determinism.hpp"
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "planner/staging/time_buckets.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -84,6 +86,22 @@ double EstimateUnaryRowCount(const StageBuilder& builder, LogicalOperator& node,
     }
 }
 
+/// Returns the expressions of `keys` if `plan` is a projection and each key is one of its non-volatile columns.
+std::optional<ExpressionList> FindProjectedKeys(LogicalOperator& plan, const ExpressionList& keys) {
+    if (plan.type != LOGICAL_PROJECTION || HasVolatileExpression(plan)) {
+        return std::nullopt;
+    }
+    ExpressionList expressions;
+    for (const auto& key : keys) {
+        const auto binding = GetReferencedBinding(*key);
+        if (!binding) {
+            return std::nullopt;
+        }
+        expressions.push_back(plan.expressions[binding->column_index]->Copy());
+    }
+    return expressions;
+}
+
 }  // namespace
 
 double EstimateRowCount(const StageBuilder& builder, LogicalOperator& plan) {
@@ -101,23 +119,29 @@ double EstimateRowCount(const StageBuilder& builder, LogicalOperator& plan) {
 }
 
 double EstimateGroupCount(const StageBuilder& builder, LogicalOperator& plan, const ExpressionList& keys) {
+    if (const auto projected_keys = FindProjectedKeys(plan, keys)) {
+        return EstimateGroupCount(builder, *plan.children[0], *projected_keys);
+    }
     // The columns of one leaf have at most as many combinations as the leaf has rows.
     std::map<const LogicalLeaf*, double> combination_counts;
     double group_count = 1;
-    const auto add_column = [&](const duckdb::BoundColumnRefExpression& reference) {
+    const auto add_column = [&](const duckdb::Expression* key, const duckdb::BoundColumnRefExpression& reference) {
         const auto column = FindLeafColumn(plan, reference.binding);
         if (!column) {
             group_count = kUnknownCount;
             return;
         }
         auto* scan = dynamic_cast<LogicalRemoteScan*>(column->leaf);
-        combination_counts.try_emplace(column->leaf, 1).first->second *=
+        const double distinct_count =
             scan != nullptr ? builder.EstimateDistinctCount(*scan, scan->column_ids[column->column_index])
                             : builder.EstimateDistinctCount(dynamic_cast<LogicalInput&>(*column->leaf).input_id,
                                                             column->column_index);
+        combination_counts.try_emplace(column->leaf, 1).first->second *=
+            scan != nullptr ? EstimateTimeBucketCount(*key, distinct_count) : distinct_count;
     };
     for (const auto& key : keys) {
-        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(*key, add_column);
+        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+            *key, std::bind_front(add_column, key.get()));
     }
     for (const auto& [leaf, combination_count] : combination_counts) {
         group_count *= std::clamp(static_cast<double>(leaf->estimated_cardinality), 1.0, combination_count);

@@ -59,6 +59,21 @@ TEST_F(StageShapesTest, RangesLeaveOnlyMatchingRows) {
     }
 }
 
+TEST_F(StageShapesTest, FewTimeBucketsAreGathered) {
+    options.count_scan_rows = [](const auto&) { return 1'000'000'000; };
+    options.estimate_distinct_count = [](const auto&, uint32_t) { return 1000 * duckdb::Interval::MICROS_PER_DAY; };
+    const auto describe_grouping = [&](const char* key) {
+        return DescribeStages(std::format("SELECT {}, sum(v) FROM facts GROUP BY ALL", key));
+    };
+    for (const char* key : {"date_trunc('Month', moment)", "date_trunc('hour', moment)", "moment::DATE",
+                            "minute(moment)", "extract(year FROM moment), month(moment)"}) {
+        EXPECT_EQ(describe_grouping(key), "SPLITS SINGLE") << key;
+    }
+    for (const char* key : {"moment", "date_trunc('minute', moment)", "date_trunc('second', moment)"}) {
+        EXPECT_EQ(describe_grouping(key), "SPLITS PARTITIONS") << key;
+    }
+}
+
 TEST_F(StageShapesTest, SmallWorkTakesFewStages) {
     EXPECT_EQ(DescribeStages("SELECT a.id, b.label FROM facts a LEFT JOIN local_keys b USING (k)"), "SPLITS");
     for (const char* sql :
