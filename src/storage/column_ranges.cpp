@@ -17,16 +17,6 @@ std::partial_ordering CompareBounds(const proto::Bound& left, const proto::Bound
     return std::partial_ordering::unordered;
 }
 
-const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_id) {
-    const int64_t usual_index = int64_t{column_id} - 1;
-    if (usual_index >= 0 && usual_index < ranges.size() &&
-        ranges[static_cast<int>(usual_index)].column_id() == column_id) {
-        return ranges[static_cast<int>(usual_index)];
-    }
-    const auto range = std::ranges::find(ranges, column_id, &proto::ColumnRange::column_id);
-    return range == ranges.end() ? proto::ColumnRange::default_instance() : *range;
-}
-
 /// Replaces `bound` if `other` compares with it as `wider_order`.
 void WidenBound(proto::Bound& bound, const proto::Bound& other, std::partial_ordering wider_order) {
     const auto order = CompareBounds(other, bound);
@@ -38,6 +28,16 @@ void WidenBound(proto::Bound& bound, const proto::Bound& other, std::partial_ord
 }
 
 }  // namespace
+
+const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_id) {
+    const int64_t usual_index = int64_t{column_id} - 1;
+    if (usual_index >= 0 && usual_index < ranges.size() &&
+        ranges[static_cast<int>(usual_index)].column_id() == column_id) {
+        return ranges[static_cast<int>(usual_index)];
+    }
+    const auto range = std::ranges::find(ranges, column_id, &proto::ColumnRange::column_id);
+    return range == ranges.end() ? proto::ColumnRange::default_instance() : *range;
+}
 
 bool OverlapsRanges(const ColumnRanges& statistics, std::span<const proto::ColumnRange> filters) {
     return std::ranges::none_of(filters, [&](const proto::ColumnRange& filter) {

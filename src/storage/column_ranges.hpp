@@ -10,6 +10,8 @@ namespace splitplan {
 /// A column without an entry is unbounded.
 using ColumnRanges = google::protobuf::RepeatedPtrField<proto::ColumnRange>;
 
+const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_id);
+
 /// Returns false only if no row within `statistics` can lie within all of `filters`.
 bool OverlapsRanges(const ColumnRanges& statistics, std::span<const proto::ColumnRange> filters);
 

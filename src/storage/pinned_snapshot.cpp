@@ -20,8 +20,7 @@ PinnedSnapshot::PinnedSnapshot(ManifestStore& manifests, proto::CommitRecord rec
     }
 }
 
-std::vector<proto::Segment> PinnedSnapshot::FindSegments(uint64_t table_id,
-                                                         const std::vector<proto::ColumnRange>& ranges) const {
+SegmentList PinnedSnapshot::FindSegments(uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const {
     return SearchTree(manifests_, GetTable(table_id).root(), ranges);
 }
 

@@ -17,8 +17,8 @@ public:
 
     [[nodiscard]] const proto::SnapshotReference& GetReference() const override { return record_.snapshot(); }
     [[nodiscard]] const std::vector<proto::TableDescription>& ListTables() const override { return tables_; }
-    [[nodiscard]] std::vector<proto::Segment> FindSegments(
-        uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const override;
+    [[nodiscard]] SegmentList FindSegments(uint64_t table_id,
+                                           const std::vector<proto::ColumnRange>& ranges) const override;
     [[nodiscard]] uint64_t GetSegmentCount(uint64_t table_id) const override;
 
     [[nodiscard]] uint64_t GetId() const { return record_.snapshot().snapshot_id(); }

@@ -130,41 +130,40 @@ proto::TreeNode EditNode(ManifestStore& manifests, const proto::NodeReference& r
     return entries;
 }
 
-void VisitNode(ManifestStore& manifests, const proto::TreeNode& node, const TreeVisitor& visitor) {
-    for (const auto& segment : node.segments()) {
-        visitor.visit_segment(segment);
-    }
-    std::vector<const proto::NodeReference*> references;
-    for (const auto& child : node.children()) {
-        if (visitor.enter_node(child)) {
-            references.push_back(&child);
-        }
-    }
-    for (const NodePointer& child : manifests.ReadNodes(references, visitor.cache_policy)) {
-        VisitNode(manifests, *child, visitor);
+/// Calls `visit_node` for each of `references` that `visitor` enters, and then for its descendants.
+void VisitNodes(ManifestStore& manifests, std::vector<const proto::NodeReference*> references,
+                const TreeVisitor& visitor, const std::function<void(const NodePointer&)>& visit_node) {
+    std::erase_if(references, [&](const proto::NodeReference* reference) {
+        return reference->segment_count() == 0 || !visitor.enter_node(*reference);
+    });
+    for (const NodePointer& node : manifests.ReadNodes(references, visitor.cache_policy)) {
+        visit_node(node);
+        VisitNodes(manifests, {node->children().pointer_begin(), node->children().pointer_end()}, visitor, visit_node);
     }
 }
 
 }  // namespace
 
 void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const TreeVisitor& visitor) {
-    if (root.segment_count() > 0 && visitor.enter_node(root)) {
-        VisitNode(manifests, *manifests.ReadNodes({&root}, visitor.cache_policy).front(), visitor);
-    }
+    VisitNodes(manifests, {&root}, visitor, [&](const NodePointer& node) {
+        std::ranges::for_each(node->segments(), std::ref(visitor.visit_segment));
+    });
 }
 
-std::vector<proto::Segment> SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
-                                       std::span<const proto::ColumnRange> ranges) {
-    std::vector<proto::Segment> segments;
+SegmentList SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
+                       std::span<const proto::ColumnRange> ranges) {
+    SegmentList segments;
     const auto enter_node = [&](const proto::NodeReference& node) {
         return OverlapsRanges(node.column_ranges(), ranges);
     };
-    const auto visit_segment = [&](const proto::Segment& segment) {
-        if (OverlapsRanges(segment.column_ranges(), ranges)) {
-            segments.push_back(segment);
+    VisitNodes(manifests, {&root}, {.enter_node = enter_node}, [&](const NodePointer& node) {
+        const std::shared_ptr<const void> owner = node;
+        for (const proto::Segment& segment : node->segments()) {
+            if (OverlapsRanges(segment.column_ranges(), ranges)) {
+                segments.AddSegment(segment, owner);
+            }
         }
-    };
-    VisitTree(manifests, root, {.enter_node = enter_node, .visit_segment = visit_segment});
+    });
     return segments;
 }
 

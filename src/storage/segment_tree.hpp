@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/manifest_store.hpp"
+#include "storage/segment_list.hpp"
 
 namespace splitplan {
 
@@ -20,8 +21,8 @@ struct TreeVisitor {
 void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const TreeVisitor& visitor);
 
 /// Returns the segments whose statistics overlap all of `ranges`.
-std::vector<proto::Segment> SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
-                                       std::span<const proto::ColumnRange> ranges);
+SegmentList SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
+                       std::span<const proto::ColumnRange> ranges);
 
 struct TreeEdit {
     const proto::Segment* segment = nullptr;

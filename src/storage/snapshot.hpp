@@ -6,6 +6,7 @@
 
 #include "proto/query.pb.h"
 #include "proto/table.pb.h"
+#include "storage/segment_list.hpp"
 
 namespace splitplan {
 
@@ -17,8 +18,8 @@ public:
     [[nodiscard]] virtual const proto::SnapshotReference& GetReference() const = 0;
     [[nodiscard]] virtual const std::vector<proto::TableDescription>& ListTables() const = 0;
     /// Returns the segments of `table_id` whose column ranges overlap all of `ranges`, in a repeatable order.
-    [[nodiscard]] virtual std::vector<proto::Segment> FindSegments(
-        uint64_t table_id, const std::vector<proto::ColumnRange>& ranges) const = 0;
+    [[nodiscard]] virtual SegmentList FindSegments(uint64_t table_id,
+                                                   const std::vector<proto::ColumnRange>& ranges) const = 0;
     [[nodiscard]] virtual uint64_t GetSegmentCount(uint64_t table_id) const = 0;
 };
 

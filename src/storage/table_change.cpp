@@ -60,7 +60,7 @@ void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState&
     if (table.last_segment_id() == change.last_examined_segment_id) {
         return;
     }
-    for (const auto& segment : SearchTree(manifests, table.root(), change.replace_ranges)) {
+    for (const proto::Segment& segment : SearchTree(manifests, table.root(), change.replace_ranges)) {
         if (segment.segment_id() > change.last_examined_segment_id) {
             throw Error(ErrorCode::kCommitConflict,
                         "concurrent commits added rows to table \"{}\" that replace_where can match; "

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "planner/plan_codec.hpp"
+#include "storage/column_ranges.hpp"
 
 namespace splitplan {
 namespace {
@@ -17,11 +18,10 @@ std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t c
     int64_t minimum = INT64_MAX;
     int64_t maximum = INT64_MIN;
     for (const proto::Segment& segment : scan.segments) {
-        for (const proto::ColumnRange& range : segment.column_ranges()) {
-            if (range.column_id() == column_id && range.minimum().has_integer() && range.maximum().has_integer()) {
-                minimum = std::min(minimum, range.minimum().integer());
-                maximum = std::max(maximum, range.maximum().integer());
-            }
+        const proto::ColumnRange& range = GetRange(segment.column_ranges(), column_id);
+        if (range.minimum().has_integer() && range.maximum().has_integer()) {
+            minimum = std::min(minimum, range.minimum().integer());
+            maximum = std::max(maximum, range.maximum().integer());
         }
     }
     const uint64_t width = static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum);

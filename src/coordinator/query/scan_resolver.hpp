@@ -10,7 +10,7 @@
 namespace splitplan {
 
 struct ResolvedScan {
-    std::vector<proto::Segment> segments;
+    SegmentList segments;
     uint64_t row_count = 0;
     uint64_t pruned_segment_count = 0;
 };

@@ -53,8 +53,8 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
     }
 }
 
-void CacheWarmer::CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
-                              const WorkerList& workers, const QueryRoutes& routes) {
+void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
+                              const QueryRoutes& routes) {
     if (segments.size() > kMaxSampledSegmentCount) {
         return;
     }

@@ -21,8 +21,8 @@ public:
     void RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
 
 private:
-    void CountSample(const proto::StageScan& scan, const std::vector<proto::Segment>& segments,
-                     const WorkerList& workers, const QueryRoutes& routes);
+    void CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
+                     const QueryRoutes& routes);
 
     WorkerPool& worker_pool_;
     std::mutex mutex_;

@@ -1,5 +1,6 @@
 #include "coordinator/scheduler/cached_stages.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
@@ -11,9 +12,14 @@
 namespace splitplan {
 namespace {
 
+struct RowGroupIdHash {
+    size_t operator()(const RowGroupId& id) const { return id.placement_hash; }
+};
+using RowGroupMap = absl::flat_hash_map<RowGroupId, RowGroupReference, RowGroupIdHash>;
+
 RowGroupId GetRowGroupId(const RowGroupReference& row_group) {
     return {.segment_id = row_group.segment->segment_id(),
-            .object_key_checksum = ComputeChecksum(row_group.segment->object_key()),
+            .placement_hash = row_group.placement_hash,
             .row_group_index = row_group.row_group_index};
 }
 
@@ -29,7 +35,7 @@ std::string ComputeMessageDigest(const google::protobuf::MessageLite& message) {
 }
 
 /// Moves the row groups of `cached_task` out of `uncovered_row_groups`, which must hold all of them.
-TaskState RestoreTask(const CachedTask& cached_task, std::map<RowGroupId, RowGroupReference>& uncovered_row_groups) {
+TaskState RestoreTask(const CachedTask& cached_task, RowGroupMap& uncovered_row_groups) {
     TaskState task;
     for (const RowGroupId& id : cached_task.row_group_ids) {
         task.row_groups.push_back(uncovered_row_groups.extract(id).mapped());
@@ -77,9 +83,9 @@ std::vector<TaskState> CachedStages::TakeCachedTasks(const StageState& stage,
 
     std::vector<TaskState> tasks;
     if (const auto cached_tasks = query_.result_cache->FindTasks(key)) {
-        std::map<RowGroupId, RowGroupReference> uncovered_row_groups;
+        RowGroupMap uncovered_row_groups(row_groups.size());
         for (const RowGroupReference& row_group : row_groups) {
-            uncovered_row_groups.emplace_hint(uncovered_row_groups.end(), GetRowGroupId(row_group), row_group);
+            uncovered_row_groups.emplace(GetRowGroupId(row_group), row_group);
         }
         const auto is_uncovered = [&](const RowGroupId& id) { return uncovered_row_groups.contains(id); };
         for (const CachedTask& cached_task : *cached_tasks) {

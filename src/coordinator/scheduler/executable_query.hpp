@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "proto/task.pb.h"
+#include "storage/segment_list.hpp"
 
 namespace splitplan {
 
@@ -16,7 +17,7 @@ struct ExecutableQuery {
     proto::RunTasksRequest request_prototype;
     proto::StagePlan plan;
     /// The segments that remain after pruning, by stage_id. Empty for a stage without a scan.
-    std::vector<std::vector<proto::Segment>> stage_segments;
+    std::vector<SegmentList> stage_segments;
     std::map<std::string, proto::Upload> uploads_by_digest;
     /// The ExchangeService that serves the uploads.
     std::string upload_address;

@@ -11,10 +11,10 @@ namespace splitplan {
 /// Identifies a row group within one table.
 struct RowGroupId {
     uint64_t segment_id = 0;
-    uint64_t object_key_checksum = 0;  ///< A restored catalog can assign an unacknowledged commit's segment_id again.
+    uint64_t placement_hash = 0;  ///< A restored catalog can assign an unacknowledged commit's segment_id again.
     uint64_t row_group_index = 0;
 
-    auto operator<=>(const RowGroupId&) const = default;
+    bool operator==(const RowGroupId&) const = default;
 };
 
 struct CachedTask {

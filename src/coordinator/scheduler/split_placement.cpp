@@ -86,7 +86,7 @@ WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const ui
     return choices;
 }
 
-std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& segments) {
+std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments) {
     std::vector<RowGroupReference> row_groups;
     for (const proto::Segment& segment : segments) {
         uint32_t index = 0;

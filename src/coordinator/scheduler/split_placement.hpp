@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dispatch/block_checksum_cache.hpp"
+#include "storage/segment_list.hpp"
 
 namespace splitplan {
 
@@ -17,7 +18,7 @@ struct RowGroupReference {
 };
 
 /// `segments` must outlive the result.
-std::vector<RowGroupReference> ListRowGroups(const std::vector<proto::Segment>& segments);
+std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments);
 
 /// Returns the cost of scanning `row_group`, in rows: its row count plus a fixed cost for opening it.
 uint64_t GetScanWeight(const RowGroupReference& row_group);

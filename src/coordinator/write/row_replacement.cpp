@@ -66,7 +66,7 @@ SegmentGroup FindCandidates(const PinnedSnapshot& head, TableChange& change) {
     CheckSchemaCompatibility(table->schema(), change.table);
     change.table = table->schema();  // A rewrite must keep the columns that the writer does not know.
     change.last_examined_segment_id = table->last_segment_id();
-    return head.FindSegments(table->schema().table_id(), change.replace_ranges);
+    return head.FindSegments(table->schema().table_id(), change.replace_ranges).CopySegments();
 }
 
 }  // namespace

@@ -55,7 +55,9 @@ public:
     proto::Stage& AddScan(int segment_count) {
         proto::Stage& stage = AddStage(proto::Stage::SPLITS);
         for (int segment_index = 0; segment_index < segment_count; ++segment_index) {
-            proto::Segment& segment = query.stage_segments.back().emplace_back();
+            const auto owner = std::make_shared<proto::Segment>();
+            proto::Segment& segment = *owner;
+            query.stage_segments.back().AddSegment(segment, owner);
             segment.set_object_key(std::format("{}/{}", stage.stage_id(), segment_index));
             segment.set_row_count(4ULL * kRowGroupRowCount);
             for (int index = 0; index < 4; ++index) {

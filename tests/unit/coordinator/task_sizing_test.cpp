@@ -10,12 +10,14 @@
 namespace splitplan {
 namespace {
 
-std::vector<proto::Segment> MakeSegments(int segment_count, int row_group_count) {
-    std::vector<proto::Segment> segments(segment_count);
+SegmentList MakeSegments(int segment_count, int row_group_count) {
+    SegmentList segments;
     for (int index = 0; index < segment_count; ++index) {
-        segments[index].set_object_key(std::format("segment-{}", index));
-        segments[index].set_row_count(row_group_count * 1'000'000ULL);
-        segments[index].mutable_row_group_row_counts()->resize(row_group_count, 1'000'000);
+        const auto segment = std::make_shared<proto::Segment>();
+        segment->set_object_key(std::format("segment-{}", index));
+        segment->set_row_count(row_group_count * 1'000'000ULL);
+        segment->mutable_row_group_row_counts()->resize(row_group_count, 1'000'000);
+        segments.AddSegment(*segment, segment);
     }
     return segments;
 }

@@ -86,7 +86,7 @@ TEST_F(CatalogRestoreTest, CrashAtEachStepIsCompletedByNextRestore) {
 }
 
 TEST_F(CatalogRestoreTest, ReportsDamagedObjects) {
-    const std::string segment_key = node.database.PinHead()->FindSegments(1, {}).at(0).object_key();
+    const std::string segment_key = node.database.PinHead()->FindSegments(1, {}).CopySegments().at(0).object_key();
     const std::string record_key = store.ListObjects("commits/", "").front();
     const std::string record = store.GetObject(record_key);
     store.DeleteObjects({segment_key, record_key});

@@ -64,7 +64,7 @@ struct TestNode {
         PreparedWrite write = PrepareAppend(GenerateRandomId(), table.root().row_count());
         write.change = {.operation = TableOperation::kCompact,
                         .table = table.schema(),
-                        .removed_segments = head->FindSegments(table.schema().table_id(), {}),
+                        .removed_segments = head->FindSegments(table.schema().table_id(), {}).CopySegments(),
                         .rewritten_segments = write.change.added_segments};
         return write;
     }

@@ -114,7 +114,7 @@ TEST_F(SegmentTreeTest, MatchesFlatListUnderRandomEdits) {
                        (range.has_maximum() && range.maximum().integer() < minimum);
             });
         });
-        ASSERT_EQ(CollectKeys(SearchTree(manifests, root, {{MakeRange(minimum, minimum + 30)}})),
+        ASSERT_EQ(CollectKeys(SearchTree(manifests, root, {{MakeRange(minimum, minimum + 30)}}).CopySegments()),
                   CollectKeys(expected));
     }
 }
