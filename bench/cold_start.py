@@ -22,6 +22,7 @@ def main() -> None:
 
     def measure_queries(source: str) -> None:
         cells = []
+        pids = cluster.list_pids("worker")
         for name in options.queries:
             proxy.reset_counters()
             start_cpu_seconds, start_time = get_cpu_seconds(pids), time.monotonic()
@@ -35,9 +36,9 @@ def main() -> None:
         plan_paths = dataset.generate_route_plan(0), dataset.generate_daily_plan()
         for _, binary_path in itertools.product(range(options.round_count), options.worker_binaries):
             for latency_ms in options.latencies_ms:
-                with replace_workers(cluster, {}, latency_ms / 1000, binary_path=binary_path) as (pids, proxy):
+                with replace_workers(cluster, {}, latency_ms / 1000, binary_path=binary_path) as proxy:
                     measure_queries(f"store, {latency_ms:g} ms")
-            with replace_workers(cluster, {}, keeps_disk_cache=True, binary_path=binary_path) as (pids, proxy):
+            with replace_workers(cluster, {}, keeps_disk_cache=True, binary_path=binary_path) as proxy:
                 measure_queries("disk")
                 measure_queries("memory")
 

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -12,6 +13,7 @@ from pathlib import Path
 import psutil
 
 from bench.freight.dataset import FreightDataset
+from bench.testbed import restrict_cores
 from harness.cluster import BINARY_PATH, BUILD_DIRECTORY, LocalCluster, run_cluster, wait_until
 from harness.proxy import CountingProxy
 
@@ -49,10 +51,10 @@ def replace_workers(
     latency_seconds: float = 0,
     keeps_disk_cache: bool = False,
     binary_path: Path = BINARY_PATH,
-) -> Iterator[tuple[list[int], CountingProxy]]:
-    """Yields the pids of new workers and the proxy, with `latency_seconds` per request, to their object store."""
-    names = [process["name"] for process in cluster.processes if process["role"] == "worker"]
-    configs = [json.loads((cluster.data_directory / name / "config.json").read_text()) for name in names]
+) -> Iterator[CountingProxy]:
+    """Runs workers on the coordinator's cores. Yields their store proxy, with `latency_seconds` per request."""
+    workers = [process for process in cluster.processes if process["role"] == "worker"]
+    configs = [json.loads((cluster.data_directory / worker["name"] / "config.json").read_text()) for worker in workers]
     store_address = configs[0]["object_store"]["endpoints"][0].removeprefix("http://")
     with ExitStack() as stack:
         proxy = stack.enter_context(CountingProxy(store_address, upload_delay_seconds=latency_seconds))
@@ -70,12 +72,13 @@ def replace_workers(
             config["object_store"]["endpoints"] = [f"http://{proxy.endpoint}"]
             config_path, log_path = directory / "benchmark.json", directory / "benchmark.log"
             config_path.write_text(json.dumps(config))
-            with log_path.open("w") as log:
+            with log_path.open("w") as log, restrict_cores(os.sched_getaffinity(cluster.list_pids("coordinator")[0])):
                 process = subprocess.Popen([binary_path, "worker", "--config", config_path], stdout=log, stderr=log)
             stack.callback(stack.enter_context(process).terminate)
             wait_until(lambda: "worker started" in log_path.read_text())
             return process.pid
 
-        pids = list(map(start_worker, names, configs))
+        for worker, config in zip(workers, configs, strict=True):
+            worker["pid"] = start_worker(worker["name"], config)
         time.sleep(RECONNECT_SECONDS)
-        yield pids, proxy
+        yield proxy

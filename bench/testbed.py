@@ -82,7 +82,10 @@ def warm_cluster(cluster: LocalCluster, dataset: FreightDataset) -> None:
             for _ in range(WARM_UP_RUN_COUNT):
                 connection.execute(Request(query, *plan_paths, MAX_DATE_SHIFT_DAYS).render_sql())
                 time.sleep(WARM_UP_INTERVAL_SECONDS)
+    wait_for_idle_cluster(cluster)
 
+
+def wait_for_idle_cluster(cluster: LocalCluster) -> None:
     def is_cluster_idle() -> bool:
         start_cpu_seconds = get_cpu_seconds(cluster.list_pids())
         time.sleep(1)

@@ -8,7 +8,7 @@ import os
 import random
 import statistics
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
@@ -39,7 +39,7 @@ class System:
     name: str
     generator: LoadGenerator
     writer: BatchWriter
-    pids_by_role: dict[str, list[int]]
+    list_pids_by_role: Callable[[], dict[str, list[int]]]
     peak_request_count: int
 
 
@@ -141,8 +141,11 @@ class TrafficBenchmark:
         ]
         generator = stack.enter_context(LoadGenerator(factories, len(self._testbed.client_cores)))
         writer = create_cluster_writer(self._testbed.dataset, cluster, options.commit_interval)
-        pids_by_role = {process["role"]: cluster.list_pids(process["role"]) for process in cluster.processes}
-        return System("splitplan", generator, writer, pids_by_role, options.request_count)
+
+        def list_pids_by_role() -> dict[str, list[int]]:
+            return {process["role"]: cluster.list_pids(process["role"]) for process in cluster.processes}
+
+        return System("splitplan", generator, writer, list_pids_by_role, options.request_count)
 
     def _start_peer_clients(self, stack: ExitStack) -> System:
         testbed, options = self._testbed, self._options
@@ -159,7 +162,7 @@ class TrafficBenchmark:
             options.commit_interval,
         )
         request_count = min(options.peer_request_count, options.request_count)
-        return System("DuckDB 2.0.1", generator, writer, {"peer": [peer.pid]}, request_count)
+        return System("DuckDB 2.0.1", generator, writer, lambda: {"peer": [peer.pid]}, request_count)
 
     def _warm_sessions(self) -> None:
         """Runs every query over the widest date range, and one query in each session."""
@@ -194,7 +197,7 @@ class TrafficBenchmark:
     ) -> Summary:
         os.sync()  # Otherwise the servers' fsync calls wait for the plan files that were just generated.
         system.writer.commit_seconds.clear()
-        pids_by_role = system.pids_by_role | {"client": system.generator.list_pids()}
+        pids_by_role = system.list_pids_by_role() | {"client": system.generator.list_pids()}
         start_cpu_seconds = {role: get_cpu_seconds(pids) for role, pids in pids_by_role.items()}
         with restrict_cores(self._testbed.client_cores), system.writer:
             if gaps_seconds:
@@ -206,7 +209,7 @@ class TrafficBenchmark:
             {
                 "system": system.name,
                 "arrival_rate": arrival_rate,
-                **summarize_responses(responses, sum(cpu_seconds[role] for role in system.pids_by_role)),
+                **summarize_responses(responses, sum(cpu_seconds.values()) - cpu_seconds["client"]),
                 **summarize_commits(system.writer.commit_seconds),
                 "role_cpu_ms": {role: round(1000 * value / len(responses), 1) for role, value in cpu_seconds.items()},
                 "role_peak_mib": {role: max(map(get_peak_resident_mib, pids)) for role, pids in pids_by_role.items()},
@@ -230,8 +233,8 @@ class TrafficBenchmark:
             return sum(executor.map(check_answer, responses))
 
 
-def parse_options() -> argparse.Namespace:
-    parser = create_argument_parser(__doc__)
+def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = create_argument_parser(description)
     parser.add_argument("--session-count", type=int, default=400, help="client sessions")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight at peak")
     parser.add_argument("--round-count", type=int, default=3, help="rounds at peak")
@@ -253,11 +256,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--commit-interval", type=float, default=10, help="seconds between the writer's commits")
     parser.add_argument("--scenario-count", type=int, help="adds a peak round with five-minute queries of this cost")
     parser.add_argument("--unloaded-commit-count", type=int, help="adds a round of this many commits without queries")
-    return parser.parse_args()
+    return parser
 
 
 def main() -> None:
-    options = parse_options()
+    options = create_traffic_parser(__doc__).parse_args()
     with create_testbed(options, includes_peer=not options.skip_peer) as testbed, ExitStack() as stack:
         benchmark = TrafficBenchmark(testbed, options, stack)
         peak_rounds = [benchmark.run_peak_round() for _ in range(options.round_count)]

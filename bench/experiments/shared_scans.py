@@ -42,7 +42,8 @@ def main() -> None:
             if design == "independent":
                 del os.environ["SPLITPLAN_SHARED_SCANS"]
             byte_count = int(share * SCANNED_BYTES_PER_ROW * options.row_count / options.workers)
-            with replace_workers(cluster, {"memory_cache_bytes": byte_count}, keeps_disk_cache=True) as (pids, _):
+            with replace_workers(cluster, {"memory_cache_bytes": byte_count}, keeps_disk_cache=True):
+                pids = cluster.list_pids("worker")
                 run_session(0)
                 start_cpu_seconds, start_bytes = get_cpu_seconds(pids), count_read_bytes(pids)
                 list(executor.map(run_session, range(options.session_count)))

@@ -13,7 +13,15 @@ from harness.proxy import CountingProxy
 from harness.results import fetch_result
 
 UPLINK_BITS_PER_SECOND = 20_000_000
-RECORDED_STATISTICS = ("snapshot_id", "bytes_uploaded", "bytes_downloaded", "retry_count")
+RECORDED_STATISTICS = (
+    "snapshot_id",
+    "bytes_uploaded",
+    "bytes_downloaded",
+    "retry_count",
+    "cpu_microseconds",
+    "result_cache_hit_count",
+    "result_cache_miss_count",
+)
 REGION_INDEX = "region[8:]::INTEGER"
 # The index and the value of each total of a query's result. q06's distinct counts and medians have no additive total.
 TOTAL_EXPRESSIONS = {
@@ -35,7 +43,7 @@ class RecordingSession:
     def __init__(self, session_index: int, endpoint: str, token: str, record_path: Path) -> None:
         self._session_index = session_index
         self._proxy = CountingProxy(endpoint, upload_bits_per_second=UPLINK_BITS_PER_SECOND).__enter__()
-        self._connection = connect_warehouse(self._proxy.endpoint, token, threads=1)
+        self.connection = connect_warehouse(self._proxy.endpoint, token, threads=1)
         self._record_path = record_path
 
     def run_request(self, response: Response) -> None:
@@ -48,7 +56,7 @@ class RecordingSession:
             "date_shift_days": request.date_shift_days,
             "start_time": time.time() - (time.monotonic() - response.start_time),
         }
-        with self._connection.cursor() as cursor:
+        with self.connection.cursor() as cursor:
             try:
                 cursor.execute(f"CREATE TEMPORARY TABLE result AS {request.render_sql()}")
                 record["end_time"] = time.time()
