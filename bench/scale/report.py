@@ -9,6 +9,7 @@ REQUEST_COLUMNS = {
     **dict.fromkeys(["query", "error"], "VARCHAR"),
     **dict.fromkeys(["start_time", "end_time"], "DOUBLE"),
     **dict.fromkeys(["session", "retry_count", "bytes_uploaded", "bytes_downloaded"], "BIGINT"),
+    **dict.fromkeys(["cpu_microseconds", "cache_miss_count"], "BIGINT"),
     "session_socket_bytes": "BIGINT[]",
 }
 LATENCIES = """count(*) AS request_count, count(error) AS error_count, count_if(retry_count > 0) AS retried_count,
@@ -16,6 +17,7 @@ LATENCIES = """count(*) AS request_count, count(error) AS error_count, count_if(
     round(max(latency_ms)) AS max_ms"""
 REPORTS = [
     f"""SELECT class, query, {LATENCIES},
+               (avg(cpu_microseconds) / 1000)::BIGINT AS cpu_ms, count_if(cache_miss_count > 0) AS cold_count,
                avg(bytes_uploaded)::BIGINT AS bytes_up, avg(bytes_downloaded)::BIGINT AS bytes_down
         FROM requests, bounds WHERE start_time BETWEEN first_time AND last_time
         GROUP BY GROUPING SETS ((class), (class, query)) ORDER BY query, class""",

@@ -19,6 +19,7 @@ RECORDED_STATISTICS = (
     "bytes_downloaded",
     "retry_count",
     "cpu_microseconds",
+    "cache_miss_count",
     "result_cache_hit_count",
     "result_cache_miss_count",
 )

@@ -11,7 +11,8 @@ namespace {
 constexpr SchedulerClock::duration kMinLatency = std::chrono::milliseconds(5);
 /// Also the probe timeout without a connection, which must allow for a TLS handshake with a busy worker.
 constexpr SchedulerClock::duration kMaxLatency = std::chrono::seconds(2);
-constexpr std::chrono::duration<double> kBacklogTimeConstant{2};
+constexpr std::chrono::duration<double> kBacklogSmoothingTime{0.25};
+constexpr std::chrono::duration<double> kBacklogDecayTime{2};
 constexpr auto kNever = SchedulerClock::time_point::max();
 // Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
 constexpr std::chrono::minutes kCallTimeout{5};
@@ -80,11 +81,11 @@ void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
 void WorkerClient::RecordFinishedTask(uint32_t backlog, SchedulerClock::time_point now) {
     const std::scoped_lock lock(mutex_);
     const auto interval = now - std::min(now, last_task_time_.exchange(now));
-    backlog_ = std::lerp(backlog, backlog_.load(), std::exp(-interval / kBacklogTimeConstant));
+    backlog_ = std::lerp(backlog, backlog_.load(), std::exp(-interval / kBacklogSmoothingTime));
 }
 
 double WorkerClient::EstimateBacklog(SchedulerClock::time_point now) const {
-    return backlog_ / std::max(1.0, (now - last_task_time_.load()) / kBacklogTimeConstant);
+    return backlog_ / std::max(1.0, (now - last_task_time_.load()) / kBacklogDecayTime);
 }
 
 void WorkerClient::StartProbe(SchedulerClock::time_point now) {
@@ -114,6 +115,9 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
             // A longer delay is a pause, and says nothing about the next probe.
             if (const auto latency = SchedulerClock::now() - now; is_ok && latency < kMaxLatency / 2) {
                 max_probe_latency_ = std::max(latency, max_probe_latency_ * 63 / 64);
+            }
+            if (!is_ok) {
+                join_time_ = SchedulerClock::now();
             }
             unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
             next_probe_time_ =

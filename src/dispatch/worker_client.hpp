@@ -47,6 +47,8 @@ public:
     /// Returns a moving average of the reported backlog. It decays while the worker finishes no task.
     [[nodiscard]] double EstimateBacklog(SchedulerClock::time_point now) const;
     [[nodiscard]] SchedulerClock::time_point GetLastTaskTime() const { return last_task_time_; }
+    /// Returns when the worker registered or last refused a probe. Its memory cache may have been empty then.
+    [[nodiscard]] SchedulerClock::time_point GetJoinTime() const { return join_time_; }
 
     /// Starts a probe unless one is in flight or the worker responded recently. Does not block.
     void StartProbe(SchedulerClock::time_point now);
@@ -76,6 +78,7 @@ private:
     std::atomic<std::chrono::milliseconds> probe_timeout_;
     std::weak_ptr<WorkerClient> probing_relay_;
     std::atomic<SchedulerClock::time_point> last_task_time_;
+    std::atomic<SchedulerClock::time_point> join_time_ = SchedulerClock::now();
     std::atomic<double> backlog_ = 0;
     SchedulerClock::duration max_probe_latency_{};  ///< Decays with each faster probe.
     /// Follows the latency of tasks by bounded steps. Probes of a busy worker are rarer, and have longer timeouts.

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "coordinator/scheduler/split_placement.hpp"
-
 namespace splitplan {
 namespace {
 
 // Each reset sends the columns that are still hot again, which covers failed calls and evictions.
 constexpr std::chrono::minutes kResetInterval{1};
+// A reset costs each coordinator a call per worker and set of columns.
+constexpr size_t kWorkersPerResetInterval = 100;
 // A shorter stall must not cause third copies.
 constexpr std::chrono::seconds kMaxStallDuration{1};
 // Bounds the time that a sample adds to a query, and the size of the counts.
@@ -44,9 +44,12 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
     }
     const QueryRoutes routes(query, worker_pool_.GetGrid(registered_workers));
     const std::vector<uint64_t> previous_hashes = std::exchange(worker_hashes_, ListNameHashes(workers));
-    if (now >= next_reset_time_ || worker_hashes_ != previous_hashes) {
-        next_reset_time_ = now + kResetInterval;
-        sample_counts_.clear();
+    if (worker_hashes_ != previous_hashes) {
+        ++membership_version_;
+    }
+    if (now >= next_reset_time_) {
+        next_reset_time_ = now + (kResetInterval * (1 + (workers.size() / kWorkersPerResetInterval)));
+        samples_.clear();
     }
     for (const proto::Stage& stage : query.plan.stages()) {
         CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers, routes);
@@ -60,14 +63,27 @@ void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentList& s
     }
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
     for (const RowGroupReference& row_group : ListRowGroups(segments)) {
-        bool has_become_hot = false;
+        std::vector<ColumnSamples*> unranked_columns;
         for (const uint32_t column_id : scan.column_ids()) {
-            has_become_hot |= ++sample_counts_[{row_group.placement_hash, column_id}] == kHotSampleCount;
+            ColumnSamples& samples = samples_[{row_group.placement_hash, column_id}];
+            if (++samples.count >= kHotSampleCount &&
+                std::exchange(samples.membership_version, membership_version_) != membership_version_) {
+                unranked_columns.push_back(&samples);
+            }
         }
-        if (has_become_hot) {
-            const WorkerChoices choices = RankWorkers(row_group, worker_hashes_);
-            row_groups_by_worker[choices.first].push_back(row_group);
-            row_groups_by_worker[choices.second].push_back(row_group);
+        if (unranked_columns.empty()) {
+            continue;
+        }
+        const WorkerChoices choices = RankWorkers(row_group, worker_hashes_);
+        for (size_t rank = 0; rank < kWarmChoiceCount; ++rank) {
+            const uint64_t worker_hash = worker_hashes_[choices[rank]];
+            bool is_new_worker = false;
+            for (ColumnSamples* samples : unranked_columns) {
+                is_new_worker |= std::exchange(samples->warmed_worker_hashes[rank], worker_hash) != worker_hash;
+            }
+            if (is_new_worker) {
+                row_groups_by_worker[choices[rank]].push_back(row_group);
+            }
         }
     }
     for (const auto& [worker_index, row_groups] : row_groups_by_worker) {

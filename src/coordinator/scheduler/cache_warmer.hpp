@@ -1,15 +1,16 @@
 // Keeps a second copy of frequently scanned columns, so that a retry or a hedge does not start cold.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "coordinator/scheduler/executable_query.hpp"
+#include "coordinator/scheduler/split_placement.hpp"
 #include "coordinator/scheduler/worker_pool.hpp"
 
 namespace splitplan {
 
 /// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
-/// sent to both workers that PlaceRowGroups can choose for it. Thread-safe.
+/// sent to the two workers that PlaceRowGroups prefers for it. Thread-safe.
 class CacheWarmer {
 public:
     static constexpr std::chrono::milliseconds kSampleInterval{250};
@@ -21,6 +22,12 @@ public:
     void RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
 
 private:
+    struct ColumnSamples {
+        uint32_t count = 0;
+        uint32_t membership_version = 0;  ///< At which the workers were last ranked.
+        std::array<uint64_t, kWarmChoiceCount> warmed_worker_hashes{};
+    };
+
     void CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
                      const QueryRoutes& routes);
 
@@ -29,8 +36,9 @@ private:
     SchedulerClock::time_point next_sample_time_;
     SchedulerClock::time_point next_reset_time_;
     std::vector<uint64_t> worker_hashes_;
+    uint32_t membership_version_ = 0;  ///< Counts the changes of `worker_hashes_`.
     /// By placement_hash and column_id.
-    absl::flat_hash_map<std::pair<uint64_t, uint32_t>, uint32_t> sample_counts_;
+    absl::node_hash_map<std::pair<uint64_t, uint32_t>, ColumnSamples> samples_;
 };
 
 }  // namespace splitplan

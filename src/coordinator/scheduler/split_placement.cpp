@@ -16,10 +16,17 @@ constexpr double kRelativeMarginDivisor = 16;
 constexpr double kAbsoluteMargin = 1'000'000;
 // A proportional controller; see journal/split-placement.md. The offset makes it ignore a few calls more or less.
 constexpr double kBacklogOffset = 4;
-constexpr double kMinShare = 0.3;
-constexpr double kMaxShare = 1.25;
+constexpr double kMinShare = 0.05;
+constexpr double kMaxShare = 1.5;
+// A worker that has just joined counts as having this multiple of the mean backlog.
+constexpr double kJoinBacklogFactor = 20;
+constexpr std::chrono::seconds kJoinBacklogHalfLife{5};
 /// The load that a worker with half a share starts with, so that even a small scan avoids its queue.
 constexpr double kBacklogWeight = 2'000'000;
+/// The load that a later choice must save to justify a cache miss.
+constexpr double kColdWeight = 8'000'000;
+/// Only small scans use later choices, which bounds the cache space that their copies take.
+constexpr size_t kMaxSmallScanRowGroupsPerWorker = 2;
 
 /// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
 void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
@@ -31,12 +38,12 @@ void CopyScannedFields(const proto::Segment& source, proto::Segment& destination
     destination.set_segment_id(source.segment_id());
 }
 
-/// Swaps the choices of row groups whose first worker is above its share.
+/// Replaces the first choice of row groups whose first worker is above its share.
 void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<const double> shares,
                     std::vector<WorkerChoices>& choices) {
     std::vector<double> loads(shares.size());
     for (size_t index = 0; index < row_groups.size(); ++index) {
-        loads[choices[index].first] += static_cast<double>(GetScanWeight(row_groups[index]));
+        loads[choices[index][0]] += static_cast<double>(GetScanWeight(row_groups[index]));
     }
     const double mean_load = std::reduce(loads.begin(), loads.end()) / std::reduce(shares.begin(), shares.end());
     const double load_bound = mean_load + std::max(mean_load / kRelativeMarginDivisor, kAbsoluteMargin);
@@ -44,18 +51,31 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
         loads[index] += kBacklogWeight * std::max(0.0, (1 / shares[index]) - 1);
     }
 
+    const bool is_small_scan = row_groups.size() <= kMaxSmallScanRowGroupsPerWorker * shares.size();
+    const size_t choice_count = is_small_scan ? std::tuple_size_v<WorkerChoices> : kWarmChoiceCount;
+
     // Visiting in hash order makes overlapping scans move mostly the same row groups.
     std::vector<size_t> visit_order(row_groups.size());
     std::iota(visit_order.begin(), visit_order.end(), 0);
     std::ranges::sort(visit_order, {}, [&](size_t index) { return row_groups[index].placement_hash; });
     for (const size_t index : visit_order) {
-        auto& [first, second] = choices[index];
+        WorkerChoices& workers = choices[index];
         const auto weight = static_cast<double>(GetScanWeight(row_groups[index]));
-        if (loads[first] / shares[first] > std::max(load_bound, (loads[second] + weight) / shares[second])) {
-            loads[first] -= weight;
-            loads[second] += weight;
-            std::swap(first, second);
+        double min_load = loads[workers[0]] / shares[workers[0]];
+        if (min_load <= load_bound) {
+            continue;
         }
+        size_t target = workers[0];
+        for (size_t rank = 1; rank < choice_count; ++rank) {
+            const double load =
+                ((loads[workers[rank]] + weight) / shares[workers[rank]]) + (rank < kWarmChoiceCount ? 0 : kColdWeight);
+            if (load < min_load) {
+                min_load = load;
+                target = workers[rank];
+            }
+        }
+        loads[std::exchange(workers[0], target)] -= weight;
+        loads[target] += weight;
     }
 }
 
@@ -70,18 +90,20 @@ uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash) {
 }
 
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes) {
-    WorkerChoices choices;
-    uint64_t first_score = 0;
-    uint64_t second_score = 0;
+    WorkerChoices choices{};
+    std::array<uint64_t, std::tuple_size_v<WorkerChoices>> scores{};
     for (size_t index = 0; index < worker_hashes.size(); ++index) {
         const uint64_t score = ComputeRendezvousScore(row_group.placement_hash, worker_hashes[index]);
-        if (score > first_score) {
-            second_score = std::exchange(first_score, score);
-            choices.second = std::exchange(choices.first, index);
-        } else if (score > second_score) {
-            second_score = score;
-            choices.second = index;
+        if (score <= scores.back()) {
+            continue;
         }
+        size_t rank = scores.size() - 1;
+        for (; rank > 0 && score > scores[rank - 1]; --rank) {
+            scores[rank] = scores[rank - 1];
+            choices[rank] = choices[rank - 1];
+        }
+        scores[rank] = score;
+        choices[rank] = index;
     }
     return choices;
 }
@@ -126,12 +148,35 @@ void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::
     }
 }
 
-std::vector<double> ComputeShares(std::vector<double> backlogs) {
-    const double mean = std::reduce(backlogs.begin(), backlogs.end()) / static_cast<double>(backlogs.size());
-    for (double& value : backlogs) {
-        value = std::clamp(std::cbrt((mean + kBacklogOffset) / (value + kBacklogOffset)), kMinShare, kMaxShare);
+std::vector<double> ComputeShares(std::span<const WorkerLoad> loads) {
+    const double mean_backlog =
+        std::transform_reduce(loads.begin(), loads.end(), 0.0, std::plus(), std::mem_fn(&WorkerLoad::backlog)) /
+        static_cast<double>(loads.size());
+    const auto compute_join_backlog = [&](const WorkerLoad& load) {
+        return kJoinBacklogFactor * mean_backlog * std::exp2(-load.uptime / kJoinBacklogHalfLife);
+    };
+    const double min_join_backlog = compute_join_backlog(std::ranges::max(loads, {}, &WorkerLoad::uptime));
+    std::vector<double> shares;
+    for (const WorkerLoad& load : loads) {
+        const double backlog = load.backlog + (compute_join_backlog(load) - min_join_backlog);
+        shares.push_back(
+            std::clamp((mean_backlog + kBacklogOffset) / (backlog + kBacklogOffset), kMinShare, kMaxShare));
     }
-    return backlogs;
+    return shares;
+}
+
+std::vector<size_t> DistributeTasks(size_t task_count, std::span<const double> shares, uint64_t seed) {
+    std::vector<double> cumulative_shares(shares.size());
+    std::partial_sum(shares.begin(), shares.end(), cumulative_shares.begin());
+    // Systematic sampling: evenly spaced points with one random offset.
+    const double offset = std::ldexp(static_cast<uint32_t>(seed), -32);
+    std::vector<size_t> worker_indexes;
+    for (size_t index = 0; index < task_count; ++index) {
+        const double point =
+            (static_cast<double>(index) + offset) / static_cast<double>(task_count) * cumulative_shares.back();
+        worker_indexes.push_back(std::ranges::lower_bound(cumulative_shares, point) - cumulative_shares.begin());
+    }
+    return worker_indexes;
 }
 
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
@@ -146,7 +191,7 @@ std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGr
     }
     std::vector<std::vector<RowGroupReference>> assignments(worker_hashes.size());
     for (size_t index = 0; index < row_groups.size(); ++index) {
-        assignments[choices[index].first].push_back(row_groups[index]);
+        assignments[choices[index][0]].push_back(row_groups[index]);
     }
     return assignments;
 }

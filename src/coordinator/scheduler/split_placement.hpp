@@ -1,6 +1,8 @@
 // Assigns row groups to workers so that repeated scans find them in the same caches.
 #pragma once
 
+#include <array>
+#include <chrono>
 #include <span>
 #include <vector>
 
@@ -30,24 +32,33 @@ void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::
 
 uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash);
 
-struct WorkerChoices {
-    size_t first = 0;
-    size_t second = 0;
-};
+using WorkerChoices = std::array<size_t, 4>;
+/// The leading choices, whose copies of a frequently scanned column are kept warm.
+inline constexpr size_t kWarmChoiceCount = 2;
 
-/// Returns the indexes of the two workers with the highest rendezvous scores.
+/// Returns the indexes of the workers with the highest rendezvous scores, in descending order. Pads with index 0.
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes);
 
 /// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.
 ///
 /// A row group goes to the worker that ranks first by rendezvous hashing, or to the second if the first is above its
-/// share of the scan. It is therefore cached on at most two workers, and the second takes over when the first is lost.
+/// share of the scan. The second takes over when the first is lost. If the scan has few row groups per worker and both
+/// have a long backlog, the third or fourth is used.
 /// If `shares` is empty, every row group goes to its first choice.
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
                                                            std::span<const uint64_t> worker_hashes,
                                                            std::span<const double> shares);
 
-/// Returns the relative share of a scan for each worker: 1 at the mean backlog, and less above it.
-std::vector<double> ComputeShares(std::vector<double> backlogs);
+struct WorkerLoad {
+    double backlog = 0;
+    std::chrono::duration<double> uptime{0};
+};
+
+/// Returns each worker's relative share of a stage: 1 at the mean backlog, and less above it. In a busy cluster, the
+/// share of a worker that joined later than the others rises gradually, while its caches fill.
+std::vector<double> ComputeShares(std::span<const WorkerLoad> loads);
+
+/// Returns a worker index for each task. A worker's task count is proportional to its share, rounded up or down.
+std::vector<size_t> DistributeTasks(size_t task_count, std::span<const double> shares, uint64_t seed);
 
 }  // namespace splitplan

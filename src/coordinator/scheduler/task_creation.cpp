@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/task_creation.hpp"
 
 #include <algorithm>
+#include <random>
 
 #include "base/digest.hpp"
 #include "coordinator/scheduler/merge_stages.hpp"
@@ -34,25 +35,30 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
     return row_count;
 }
 
+std::vector<WorkerLoad> EstimateLoads(const WorkerList& workers) {
+    std::vector<WorkerLoad> loads(workers.size());
+    std::ranges::transform(workers, loads.begin(), [now = SchedulerClock::now()](const auto& worker) {
+        return WorkerLoad{.backlog = worker->EstimateBacklog(now), .uptime = now - worker->GetJoinTime()};
+    });
+    return loads;
+}
+
 /// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
 /// So do those of a table's broadcast, which workers cache by its units.
-std::vector<double> EstimateBacklogs(const ExecutableQuery& query, const proto::Stage& stage,
-                                     const WorkerList& workers) {
-    std::vector<double> backlogs(workers.size());
-    if (std::cmp_less(stage.stage_id() + 1, query.plan.stages_size()) && !stage.has_broadcast_table_id()) {
-        std::ranges::transform(workers, backlogs.begin(), [now = SchedulerClock::now()](const auto& worker) {
-            return worker->EstimateBacklog(now);
-        });
-    }
-    return backlogs;
+std::vector<WorkerLoad> ChooseScanLoads(const ExecutableQuery& query, const proto::Stage& stage,
+                                        const WorkerList& workers) {
+    const bool is_fixed =
+        std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
+    return is_fixed ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers);
+}
 }
 
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
-                                       const std::vector<double>& backlogs) {
+                                       std::span<const WorkerLoad> loads) {
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, ComputeShares(backlogs))) {
+    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, ComputeShares(loads))) {
         const double backlog = backlogs[std::ranges::find(workers, worker) - workers.begin()];
         auto divisions =
             DivideRowGroups(row_groups, ChooseParallelism(worker->GetDescription().thread_count, backlog), limits);
@@ -152,7 +158,7 @@ std::vector<TaskState> CreatePartitionTasks(const ExecutableQuery& query, const 
                                             const QueryRoutes& routes) {
     const std::vector<uint64_t> row_counts = CountPartitionRows(query, graph, stage);
     const auto column_offsets = LocateInputPartitions(graph, stage);
-    uint64_t worker_index = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
+    const uint64_t seed = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
     std::vector<TaskState> tasks;
     for (auto column = column_offsets.begin(); column != column_offsets.end();) {
         const auto [begin, column_offset] = *column++;
@@ -162,9 +168,16 @@ std::vector<TaskState> CreatePartitionTasks(const ExecutableQuery& query, const 
                                 CountBroadcastRows(query, graph, stage), query.row_cost_factor)) {
             tasks.push_back({.partitions = {.begin = begin + range.begin, .end = begin + range.end},
                              .preferred_worker = routes.GetGrid() != nullptr
-                                                     ? routes.SelectWorker(worker_index, column_offset)
-                                                     : workers[worker_index % workers.size()]});
-            ++worker_index;
+                                                     ? routes.SelectWorker(seed + tasks.size(), column_offset)
+                                                     : nullptr});
+        }
+    }
+    if (routes.GetGrid() == nullptr) {
+        auto worker_indexes = DistributeTasks(tasks.size(), ComputeShares(EstimateLoads(workers)), seed);
+        // Any window of consecutive tasks must spread over the workers.
+        std::ranges::shuffle(worker_indexes, std::minstd_rand(seed));
+        for (size_t index = 0; index < tasks.size(); ++index) {
+            tasks[index].preferred_worker = workers[worker_indexes[index]];
         }
     }
     return tasks;
@@ -181,7 +194,7 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
     auto scan_tasks = CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
-                                      EstimateBacklogs(query, stage, workers));
+                                      ChooseScanLoads(query, stage, workers));
     if (routes.GetGrid() != nullptr && &stage != &*query.plan.stages().rbegin()) {
         scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), workers);
     }

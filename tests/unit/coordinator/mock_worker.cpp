@@ -101,6 +101,14 @@ grpc::Status MockWorker::RelayTasks(grpc::ServerContext* context, const proto::R
     return grpc::Status::OK;
 }
 
+grpc::Status MockWorker::WarmCache(grpc::ServerContext* /*context*/, const proto::WarmCacheRequest* request,
+                                   proto::WarmCacheResponse* /*response*/) {
+    for (const proto::Split& split : request->splits()) {
+        warmed_row_group_count += split.row_group_count();
+    }
+    return grpc::Status::OK;
+}
+
 grpc::Status MockWorker::ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                         proto::ReleaseQueriesResponse* /*response*/) {
     if (!request->query_ids().empty()) {

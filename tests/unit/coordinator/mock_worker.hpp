@@ -38,12 +38,15 @@ public:
                             grpc::ServerWriter<proto::TaskResult>* writer) override;
     grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
                                 proto::ReleaseQueriesResponse* response) override;
+    grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
+                           proto::WarmCacheResponse* response) override;
 
     std::atomic<bool> is_paused = false;   ///< Calls block until they are cancelled.
     std::atomic<bool> is_crashed = false;  ///< Calls end with the status of a broken connection.
     std::atomic<bool> inlines_scan_output = false;
     std::atomic<int> call_count = 0;
     std::atomic<int> task_count = 0;
+    std::atomic<uint32_t> warmed_row_group_count = 0;
 
 private:
     class Exchange;

@@ -42,11 +42,58 @@ TEST(SplitPlacementTest, BalancesALargeScan) {
 
 TEST(SplitPlacementTest, GivesLessToAWorkerWithABacklog) {
     const auto segments = MakeSegments(100, 4);
-    std::vector<double> backlogs(10, 2);
-    backlogs[3] = 140;
-    const auto placement = PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(10), ComputeShares(backlogs));
-    EXPECT_LE(placement[3].size(), 20);  // The mean is 40.
-    EXPECT_THAT(placement, testing::Each(testing::SizeIs(testing::Le(47))));
+    std::vector<WorkerLoad> loads(10, {.backlog = 2});
+    loads[3].backlog = 140;
+    const auto placement = PlaceRowGroups(ListRowGroups(segments), MakeWorkerHashes(10), ComputeShares(loads));
+    EXPECT_LE(placement[3].size(), 4);  // The mean is 40.
+    EXPECT_THAT(placement, testing::Each(testing::SizeIs(testing::Le(50))));
+}
+
+TEST(SplitPlacementTest, UsesLaterChoicesOnlyForASmallScanWhoseWarmChoicesHaveLongBacklogs) {
+    const auto segments = MakeSegments(100, 4);
+    const auto row_groups = ListRowGroups(segments);
+    const auto worker_hashes = MakeWorkerHashes(100);
+    const WorkerChoices choices = RankWorkers(row_groups[0], worker_hashes);
+    const auto find_chosen_rank = [&](size_t row_group_count, double first_backlog, double second_backlog) {
+        std::vector<WorkerLoad> loads(worker_hashes.size(), {.backlog = 2});
+        loads[choices[0]].backlog = first_backlog;
+        loads[choices[1]].backlog = second_backlog;
+        const auto placement =
+            PlaceRowGroups(std::span(row_groups).first(row_group_count), worker_hashes, ComputeShares(loads));
+        const auto has_row_group = [&](size_t index) {
+            return !placement[index].empty() && placement[index][0].placement_hash == row_groups[0].placement_hash;
+        };
+        return std::ranges::find_if(choices, has_row_group) - choices.begin();
+    };
+    EXPECT_EQ(find_chosen_rank(1, 2, 2), 0);
+    EXPECT_EQ(find_chosen_rank(1, 5, 5), 0);
+    EXPECT_EQ(find_chosen_rank(1, 50, 2), 1);
+    EXPECT_EQ(find_chosen_rank(1, 50, 50), 2);
+    EXPECT_LT(find_chosen_rank(400, 50, 50), 2);
+}
+
+TEST(SplitPlacementTest, RaisesTheShareOfANewWorkerGraduallyInABusyCluster) {
+    const auto compute_share = [](double backlog, int uptime_seconds, int other_uptime_seconds) {
+        std::vector<WorkerLoad> loads(10, {.backlog = backlog, .uptime = std::chrono::seconds(other_uptime_seconds)});
+        loads[0].uptime = std::chrono::seconds(uptime_seconds);
+        return ComputeShares(loads)[0];
+    };
+    EXPECT_LT(compute_share(100, 0, 600), 0.1);
+    EXPECT_NEAR(compute_share(100, 20, 600), 0.5, 0.1);
+    EXPECT_GT(compute_share(100, 60, 600), 0.99);
+    EXPECT_EQ(compute_share(0, 0, 600), 1);
+    EXPECT_EQ(compute_share(100, 0, 0), 1);
+}
+
+TEST(SplitPlacementTest, DistributesTasksInProportionToShares) {
+    const std::vector<double> shares{1.5, 0.25, 1, 1.25};
+    for (const uint64_t seed : {uint64_t{1}, uint64_t{0x9e3779b9}, UINT64_MAX}) {
+        std::vector<int> task_counts(shares.size());
+        for (const size_t worker_index : DistributeTasks(16, shares, seed)) {
+            ++task_counts.at(worker_index);
+        }
+        EXPECT_THAT(task_counts, testing::ElementsAre(6, 1, 4, 5));
+    }
 }
 
 TEST(SplitPlacementTest, UsesAtMostTwoWorkersPerRowGroupAcrossScans) {
