@@ -51,7 +51,6 @@ std::vector<WorkerLoad> ChooseScanLoads(const ExecutableQuery& query, const prot
         std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
     return is_fixed ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers);
 }
-}
 
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
@@ -59,7 +58,7 @@ std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanne
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
     for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, ComputeShares(loads))) {
-        const double backlog = backlogs[std::ranges::find(workers, worker) - workers.begin()];
+        const double backlog = loads[std::ranges::find(workers, worker) - workers.begin()].backlog;
         auto divisions =
             DivideRowGroups(row_groups, ChooseParallelism(worker->GetDescription().thread_count, backlog), limits);
         rounds.resize(std::max(rounds.size(), divisions.size()));
