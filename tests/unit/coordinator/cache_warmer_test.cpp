@@ -21,7 +21,9 @@ TEST(CacheWarmerTest, WarmsTwoCopiesAlthoughTheMembershipChangesBetweenSamples) 
 
     ExecutableQuery query;
     query.plan.add_stages()->mutable_scan()->add_column_ids(1);
-    query.stage_segments.emplace_back().emplace_back().mutable_row_group_row_counts()->Resize(kRowGroupCount, 1000);
+    const auto segment = std::make_shared<proto::Segment>();
+    segment->mutable_row_group_row_counts()->Resize(kRowGroupCount, 1000);
+    query.stage_segments.emplace_back().AddSegment(*segment, segment);
 
     for (uint32_t index = 0; index < CacheWarmer::kHotSampleCount; ++index) {
         auto descriptions = std::make_shared<std::vector<NodeDescription>>();
