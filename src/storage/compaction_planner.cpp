@@ -20,6 +20,13 @@ bool IsFinalSize(uint64_t row_count, uint64_t byte_count, const CompactionPolicy
     return row_count > policy.max_row_count / 2 || byte_count > policy.max_byte_count / 2;
 }
 
+/// A tiered merge cannot multiply a larger segment within the limits.
+bool IsMergeCandidate(uint64_t row_count, uint64_t byte_count, const CompactionPolicy& policy) {
+    return policy.is_full ? !IsFinalSize(row_count, byte_count, policy)
+                          : row_count <= policy.max_row_count / kMinGrowthFactor &&
+                                byte_count <= policy.max_byte_count / kMinGrowthFactor;
+}
+
 /// Returns the length of the longest prefix of `segments` that is worth merging, or 0.
 size_t FindMergeLength(std::span<const proto::Segment> segments, const CompactionPolicy& policy, bool is_idle) {
     size_t merge_length = 0;
@@ -34,9 +41,10 @@ size_t FindMergeLength(std::span<const proto::Segment> segments, const Compactio
         if (row_count > policy.max_row_count || byte_count > policy.max_byte_count) {
             break;
         }
-        const bool is_tier = length >= policy.tier_segment_count && row_count >= kMinGrowthFactor * max_row_count;
+        const bool is_tier = (length >= policy.tier_segment_count || IsFinalSize(row_count, byte_count, policy)) &&
+                             row_count >= kMinGrowthFactor * max_row_count;
         const bool is_idle_merge = is_idle && row_count <= (length - 1) * policy.idle_row_count_per_segment;
-        if (length >= 2 && (policy.is_full || is_tier || is_idle_merge || IsFinalSize(row_count, byte_count, policy))) {
+        if (length >= 2 && (policy.is_full || is_tier || is_idle_merge)) {
             merge_length = length;
         }
     }
@@ -85,10 +93,10 @@ std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::
                                          const CompactionPolicy& policy) {
     Partitions partitions;
     const auto enter_node = [&](const proto::NodeReference& node) {
-        return !IsFinalSize(node.min_segment_row_count(), node.min_segment_byte_count(), policy);
+        return IsMergeCandidate(node.min_segment_row_count(), node.min_segment_byte_count(), policy);
     };
     const auto visit_segment = [&](const proto::Segment& segment) {
-        if (!IsFinalSize(segment.row_count(), segment.byte_count(), policy)) {
+        if (IsMergeCandidate(segment.row_count(), segment.byte_count(), policy)) {
             partitions[segment.partition_value()].push_back(segment);
         }
     };

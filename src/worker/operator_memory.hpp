@@ -38,6 +38,10 @@ public:
     OperatorMemory(uint64_t capacity_bytes, uint32_t thread_count);
 
     [[nodiscard]] uint64_t GetTaskLimitBytes() const { return grant_bytes_; }
+    [[nodiscard]] bool HasWaitingTasks() {
+        const std::scoped_lock lock(mutex_);
+        return !waiters_.empty();
+    }
 
 private:
     uint64_t shared_capacity_bytes_;

@@ -25,7 +25,7 @@ public:
         const std::vector<SegmentGroup> groups = PlanCompaction(database.GetManifests(), table.root(), policy);
         for (size_t index = 0; index < groups.size(); index += kMaxMergesPerCommit) {
             MergeGroups(table.schema(),
-                        std::span(groups).subspan(index, std::min(kMaxMergesPerCommit, groups.size() - index)));
+                        std::span(groups).subspan(index, std::min(kMaxMergesPerCommit, groups.size() - index)), policy);
         }
         if (merge_error_) {
             std::rethrow_exception(merge_error_);
@@ -36,12 +36,14 @@ public:
     [[nodiscard]] const proto::CompactResponse& GetResponse() const { return response_; }
 
 private:
-    void MergeGroups(const proto::TableSchema& schema, std::span<const SegmentGroup> groups) {
+    void MergeGroups(const proto::TableSchema& schema, std::span<const SegmentGroup> groups,
+                     const CompactionPolicy& policy) {
         rewrites_.CheckNotCancelled();
         const auto lease = committer_.GetDatabase().CreateWriter();
         proto::RewriteSegmentsRequest request;
         request.set_lease_id(lease->GetId());
         *request.mutable_table() = schema;
+        request.set_is_background(!policy.is_full);
         ReachFaultPoint("compaction.before_rewrite");
         TableChange change{.operation = TableOperation::kCompact, .table = schema};
         for (const Rewrite& rewrite : rewrites_.RewriteGroups(request, groups)) {

@@ -14,11 +14,28 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::milliseconds kCancellationPollInterval(100);
-/// Gives a third of a query thread's CPU share. A smaller share would delay queries that wait for the rewrite's memory.
+/// Gives a third of a query thread's CPU share.
 constexpr int kNiceValue = 5;
+/// Gives 1.5% of it. A thread cannot raise its priority again, so such a rewrite stops if a user waits for its memory.
+constexpr int kDeferrableNiceValue = 19;
+constexpr std::chrono::seconds kMaxMemoryWait(2);
+/// Smaller merges are cheap, and each makes the next queries faster.
+constexpr uint64_t kMinDeferrableBytes = 8 << 20;
 /// Memory for sorting and encoding, per byte of compressed input.
 constexpr uint64_t kMemoryExpansionFactor = 12;
 constexpr uint64_t kMinSortMemoryBytes = 512 << 20;
+
+uint64_t CountInputBytes(const proto::RewriteSegmentsRequest& request) {
+    uint64_t byte_count = 0;
+    for (const auto& segment : request.segments()) {
+        byte_count += segment.byte_count();
+    }
+    return byte_count;
+}
+
+bool IsDeferrable(const proto::RewriteSegmentsRequest& request) {
+    return request.is_background() && CountInputBytes(request) >= kMinDeferrableBytes;
+}
 
 }  // namespace
 
@@ -36,8 +53,20 @@ grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
     return HandleCall([&] {
         AuthenticateNode(*context, config_.security());
         const std::stop_source stop_source;
-        auto result = std::async(std::launch::async, [&] { return RunRewrite(*request, stop_source.get_token()); });
+        std::atomic<bool> holds_memory = false;
+        auto result =
+            std::async(std::launch::async, [&] { return RunRewrite(*request, stop_source.get_token(), holds_memory); });
+        std::chrono::milliseconds memory_wait{0};
         while (result.wait_for(kCancellationPollInterval) != std::future_status::ready) {
+            const bool delays_users =
+                holds_memory && IsDeferrable(*request) && (memory_.HasWaitingTasks() || waiting_foreground_count_ > 0);
+            memory_wait = delays_users ? memory_wait + kCancellationPollInterval : std::chrono::milliseconds(0);
+            if (memory_wait > kMaxMemoryWait) {
+                stop_source.request_stop();
+                ++preemption_count_;
+                throw Error(ErrorCode::kOverloaded, "other work waited {} for the rewrite's memory; repeat it later",
+                            kMaxMemoryWait);
+            }
             if (context->IsCancelled()) {
                 stop_source.request_stop();
             }
@@ -47,17 +76,20 @@ grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
 }
 
 proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::RewriteSegmentsRequest& request,
-                                                             const std::stop_token& stop_token) {
-    setpriority(PRIO_PROCESS, gettid(), kNiceValue);  // Applies to this thread and those that it starts.
+                                                             const std::stop_token& stop_token,
+                                                             std::atomic<bool>& holds_memory) {
+    // Applies to this thread and those that it starts.
+    setpriority(PRIO_PROCESS, gettid(), IsDeferrable(request) ? kDeferrableNiceValue : kNiceValue);
+    const int foreground_count = request.is_background() ? 0 : 1;
+    waiting_foreground_count_ += foreground_count;
     const std::scoped_lock lock(rewrite_mutex_);
-    uint64_t input_byte_count = 0;
-    for (const auto& segment : request.segments()) {
-        input_byte_count += segment.byte_count();
-    }
+    waiting_foreground_count_ -= foreground_count;
+    const uint64_t input_byte_count = CountInputBytes(request);
     OperatorMemory::Reservation reservation(memory_);
     if (!reservation.UpdateUsage(std::min(input_byte_count * kMemoryExpansionFactor, memory_.GetTaskLimitBytes()))) {
         reservation.WaitForMemory(stop_token);
     }
+    holds_memory = true;
     const TemporaryDirectory directory(directory_);
     const IngestResources resources{.directory = directory.GetPath(),
                                     .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)};

@@ -4,16 +4,20 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "base/error.hpp"
 #include "object_store/object_store.hpp"
 
 namespace splitplan {
 
-class MemoryObjectStore final : public ObjectStore {
+class MemoryObjectStore : public ObjectStore {
 public:
     void PutObject(const std::string& key, std::string_view content) override {
         const std::scoped_lock lock(mutex_);
+        if (const auto code = std::exchange(next_put_error_, std::nullopt)) {
+            throw Error(*code, "injected");
+        }
         objects_[key] = content;
     }
 
@@ -48,7 +52,13 @@ public:
 
     [[nodiscard]] uint64_t GetReadCount() const { return read_count_; }
 
+    void FailNextPut(ErrorCode code) {
+        const std::scoped_lock lock(mutex_);
+        next_put_error_ = code;
+    }
+
 private:
+    std::optional<ErrorCode> next_put_error_;
     std::mutex mutex_;
     std::map<std::string, std::string> objects_;
     std::atomic<uint64_t> read_count_ = 0;

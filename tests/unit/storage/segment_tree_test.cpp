@@ -202,6 +202,15 @@ TEST_F(SegmentTreeTest, PartitionsThatEveryCommitAppendsToAreNotIdle) {
     }
 }
 
+TEST_F(SegmentTreeTest, LargeSegmentsAreMergedOnlyIfTheyTriple) {
+    ApplyEdits(
+        {MakeSegment(0, 4'000'000), MakeSegment(0, 4'000'000), MakeSegment(0, 2'500'000), MakeSegment(0, 2'500'000)});
+    EXPECT_EQ(CompactSegments({}), 0);
+    ApplyEdits({MakeSegment(0, 2'500'000)});
+    EXPECT_EQ(CompactSegments({}), 7'500'000);
+    EXPECT_EQ(CompactSegments({.is_full = true}), 8'000'000);
+}
+
 TEST_F(SegmentTreeTest, FullCompactionLeavesFinalSegmentsAndMergesTheRest) {
     const proto::Segment final_segment = MakeSegment(0, 5'000'000);
     ApplyEdits({MakeSegment(0, 1), final_segment, MakeSegment(0, 1'000'000), MakeSegment(1, 1), MakeSegment(2, 1),
