@@ -1,4 +1,6 @@
 // Many simulated nodes in one process. Each has its own clients and connections, as a node's process has.
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "base/error.hpp"
@@ -19,7 +21,8 @@ size_t RepeatUntil(std::chrono::steady_clock::time_point end_time, const std::fu
     while (std::chrono::steady_clock::now() < end_time) {
         try {
             function();
-        } catch (const Error&) {
+        } catch (const Error& error) {
+            spdlog::error("{}", error.what());
             ++error_count;
         }
     }

@@ -1,5 +1,6 @@
 #include "ingest/write_client.hpp"
 
+#include "base/backoff.hpp"
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
@@ -8,6 +9,7 @@ namespace splitplan {
 namespace {
 
 constexpr int kRenewalsPerLease = 5;
+constexpr int kMaxCommitAttemptCount = 10;
 
 proto::BeginWriteResponse BeginWrite(ClusterConnection& connection, const std::string& table_name) {
     proto::BeginWriteRequest request;
@@ -61,7 +63,18 @@ proto::Segment WriteTransaction::PutSegment(const std::filesystem::path& path) {
 
 proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request) {
     *request.mutable_lease() = write_.lease();
-    return CallCoordinator(connection_, &WriteStub::Commit, request);
+    // The stored segments belong to the lease, so a new transaction would have to store them again.
+    Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(5));
+    for (int attempt_count = 1;; ++attempt_count) {
+        try {
+            return CallCoordinator(connection_, &WriteStub::Commit, request);
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kOverloaded || attempt_count == kMaxCommitAttemptCount) {
+                throw;
+            }
+        }
+        backoff.WaitBeforeRetry();
+    }
 }
 
 }  // namespace splitplan

@@ -1,5 +1,6 @@
 #include "storage/commit_log.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
@@ -59,9 +60,25 @@ proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_vi
 
 proto::CommitRecord MakeInitialRecord() { return MakeCommitRecord({.catalog_epoch = 1}, "initialize"); }
 
-void CommitLog::WriteRecord(const proto::CommitRecord& record) {
+void CommitLog::WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time) {
     const std::string content = record.SerializeAsString();
+    std::unique_lock lock(mutex_);
+    if (content == last_write_content_) {
+        const auto previous_end_time = last_write_end_time_;
+        lock.unlock();
+        if (previous_end_time.get() > start_time) {
+            return;
+        }
+        lock.lock();
+    }
+    std::promise<Clock::time_point> result;
+    auto end_time = Clock::time_point::min();
+    const absl::Cleanup publish_result = [&] { result.set_value(end_time); };
+    last_write_content_ = content;
+    last_write_end_time_ = result.get_future();
+    lock.unlock();
     object_store_.PutObject(MakeRecordKey(GetLogPosition(record)), ComputeDigest(content) + content);
+    end_time = Clock::now();
 }
 
 proto::CommitRecord CommitLog::ReadRecord(const LogPosition& position) {

@@ -1,6 +1,9 @@
 // The copy of the catalog's history in the object store, from which a lost catalog is rebuilt.
 #pragma once
 
+#include <chrono>
+#include <future>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -28,10 +31,12 @@ proto::CommitRecord MakeInitialRecord();
 /// Invariant: a commit that was acknowledged, or that any query has read, has a record. Thread-safe.
 class CommitLog {
 public:
+    using Clock = std::chrono::steady_clock;
+
     explicit CommitLog(ObjectStore& object_store) : object_store_(object_store) {}
 
-    /// Idempotent.
-    void WriteRecord(const proto::CommitRecord& record);
+    /// Idempotent. Shares the result of a write of the same record that had not finished at `start_time`.
+    void WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time = Clock::now());
     /// Throws CORRUPT_OBJECT if the record does not match its digest.
     proto::CommitRecord ReadRecord(const LogPosition& position);
     void DeleteRecords(std::span<const proto::CommitRecord> records);
@@ -48,6 +53,9 @@ public:
 
 private:
     ObjectStore& object_store_;
+    std::mutex mutex_;
+    std::string last_write_content_;
+    std::shared_future<Clock::time_point> last_write_end_time_;  ///< The minimum value if the write failed.
 };
 
 }  // namespace splitplan

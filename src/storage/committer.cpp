@@ -1,10 +1,10 @@
 #include "storage/committer.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 
-#include <random>
-#include <thread>
+#include <future>
 
 #include "base/error.hpp"
 #include "storage/fault_point.hpp"
@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kCommitTimeout = 60s;
+/// A change of coordinator costs two more object store round trips, so each one commits several waiting batches.
+constexpr int kMaxConsecutiveCommitCount = 16;
 constexpr size_t kMaxBatchIdBytes = 256;
 constexpr size_t kMaxContentDigestBytes = 64;
 
@@ -47,25 +49,22 @@ void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& writ
     }
 }
 
-/// Sleeps for a random fraction of `attempt_duration`, so that competing coordinators do not stay in step.
-void WaitBeforeRetry(Clock::duration attempt_duration) {
-    std::random_device random;
-    std::this_thread::sleep_for(attempt_duration * std::uniform_real_distribution(0.0, 1.0)(random));
+[[noreturn]] void ThrowCommitTimeout(const WriteIdentity& write) {
+    throw Error(ErrorCode::kOverloaded, "batch_id={} waited {} for other commits; repeat the operation", write.batch_id,
+                kCommitTimeout);
 }
 
 }  // namespace
 
 proto::CommitRecord Committer::CommitChange(const WriteIdentity& write, const TableChange& change) {
-    const std::unique_lock lock(mutex_, kCommitTimeout);
-    if (!lock) {
-        throw Error(ErrorCode::kOverloaded, "batch_id={} waited {} for other commits; repeat the operation",
-                    write.batch_id, kCommitTimeout);
-    }
-    bool has_sent_swap = false;
+    Commit commit{.write = write, .change = change};
     try {
-        return RunProtocol(write, change, has_sent_swap);
+        return RunProtocol(commit);
     } catch (const Error& error) {
-        if (has_sent_swap && error.GetCode() == ErrorCode::kUnavailable) {
+        if (!error.IsRetryable() && !commit.has_sent_swap) {
+            database_.PinHead();  // Throws if the cause is a stale catalog, whose head was used unverified.
+        }
+        if (commit.has_sent_swap && error.GetCode() == ErrorCode::kUnavailable) {
             throw Error(ErrorCode::kCommitResultUnknown, "{}; repeat the write with batch_id={}", error.GetMessage(),
                         write.batch_id);
         }
@@ -95,43 +94,75 @@ std::optional<proto::CommitRecord> Committer::FindCommit(const WriteIdentity& wr
     return state.committed_batch;
 }
 
-proto::CommitRecord Committer::RunProtocol(const WriteIdentity& write, const TableChange& change, bool& has_sent_swap) {
-    const auto deadline = Clock::now() + kCommitTimeout;
+proto::CommitRecord Committer::RunProtocol(Commit& commit) {
     while (true) {
-        const auto start_time = Clock::now();
-        // The head is read first: if the batch is absent afterwards, `parent` does not contain it.
-        const SnapshotPointer parent = database_.PinHead();
-        if (auto record = FindCommit(write, change.table.name())) {
+        if (auto record = FindCommit(commit.write, commit.change.table.name())) {
             return std::move(*record);
         }
-        if (start_time > deadline) {
-            throw Error(ErrorCode::kCommitConflict, "batch_id={} lost to concurrent commits for {}; repeat the write",
-                        write.batch_id, kCommitTimeout);
-        }
-        auto checks = std::async(std::launch::async, [&] {
-            CheckSegmentsStored(write.lease_id, change);
-            database_.VerifyHead(parent->GetRecord());
-        });
-        auto [manifest_content, record] = BuildLayer(database_.GetManifests(), *parent, change, write.lease_id);
-        record.set_batch_id(write.batch_id);
-        record.set_content_digest(write.content_digest);
-
-        ReachFaultPoint("commit.before_manifest");
-        record.mutable_snapshot()->set_manifest_digest(
-            database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
-        checks.get();
-        ReachFaultPoint("commit.before_swap");
-        has_sent_swap = true;
-        if (database_.GetCatalog().SwapHead(parent->GetRecord(), record, write.lease_id)) {
+        if (auto record = AdvanceHead(commit)) {
             ReachFaultPoint("commit.before_record");
-            database_.GetCommitLog().WriteRecord(record);
+            database_.GetCommitLog().WriteRecord(*record);
             ReachFaultPoint("commit.before_acknowledgement");
             // A restore writes its fence and then lists the records, so it sees this record or is seen here.
-            database_.VerifyHead(record);
+            database_.VerifyHead(*record);
+            return std::move(*record);
+        }
+    }
+}
+
+std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
+    const WriteIdentity& write = commit.write;
+    ++waiting_count_;
+    const std::unique_lock lock(mutex_, kCommitTimeout);
+    --waiting_count_;
+    if (!lock) {
+        ThrowCommitTimeout(write);
+    }
+    const absl::Cleanup release_queue_lock = [&] {
+        // The commits that are waiting when the first one ends share its lock.
+        remaining_commit_count_ =
+            std::min(waiting_count_.load(),
+                     (remaining_commit_count_ == 0 ? kMaxConsecutiveCommitCount : remaining_commit_count_) - 1);
+        if (remaining_commit_count_ == 0 || std::uncaught_exceptions() > 0) {
+            queue_.ReleaseLock();
+        }
+    };
+    queue_.AcquireLockIfContended();
+    Catalog& catalog = database_.GetCatalog();
+    const auto deadline = Clock::now() + kCommitTimeout;
+    while (true) {
+        // The head is read first: if the batch is absent afterwards, `parent` does not contain it.
+        const SnapshotPointer parent = database_.PinUnverifiedHead();
+        if (const WriteState state = catalog.ReadWriteState(write.batch_id, write.lease_id);
+            state.committed_batch || !state.is_writer_alive) {
+            return std::nullopt;
+        }
+        proto::CommitRecord record = PrepareLayer(commit, *parent);
+        ReachFaultPoint("commit.before_swap");
+        commit.has_sent_swap = true;
+        if (catalog.SwapHead(parent->GetRecord(), record, write.lease_id)) {
             return record;
         }
-        WaitBeforeRetry(Clock::now() - start_time);
+        if (Clock::now() > deadline) {
+            ThrowCommitTimeout(write);
+        }
+        queue_.AcquireLock();
     }
+}
+
+proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSnapshot& parent) {
+    const LeaseId lease_id = commit.write.lease_id;
+    auto segment_check = std::async(std::launch::async, [&] { CheckSegmentsStored(lease_id, commit.change); });
+    auto verification = std::async(std::launch::async, [&] { database_.VerifyHead(parent.GetRecord()); });
+    auto [manifest_content, record] = BuildLayer(database_.GetManifests(), parent, commit.change, lease_id);
+    record.set_batch_id(commit.write.batch_id);
+    record.set_content_digest(commit.write.content_digest);
+    ReachFaultPoint("commit.before_manifest");
+    record.mutable_snapshot()->set_manifest_digest(
+        database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
+    segment_check.get();
+    verification.get();
+    return std::move(record);
 }
 
 void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change) {

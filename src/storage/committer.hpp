@@ -1,10 +1,12 @@
 // The commit protocol: store the manifest, swap the head, store the commit record, acknowledge.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
 
+#include "catalog/commit_queue.hpp"
 #include "storage/database.hpp"
 #include "storage/table_change.hpp"
 
@@ -16,10 +18,11 @@ struct WriteIdentity {
     std::string content_digest;
 };
 
-/// Applies each batch id at most once. Thread-safe; commits through one Committer are serialized.
+/// Applies each batch id at most once. Thread-safe. Commits through one Committer are serialized up to the swap,
+/// so one stores its manifest while the previous one stores its record.
 class Committer {
 public:
-    explicit Committer(Database& database) : database_(database) {}
+    explicit Committer(Database& database) : database_(database), queue_(database.GetCatalog()) {}
 
     Database& GetDatabase() { return database_; }
 
@@ -32,11 +35,24 @@ public:
     std::optional<proto::CommitRecord> FindCommit(const WriteIdentity& write, const std::string& table_name);
 
 private:
-    proto::CommitRecord RunProtocol(const WriteIdentity& write, const TableChange& change, bool& has_sent_swap);
+    struct Commit {
+        const WriteIdentity& write;
+        const TableChange& change;
+        bool has_sent_swap = false;
+    };
+
+    proto::CommitRecord RunProtocol(Commit& commit);
+    /// Returns the new head, or nullopt if the batch is already committed or the writer's lease has ended.
+    std::optional<proto::CommitRecord> AdvanceHead(Commit& commit);
+    /// Stores the manifest that applies the change to `parent`, and verifies `parent`.
+    proto::CommitRecord PrepareLayer(const Commit& commit, const PinnedSnapshot& parent);
     void CheckSegmentsStored(LeaseId lease_id, const TableChange& change);
 
     Database& database_;
-    std::timed_mutex mutex_;
+    std::atomic<int> waiting_count_ = 0;
+    std::timed_mutex mutex_;  ///< Guards the members below.
+    CommitQueue queue_;
+    int remaining_commit_count_ = 0;  ///< Before the lock of `queue_` is released.
 };
 
 }  // namespace splitplan

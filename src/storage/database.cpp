@@ -51,6 +51,17 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
 
 Database::~Database() { catalog_.GetClient().DisableRetries(); }
 
+SnapshotPointer Database::PinUnverifiedHead() {
+    const PinKey pin_key = node_pin_.GetKey();
+    auto hold = std::make_unique<NodePin::Hold>(node_pin_, pin_key.snapshot_id);
+    const HeadState state = catalog_.ReadHead(pin_key);
+    // A hold does not lower a pin that has advanced.
+    if (!state.head || !state.has_pin || node_pin_.GetKey() != pin_key || is_catalog_stale_) {
+        return PinHead();
+    }
+    return std::make_shared<PinnedSnapshot>(manifests_, *state.head, std::move(hold));
+}
+
 SnapshotPointer Database::PinSnapshot(uint64_t snapshot_id) {
     SnapshotPointer head = PinHead();
     if (snapshot_id == head->GetId()) {
@@ -121,6 +132,7 @@ std::vector<proto::SnapshotDescription> Database::ListSnapshots() {
 
 void Database::VerifyHead(const proto::CommitRecord& head) {
     const LogPosition position = GetLogPosition(head);
+    const auto listing_time = CommitLog::Clock::now();
     const std::vector<LogPosition> positions = commit_log_.ListPositions(position);
     if (!positions.empty() && positions.back().catalog_epoch > position.catalog_epoch) {
         is_catalog_stale_ = true;
@@ -133,7 +145,7 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
         CheckCatalogReached(positions.back());
     }
     if (position.snapshot_id > 0 && (positions.empty() || positions.front() != position)) {
-        commit_log_.WriteRecord(head);
+        commit_log_.WriteRecord(head, listing_time);
     }
 }
 

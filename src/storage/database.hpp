@@ -28,6 +28,8 @@ public:
     SnapshotPointer PinHead(std::chrono::nanoseconds batching_interval = {}) {
         return head_call_.GetResult(batching_interval);
     }
+    /// Like PinHead, but the head can lack its commit record. The caller must call VerifyHead before it acts on it.
+    SnapshotPointer PinUnverifiedHead();
     /// Throws SNAPSHOT_NOT_FOUND if `snapshot_id` is above the head or below the garbage collection horizon.
     SnapshotPointer PinSnapshot(uint64_t snapshot_id);
     /// Stops protecting the snapshots that this process no longer uses. Also runs in the background.

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "base/polling.hpp"
+#include "catalog/commit_queue.hpp"
 #include "catalog/leader_election.hpp"
 #include "catalog/membership.hpp"
 #include "catalog/membership_service.hpp"
@@ -135,6 +138,32 @@ TEST_F(CatalogTest, LeadershipPassesOnAfterRelease) {
     EXPECT_TRUE(second.TryAcquireLeadership());
 }
 
+TEST_F(CatalogTest, CommitQueueGrantsItsLockInArrivalOrder) {
+    const auto wait_for_length = [&](int64_t length) {
+        return WaitUntil([&] { return client.CountKeys(MakePrefixRange("commit_queue/")) == length; }, 60s);
+    };
+    CommitQueue holder(catalog);
+    holder.AcquireLockIfContended();
+    EXPECT_TRUE(wait_for_length(0));
+    holder.AcquireLock();
+    std::atomic<int> next_rank = 0;
+    std::vector<std::future<int>> ranks;
+    for (int index = 0; index < 3; ++index) {
+        ranks.push_back(std::async(std::launch::async, [&] {
+            CommitQueue waiter(catalog);
+            waiter.AcquireLock(1h);
+            return next_rank++;
+        }));
+        EXPECT_TRUE(wait_for_length(index + 2));
+    }
+    CommitQueue(catalog).AcquireLock(1ms);  // Returns because the head does not change.
+    EXPECT_EQ(next_rank, 0);
+    holder.ReleaseLock();
+    for (int index = 0; index < 3; ++index) {
+        EXPECT_EQ(ranks[index].get(), index);
+    }
+}
+
 TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
     const NodeDirectory directory(server.GetConfig(), server.GetChannels());
     auto registration = std::make_unique<NodeRegistration>(server.GetConfig(), server.GetChannels(), worker);
@@ -150,14 +179,14 @@ TEST_F(CatalogTest, WorkerRegistersAgainAfterLeaseExpiry) {
 TEST_F(CatalogTest, NodeLeaseLengthensWithTheNodeCount) {
     const NodeRegistration registration(server.GetConfig(), server.GetChannels(), worker);
     ASSERT_TRUE(WaitUntil([&] { return GetLeaseTtlSeconds(FindWorkerLease(worker.name)) == 6; }, 60s));
-    for (int batch_index = 0; batch_index < 10; ++batch_index) {
+    for (int batch_index = 0; batch_index < 20; ++batch_index) {
         EtcdTransaction transaction;
         for (int index = 0; index < 100; ++index) {
             transaction.PutValue(std::format("workers/{}-{}", batch_index, index), "");
         }
         client.RunTransaction(transaction);
     }
-    EXPECT_TRUE(WaitUntil([&] { return GetLeaseTtlSeconds(FindWorkerLease(worker.name)) == 48; }, 60s));
+    EXPECT_TRUE(WaitUntil([&] { return GetLeaseTtlSeconds(FindWorkerLease(worker.name)) == 96; }, 60s));
 }
 
 TEST_F(CatalogTest, DirectoryListsWorkerWithoutLeaseUntilItStopsConfirming) {

@@ -60,6 +60,11 @@ TEST_F(WriteServiceTest, RefusesColumnTypesThatClientsCannotRead) {
     EXPECT_EQ(node.database.PinHead()->GetId(), 1);
 }
 
+TEST_F(WriteServiceTest, ClientRepeatsOverloadedCommitUnderItsLease) {
+    store.FailNextPut(ErrorCode::kOverloaded);
+    EXPECT_EQ(WriteTransaction(connection, "t").Commit(MakeCreateRequest("INTEGER")).snapshot_id(), 1);
+}
+
 TEST_F(WriteServiceTest, RefusesLeaseOfAnotherUserAndEndedLease) {
     proto::CommitRequest request = MakeCreateRequest("INTEGER");
     request.mutable_lease()->set_lease_id(node.PrepareAppend("a", 1).identity.lease_id);

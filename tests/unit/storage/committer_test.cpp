@@ -49,6 +49,15 @@ TEST_F(CommitterTest, RetryAfterCrashAtEachStepAppliesBatchOnce) {
     ExpectOnlyHeadObjects();
 }
 
+TEST_F(CommitterTest, NextCommitStoresItsParentsRecordInsteadOfWaiting) {
+    InjectAction("commit.before_record", [&] {
+        EXPECT_EQ(node.AppendRows("b", 2), 2);
+        EXPECT_EQ(node.database.GetCommitLog().ReadRecord({1, 1}).batch_id(), "a");
+    });
+    EXPECT_EQ(node.AppendRows("a", 1), 1);
+    EXPECT_EQ(node.CountRows(), 3);
+}
+
 TEST_F(CommitterTest, FirstPinStoresMissingRecord) {
     InjectAction("commit.before_record", [] { throw Error(ErrorCode::kUnavailable, "injected"); });
     EXPECT_THAT([&] { node.AppendRows("a", 1); }, ThrowsErrorCode(ErrorCode::kCommitResultUnknown));

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "base/polling.hpp"
 #include "ingest/temporary_directory.hpp"
