@@ -141,9 +141,10 @@ void TaskCalls::FailUnfinishedTasks(Call& call, std::vector<TaskOutcome>& outcom
     }
 }
 
-SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed) {
+SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed, bool uses_relays) {
     constexpr int kAgePerCheckInterval = 4;
-    return std::clamp<SchedulerClock::duration>(elapsed / kAgePerCheckInterval, std::chrono::milliseconds(25),
+    return std::clamp<SchedulerClock::duration>(elapsed / kAgePerCheckInterval,
+                                                std::chrono::milliseconds(uses_relays ? 100 : 25),
                                                 std::chrono::milliseconds(250));
 }
 

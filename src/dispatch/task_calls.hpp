@@ -49,7 +49,7 @@ private:
 
 /// Returns how long a caller that has waited for `elapsed` can wait before it next checks for stalls and cancellation.
 /// The interval grows because waking the queued queries of a saturated cluster otherwise takes much of the CPU.
-SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed);
+SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed, bool uses_relays);
 
 /// The server's end of a RunTasks or RelayTasks call. Not thread-safe.
 class TaskResultWriter {

@@ -31,7 +31,7 @@ public:
 
     void RelayTasks(const grpc::ServerContext& context, TaskResultWriter writer) {
         ForwardTasks();
-        auto next_check_time = start_time_ + GetCheckInterval({});
+        auto next_check_time = start_time_ + GetCheckInterval({}, /*uses_relays=*/true);
         while (calls_.HasUnfinishedAttempts()) {
             for (TaskOutcome& outcome : calls_.WaitForOutcomes(next_check_time - SchedulerClock::now())) {
                 HandleResult(std::move(outcome.result));
@@ -42,7 +42,7 @@ public:
                 if (context.IsCancelled()) {
                     return;
                 }
-                next_check_time = now + GetCheckInterval(now - start_time_);
+                next_check_time = now + GetCheckInterval(now - start_time_, /*uses_relays=*/true);
                 ReportStalledTasks(now);
             }
             if (!merge_inputs_.empty() && (awaited_tasks_.empty() || now >= merge_deadline_)) {

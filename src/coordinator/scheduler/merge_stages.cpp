@@ -8,8 +8,22 @@ namespace {
 
 /// Without the second hop, the consumer of a shuffle has at most one task per column.
 constexpr uint64_t kMaxSingleHopRowsPerPartition = 1'000'000;
-/// Each partition costs a call to every group. Memory needs can still raise the partition count.
-constexpr uint32_t kMaxShuffleParallelism = 256;
+// Each partition costs a call to every group, so their number follows the estimated rows. The minima allow for an
+// estimate that is far too low. Memory needs can still raise the partition count above the maximum.
+constexpr uint64_t kEstimatedRowsPerPartition = 500'000;
+constexpr uint64_t kMinShuffleParallelism = 64;
+constexpr uint64_t kMaxShuffleParallelism = 256;
+constexpr uint64_t kMinSingleHopPartitionCount = 8;
+
+uint32_t ChooseShuffleParallelism(const proto::StagePlan& plan) {
+    uint64_t row_count = 0;
+    for (const proto::Stage& stage : plan.stages()) {
+        if (!stage.partition_column_indexes().empty()) {
+            row_count = std::max(row_count, stage.estimated_row_count());
+        }
+    }
+    return std::clamp(row_count / kEstimatedRowsPerPartition, kMinShuffleParallelism, kMaxShuffleParallelism);
+}
 
 }  // namespace
 
@@ -18,12 +32,16 @@ std::vector<uint32_t> ChooseHopPartitionCounts(const ExecutableQuery& query, con
     if (grid == nullptr) {
         return ChoosePartitionCounts(query, cluster_thread_count);
     }
-    auto partition_counts = ChoosePartitionCounts(query, std::min(cluster_thread_count, kMaxShuffleParallelism));
+    auto partition_counts =
+        ChoosePartitionCounts(query, std::min(cluster_thread_count, ChooseShuffleParallelism(query.plan)));
     for (const proto::Stage& stage : query.plan.stages() | std::views::filter(&proto::Stage::is_merge)) {
         uint32_t& count = partition_counts[stage.stage_id()];
         // A join always takes both hops, and fewer columns need fewer calls.
-        const uint32_t partitions_per_column = IsCopartitioned(query.plan, stage) ? grid->GetGroupCount() : 1;
-        const uint32_t first_hop_count = std::clamp(count / partitions_per_column, 1U, grid->GetColumnCount());
+        const uint64_t single_hop_count =
+            std::max(stage.estimated_row_count() / kMaxSingleHopRowsPerPartition, kMinSingleHopPartitionCount);
+        const uint32_t column_count = IsCopartitioned(query.plan, stage) ? count / grid->GetGroupCount()
+                                                                         : std::min<uint64_t>(count, single_hop_count);
+        const uint32_t first_hop_count = std::clamp(column_count, 1U, grid->GetColumnCount());
         partition_counts[stage.stage_id() - 1] = first_hop_count;
         count = (count + first_hop_count - 1) / first_hop_count * first_hop_count;
     }

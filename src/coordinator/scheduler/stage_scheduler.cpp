@@ -68,12 +68,12 @@ StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_
 
 proto::QuerySummary StageScheduler::RunQuery() {
     const StageState& result_stage = graph_.GetStages().back();
-    auto next_check_time = SchedulerClock::now() + kCheckInterval;
+    auto next_check_time = SchedulerClock::now() + GetCheckInterval({}, query_.plan.uses_relays());
     while (result_stage.tasks.empty() || delivered_task_count_ < result_stage.tasks.size()) {
         const auto now = SchedulerClock::now();
         const bool is_check_due = now >= next_check_time;
         if (is_check_due) {
-            next_check_time = now + GetCheckInterval(now - start_time_);
+            next_check_time = now + GetCheckInterval(now - start_time_, query_.plan.uses_relays());
             progress_ = GetProgress();
             listener_.ReportProgress(progress_);
             graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
