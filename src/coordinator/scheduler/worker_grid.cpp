@@ -87,8 +87,12 @@ std::shared_ptr<WorkerClient> QueryRoutes::SelectRelay(const std::shared_ptr<Wor
     return grid_ ? SelectWorker(grid_->GetGroupIndex(*worker), 0) : worker;
 }
 
-const std::shared_ptr<WorkerClient>& QueryRoutes::SelectWorker(uint64_t group_index, uint32_t column_offset) const {
-    return grid_->SelectWorker(group_index, relay_column_index_ + column_offset);
+std::shared_ptr<WorkerClient> QueryRoutes::SelectWorker(uint64_t group_index, uint32_t column_offset) const {
+    auto& worker = selected_workers_[{group_index % grid_->GetGroupCount(), column_offset % grid_->GetColumnCount()}];
+    if (!worker || !worker->IsResponsive(SchedulerClock::now())) {
+        worker = grid_->SelectWorker(group_index, relay_column_index_ + column_offset);
+    }
+    return worker;
 }
 
 }  // namespace splitplan

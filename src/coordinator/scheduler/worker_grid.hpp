@@ -1,6 +1,8 @@
 // Arranges N workers in groups and columns of about sqrt(N), so that each needs connections only to its own two.
 #pragma once
 
+#include <map>
+
 #include "coordinator/scheduler/executable_query.hpp"
 #include "dispatch/worker_client.hpp"
 
@@ -28,6 +30,7 @@ private:
 };
 
 /// The paths from a coordinator to the workers during one query. The relays are the workers of one column.
+/// A cell keeps its worker while that is responsive, because it can retain output of the query. Not thread-safe.
 class QueryRoutes {
 public:
     /// `grid` is ignored unless the plan of `query` uses relays.
@@ -38,11 +41,13 @@ public:
     /// Returns the worker to call in order to reach `worker`, which can be `worker` itself.
     [[nodiscard]] std::shared_ptr<WorkerClient> SelectRelay(const std::shared_ptr<WorkerClient>& worker) const;
     /// Returns a worker `column_offset` columns after the relays. Requires a grid.
-    [[nodiscard]] const std::shared_ptr<WorkerClient>& SelectWorker(uint64_t group_index, uint32_t column_offset) const;
+    [[nodiscard]] std::shared_ptr<WorkerClient> SelectWorker(uint64_t group_index, uint32_t column_offset) const;
 
 private:
     std::shared_ptr<const WorkerGrid> grid_;
     uint32_t relay_column_index_ = 0;
+    /// By group index and column offset.
+    mutable std::map<std::pair<uint32_t, uint32_t>, std::shared_ptr<WorkerClient>> selected_workers_;
 };
 
 }  // namespace splitplan
