@@ -8,7 +8,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness.cluster import BINARY_PATH, BUILD_DIRECTORY, run_cluster, wait_until
+from harness.catalog import run_etcdctl
+from harness.cluster import BINARY_PATH, run_cluster, wait_until
 
 MEMBER_NAMES = ["catalog-0", "catalog-1", "catalog-2"]
 
@@ -17,14 +18,6 @@ MEMBER_NAMES = ["catalog-0", "catalog-1", "catalog-2"]
 def cluster(tmp_path):
     with run_cluster(tmp_path, "--workers", 1, "--worker-threads", 1) as running_cluster:
         yield running_cluster
-
-
-def run_etcdctl(cluster, member_name, *arguments):
-    """Returns the output, or None on failure."""
-    address = next(process["address"] for process in cluster.processes if process["name"] == member_name)
-    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, *arguments]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    return result.stdout.strip() if result.returncode == 0 else None
 
 
 def read_value(cluster, member_name):

@@ -3,11 +3,11 @@
 import signal
 import subprocess
 import threading
-import time
 
 import duckdb
 import pytest
 
+from harness.catalog import wait_for_client_lease_renewals
 from harness.cluster import EXTENSION_PATH, connect_warehouse, get_last_query, run_cluster, wait_until
 from harness.proxy import CountingProxy
 
@@ -113,14 +113,13 @@ def test_transaction_reads_one_snapshot(cluster, table, client):
 
 
 def test_pin_is_renewed_until_commit(tmp_path):
-    (tmp_path / "settings.json").write_text('{"catalog": {"lease_ttl_seconds": 4}}')
-    with run_cluster(tmp_path / "cluster", "--workers", 1, "--settings", tmp_path / "settings.json") as cluster:
+    with run_cluster(tmp_path, "--workers", 1, "--lease-ttl", 20) as cluster:
         cluster.load_query("pinned", ROWS_SQL, "--create")
         with cluster.connect_client() as connection:
             assert count_rows(connection.execute("BEGIN"), "pinned") == 100
             at_clause = f"AT (VERSION => {get_last_query(connection)['snapshot_id']})"
             cluster.run_command("table", "drop", "pinned")
-            time.sleep(10)
+            wait_for_client_lease_renewals(cluster, 2)
             cluster.run_command("gc", "--retention", 0)
             assert connection.execute("SELECT max(name) FROM wh.pinned").fetchall() == [("row-99",)]
             connection.execute("COMMIT")

@@ -5,12 +5,12 @@ import json
 import os
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 
+from harness.catalog import wait_for_client_lease_renewals
 from harness.cluster import BINARY_PATH, run_cluster, wait_until
 from harness.results import assert_results_equal, fetch_result
 
@@ -166,13 +166,14 @@ def test_interrupted_load_removes_its_files(cluster, plain_duckdb, tmp_path):
     assert_fails(cluster, ("compact", "long_load"), "TABLE_NOT_FOUND")
 
 
-def test_load_outlasts_its_lease_ttl(plain_duckdb, tmp_path):
-    settings = write_file(tmp_path / "settings.json", json.dumps({"catalog": {"lease_ttl_seconds": 4}}))
-    with run_cluster(tmp_path / "cluster", "--workers", 1, "--settings", settings) as cluster:
+def test_blocked_load_renews_its_lease(plain_duckdb, tmp_path):
+    with run_cluster(tmp_path / "cluster", "--workers", 1, "--lease-ttl", 20) as cluster:
         with start_long_load(cluster, plain_duckdb, tmp_path) as process:
             os.kill(cluster.get_pid("object-store-0"), signal.SIGSTOP)
-            time.sleep(7)
-            os.kill(cluster.get_pid("object-store-0"), signal.SIGCONT)
+            try:
+                wait_for_client_lease_renewals(cluster, 2)
+            finally:
+                os.kill(cluster.get_pid("object-store-0"), signal.SIGCONT)
         assert process.returncode == 0
 
 
