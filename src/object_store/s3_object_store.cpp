@@ -42,6 +42,8 @@ using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr auto kRetryTimeout = 15s;
+/// The limit of S3 without a multipart upload.
+constexpr size_t kMaxObjectBytes = 5'000'000'000;
 constexpr size_t kMinSpreadObjectBytes = 16 << 20;
 constexpr milliseconds kMinProgressTimeout = 5s;
 constexpr milliseconds kMaxProgressTimeout = 20s;
@@ -156,6 +158,11 @@ public:
     }
 
     void PutObject(const std::string& key, std::string_view content) override {
+        if (content.size() > kMaxObjectBytes) {
+            throw Error(ErrorCode::kLimitExceeded,
+                        "object_key={} has {} bytes, but one upload holds at most {}; store smaller values", key,
+                        content.size(), kMaxObjectBytes);
+        }
         const auto put_object = [&](const S3Client& client) {
             // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the SDK only reads the buffer.
             auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(content.data()));

@@ -1,3 +1,5 @@
+#include <sys/mman.h>
+
 #include <thread>
 
 #include "object_store/object_store.hpp"
@@ -136,6 +138,17 @@ TEST(S3ObjectStoreTest, RepeatsPutUntilResponseHasEntityTag) {
                            "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n"});
     server.CreateClient()->PutObject("key", "content");
     EXPECT_EQ(server.CollectRequests().size(), 3);
+}
+
+TEST(S3ObjectStoreTest, RefusesObjectAboveTheSingleUploadLimit) {
+    constexpr size_t kByteCount = 5'000'000'001;
+    void* mapping = mmap(nullptr, kByteCount, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    ASSERT_NE(mapping, MAP_FAILED);
+    const ScriptedServer server({});
+    EXPECT_THAT(
+        [&] { server.CreateClient()->PutObject("key", std::string_view(static_cast<char*>(mapping), kByteCount)); },
+        ThrowsErrorCode(ErrorCode::kLimitExceeded));
+    munmap(mapping, kByteCount);
 }
 
 TEST(S3ObjectStoreTest, RepeatsDeletionAfterErrorDocumentWithStatus200) {
