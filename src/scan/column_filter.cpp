@@ -18,6 +18,10 @@ constexpr uint64_t kMinRowsPerEntry = 32;
 /// Requires `value` >= `frame.base`.
 uint64_t GetDistance(const FrameOfReference& frame, int64_t value) { return static_cast<uint64_t>(value) - frame.base; }
 
+ColumnBounds GetBounds(const EncodedColumn& column) {
+    return {.range = column.GetFrame().GetRange(), .can_have_nulls = column.HasNulls()};
+}
+
 bool IsRunIndexCheaper(const EncodedColumn& column, size_t key_count) {
     return key_count * (column.HasExactRunIndex() ? kRowsPerExactLookup : kRowsPerBucketSearch) <= column.GetRowCount();
 }
@@ -25,6 +29,14 @@ bool IsRunIndexCheaper(const EncodedColumn& column, size_t key_count) {
 class RangeFilter final : public ColumnFilter {
 public:
     RangeFilter(int64_t minimum, int64_t maximum) : minimum_(minimum), maximum_(maximum) {}
+
+    [[nodiscard]] FilterOutcome TestBounds(const ColumnBounds& bounds) const override {
+        if (maximum_ < bounds.range.minimum || bounds.range.maximum < minimum_) {
+            return FilterOutcome::kNoRows;
+        }
+        const bool covers_range = minimum_ <= bounds.range.minimum && bounds.range.maximum <= maximum_;
+        return covers_range && !bounds.can_have_nulls ? FilterOutcome::kAllRows : FilterOutcome::kSomeRows;
+    }
 
     FilterOutcome BindColumn(const EncodedColumn& column) override {
         if (column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
@@ -36,11 +48,7 @@ public:
         }
         minimum_code_ = minimum_ <= frame.base ? 0 : ((GetDistance(frame, minimum_) - 1) / frame.step) + 1;
         maximum_code_ = std::min(GetDistance(frame, maximum_) / frame.step, frame.null_code - 1);
-        if (minimum_code_ > maximum_code_) {
-            return FilterOutcome::kNoRows;
-        }
-        const bool covers_column = maximum_code_ - minimum_code_ == frame.null_code - 1 && !column.HasNulls();
-        return covers_column ? FilterOutcome::kAllRows : FilterOutcome::kSomeRows;
+        return minimum_code_ > maximum_code_ ? FilterOutcome::kNoRows : TestBounds(GetBounds(column));
     }
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
@@ -63,6 +71,15 @@ class IntegerKeyFilter final : public ColumnFilter {
 public:
     explicit IntegerKeyFilter(const KeyIndex& index) : index_(index) {}
 
+    [[nodiscard]] FilterOutcome TestBounds(const ColumnBounds& bounds) const override {
+        const uint32_t key_count = FindKeys(bounds.range).second;
+        if (key_count == 0) {
+            return FilterOutcome::kNoRows;
+        }
+        return key_count > bounds.range.GetWidth() && !bounds.can_have_nulls ? FilterOutcome::kAllRows
+                                                                             : FilterOutcome::kSomeRows;
+    }
+
     FilterOutcome BindColumn(const EncodedColumn& column) override {
         if (column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
             return FilterOutcome::kNotApplicable;
@@ -71,14 +88,8 @@ public:
         if (frame.null_code == 0) {
             return FilterOutcome::kNoRows;
         }
-        const IntegerKeySet& keys = index_.GetIntegerKeys();
-        first_rank_ = frame.base == INT64_MIN ? 0 : keys.CountKeysThrough(frame.base - 1);
-        key_count_ = keys.CountKeysThrough(frame.GetRange().maximum) - first_rank_;
-        if (key_count_ == 0) {
-            return FilterOutcome::kNoRows;
-        }
-        return key_count_ > frame.GetRange().GetWidth() && !column.HasNulls() ? FilterOutcome::kAllRows
-                                                                              : FilterOutcome::kSomeRows;
+        std::tie(first_rank_, key_count_) = FindKeys(frame.GetRange());
+        return TestBounds(GetBounds(column));
     }
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
@@ -123,6 +134,13 @@ public:
     [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return &index_; }
 
 private:
+    /// Returns the rank of the first key within `range`, and the number of such keys.
+    [[nodiscard]] std::pair<uint32_t, uint32_t> FindKeys(ValueRange range) const {
+        const IntegerKeySet& keys = index_.GetIntegerKeys();
+        const uint32_t first_rank = range.minimum == INT64_MIN ? 0 : keys.CountKeysThrough(range.minimum - 1);
+        return {first_rank, keys.CountKeysThrough(range.maximum) - first_rank};
+    }
+
     void AppendExactRuns(const EncodedColumn& column, std::span<const int64_t> keys, std::vector<RowRun>& runs) const {
         VectorArray<uint32_t> key_ids;
         VectorArray<RowRun> found_runs;

@@ -7,6 +7,7 @@
 
 #include "scan/encoded_column.hpp"
 #include "scan/key_index.hpp"
+#include "scan/row_group_statistics.hpp"
 
 namespace splitplan {
 
@@ -23,6 +24,10 @@ class ColumnFilter {
 public:
     virtual ~ColumnFilter() = default;
 
+    /// Returns kSomeRows unless `bounds` decide the outcome without the column's values.
+    [[nodiscard]] virtual FilterOutcome TestBounds(const ColumnBounds& bounds) const {
+        return FilterOutcome::kSomeRows;
+    }
     /// Translates the predicate to the codes of `column`. The other methods require the outcome kSomeRows.
     virtual FilterOutcome BindColumn(const EncodedColumn& column) = 0;
     /// Writes the indexes into `selection` of the rows that pass. Returns their count.

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "scan/column_encoder.hpp"
 #include "scan/pooling_allocator.hpp"
+#include "scan/row_group_statistics.hpp"
 
 namespace splitplan {
 
@@ -67,7 +68,7 @@ protected:
 };
 
 std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& context, SegmentFile& file,
-                                                         size_t column_index, MemoryCache<SegmentFooter>& footers) {
+                                                         MemoryCache<SegmentFooter>& footers) {
     duckdb::OpenFileInfo info(kSegmentPath);
     info.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
     info.extended_info->options[kFileOption] = duckdb::Value::POINTER(std::bit_cast<uintptr_t>(&file));
@@ -84,8 +85,6 @@ std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& 
         throw Error(ErrorCode::kCorruptObject, "the columns or row groups of object_key={} differ from its manifest",
                     segment.object_key());
     }
-    reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(column_index));
-    reader->column_indexes.emplace_back(column_index);
     return reader;
 }
 
@@ -121,6 +120,19 @@ ColumnImage TranscodeColumnChunk(duckdb::ClientContext& context, duckdb::Parquet
     return encoder.BuildImage();
 }
 
+ColumnImage EncodeStatistics(duckdb::ParquetReader& reader, uint32_t row_group_index) {
+    const auto& metadata = *reader.GetFileMetadata();
+    ColumnEncoder encoder(kStatisticsType);
+    for (const auto& column : reader.root_schema->children) {
+        const auto& chunks = metadata.row_groups[row_group_index].columns;
+        AppendColumnBounds(HasColumnBounds(column.type)
+                               ? column.Stats(metadata, reader.parquet_options, row_group_index, chunks).get()
+                               : nullptr,
+                           encoder);
+    }
+    return encoder.BuildImage();
+}
+
 ColumnImage EncodeNullColumn(const duckdb::LogicalType& type, uint32_t row_count) {
     ColumnEncoder encoder(type);
     for (size_t row = 0; row < row_count; row += kVectorSize) {
@@ -149,13 +161,19 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
     const proto::Segment& segment = file.GetSegment();
     const uint32_t row_count = segment.row_group_row_counts(static_cast<int>(chunk_id.row_group_index));
     const auto column = std::ranges::find(segment.column_ids(), chunk_id.column_id);
-    if (column == segment.column_ids().end()) {
+    const bool is_statistics = chunk_id.column_id == kStatisticsColumnId;
+    if (column == segment.column_ids().end() && !is_statistics) {
         return EncodeNullColumn(chunk_id.type, row_count);
     }
     try {
         duckdb::Connection connection(*database_);
-        const auto reader =
-            OpenParquetReader(*connection.context, file, column - segment.column_ids().begin(), footers_);
+        const auto reader = OpenParquetReader(*connection.context, file, footers_);
+        if (is_statistics) {
+            return EncodeStatistics(*reader, chunk_id.row_group_index);
+        }
+        const size_t column_index = column - segment.column_ids().begin();
+        reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(column_index));
+        reader->column_indexes.emplace_back(column_index);
         FetchColumnChunks(*reader, chunk_id.row_group_index, file);
         AcquireDecoder();
         const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };

@@ -6,6 +6,7 @@
 #include "dispatch/task_calls.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
+#include "scan/row_group_statistics.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/task_runner.hpp"
 
@@ -227,6 +228,10 @@ grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto:
         const std::scoped_lock lock(warming_mutex_);
         for (const proto::Split& split : request->splits()) {
             for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
+                worker_.column_cache.PrefetchColumn(split.segment(),
+                                                    {.row_group_index = split.first_row_group() + offset,
+                                                     .column_id = kStatisticsColumnId,
+                                                     .type = kStatisticsType});
                 for (const proto::ColumnSchema& column : request->columns()) {
                     worker_.column_cache.PrefetchColumn(split.segment(),
                                                         {.row_group_index = split.first_row_group() + offset,

@@ -22,7 +22,7 @@ public:
                    const std::vector<AccumulatorDefinition>& aggregates)
         : child_(pipeline.GetLastStep()),
           batch_(pipeline.GetBatch()),
-          coder_(batch_, group_slots),
+          coder_(pipeline, group_slots),
           first_rows_(batch_.GetSourceCount()) {
         for (const AccumulatorDefinition& definition : aggregates) {
             accumulators_.emplace_back(batch_, definition);
@@ -39,6 +39,7 @@ public:
         std::ranges::for_each(accumulators_, &Accumulator::ClearGroups);
         written_group_count_ = 0;
         has_rows_ = false;
+        coder_.ClearConstants();
     }
 
     bool ReadBatch() override {

@@ -64,32 +64,41 @@ std::pair<int32_t, int32_t> GetYearAndMonth(int64_t timestamp) {
     return {duckdb::Date::ExtractYear(date), duckdb::Date::ExtractMonth(date)};
 }
 
-/// Returns the frame whose codes are the buckets of `column`, or nullopt if AssignBuckets cannot compute them.
-std::optional<FrameOfReference> MakeBucketFrame(const EncodedColumn& column, int64_t bucket_microseconds) {
+/// Returns the frame whose codes are the buckets of `range`, or nullopt if AssignBuckets cannot compute them.
+std::optional<FrameOfReference> MakeBucketFrame(ValueRange range, int64_t bucket_microseconds) {
     constexpr int64_t kMaxMagnitude = int64_t{1} << 61;  // Excludes the infinities.
     constexpr int64_t kMaxRange = int64_t{1} << 51;
-    const FrameOfReference& frame = column.GetFrame();
-    const int64_t maximum = frame.GetRange().maximum;
-    if (column.GetEncoding() != ColumnEncoding::kFrameOfReference || frame.base < -kMaxMagnitude ||
-        maximum > kMaxMagnitude || maximum - frame.base > kMaxRange) {
+    const auto [minimum, maximum] = range;
+    if (minimum < -kMaxMagnitude || maximum > kMaxMagnitude || maximum - minimum > kMaxRange) {
         return std::nullopt;
     }
     if (bucket_microseconds == kMonthBuckets) {
-        if (GetYearAndMonth(frame.base) == GetYearAndMonth(maximum)) {
-            return FrameOfReference{.base = frame.base, .step = frame.GetRange().GetWidth() + 1, .null_code = 1};
+        if (GetYearAndMonth(minimum) == GetYearAndMonth(maximum)) {
+            return FrameOfReference{.base = minimum, .step = range.GetWidth() + 1, .null_code = 1};
         }
         bucket_microseconds = duckdb::Interval::MICROS_PER_DAY;
     }
-    const int64_t base =
-        frame.base - (((frame.base % bucket_microseconds) + bucket_microseconds) % bucket_microseconds);
+    const int64_t base = minimum - (((minimum % bucket_microseconds) + bucket_microseconds) % bucket_microseconds);
     return FrameOfReference{.base = base,
                             .step = static_cast<uint64_t>(bucket_microseconds),
                             .null_code = static_cast<uint64_t>((maximum - base) / bucket_microseconds) + 1};
 }
 
+duckdb::Value EvaluateAtTimestamp(duckdb::ClientContext& context, const duckdb::Expression& expression,
+                                  int64_t timestamp) {
+    auto copy = expression.Copy();
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
+        copy, [&](duckdb::BoundReferenceExpression& /*reference*/, duckdb::unique_ptr<duckdb::Expression>& owner) {
+            owner = duckdb::make_uniq<duckdb::BoundConstantExpression>(
+                duckdb::Value::TIMESTAMP(duckdb::timestamp_t(timestamp)));
+        });
+    return duckdb::ExpressionExecutor::EvaluateScalar(context, *copy);
+}
+
 }  // namespace
 
-GroupCoder::GroupCoder(ScanBatch& batch, const std::vector<Slot>& group_slots) : batch_(batch) {
+GroupCoder::GroupCoder(ScanPipeline& pipeline, const std::vector<Slot>& group_slots)
+    : pipeline_(pipeline), batch_(pipeline.GetBatch()) {
     for (const Slot slot : group_slots) {
         AddColumnDimensions(slot);
     }
@@ -99,33 +108,68 @@ void GroupCoder::AddColumnDimensions(Slot slot) {
     if (batch_.GetExpression(slot) == nullptr) {
         dimensions_.insert({.slot = slot});
     } else if (visited_slots_.insert(slot).second) {
-        AddExpressionDimensions(*batch_.GetExpression(slot));
+        AddExpressionDimensions(*batch_.GetExpression(slot), slot);
     }
 }
 
-void GroupCoder::AddExpressionDimensions(const duckdb::Expression& expression) {
+void GroupCoder::AddExpressionDimensions(const duckdb::Expression& expression, Slot computed_slot) {
     duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const duckdb::Expression& child) {
         if (child.GetExpressionClass() != ExpressionClass::BOUND_REF) {
-            AddExpressionDimensions(child);
+            AddExpressionDimensions(child, computed_slot);
             return;
         }
         const Slot slot = child.Cast<duckdb::BoundReferenceExpression>().index;
         if (child.return_type.id() == duckdb::LogicalTypeId::TIMESTAMP && batch_.GetExpression(slot) == nullptr) {
-            dimensions_.insert({.slot = slot, .bucket_microseconds = GetBucketMicroseconds(expression)});
+            const Dimension dimension{.slot = slot, .bucket_microseconds = GetBucketMicroseconds(expression)};
+            dimensions_.insert(dimension);
+            if (dimension.bucket_microseconds > 0 && pipeline_.IsScannedColumn(slot) &&
+                &expression == batch_.GetExpression(computed_slot)) {
+                pipeline_.GetCursor().RequestBounds(slot);
+                bucket_columns_[computed_slot] = dimension;
+            }
         } else {
             AddColumnDimensions(slot);
         }
     });
 }
 
+void GroupCoder::ClearConstants() {
+    for (const auto& [slot, dimension] : bucket_columns_) {
+        batch_.SetConstant(slot, std::nullopt);
+    }
+}
+
+std::optional<int64_t> GroupCoder::FindOnlyBucket(const Dimension& dimension) {
+    if (dimension.bucket_microseconds == 0 || !pipeline_.IsScannedColumn(dimension.slot)) {
+        return std::nullopt;
+    }
+    const auto& bounds = pipeline_.GetCursor().GetBounds(dimension.slot);
+    if (!bounds || bounds->can_have_nulls) {
+        return std::nullopt;
+    }
+    const auto frame = MakeBucketFrame(bounds->range, dimension.bucket_microseconds);
+    return frame && frame->null_code == 1 ? std::optional(bounds->range.minimum) : std::nullopt;
+}
+
 uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
+    for (const auto& [slot, dimension] : bucket_columns_) {
+        if (const auto timestamp = FindOnlyBucket(dimension)) {
+            batch_.SetConstant(slot,
+                               EvaluateAtTimestamp(pipeline_.GetContext(), *batch_.GetExpression(slot), *timestamp));
+        }
+    }
     frames_.clear();
     uint64_t cell_count = 1;
     for (const Dimension& dimension : dimensions_) {
+        if (FindOnlyBucket(dimension)) {
+            continue;
+        }
         const EncodedColumn& column = batch_.GetStorage(dimension.slot);
         std::optional<FrameOfReference> frame;
         if (dimension.bucket_microseconds > 0) {
-            frame = MakeBucketFrame(column, dimension.bucket_microseconds);
+            if (column.GetEncoding() == ColumnEncoding::kFrameOfReference) {
+                frame = MakeBucketFrame(column.GetFrame().GetRange(), dimension.bucket_microseconds);
+            }
         } else if (column.HasNarrowCodes()) {
             frame = column.GetFrame();
         }
@@ -133,7 +177,7 @@ uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
             return 0;
         }
         cell_count *= frame->null_code + 1;
-        frames_.push_back(*frame);
+        frames_.emplace_back(dimension, *frame);
     }
     return cell_count;
 }
@@ -141,9 +185,7 @@ uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
 void GroupCoder::ComputeCells(uint32_t* cells) {
     const size_t row_count = batch_.GetRowCount();
     alignas(64) VectorArray<uint32_t> codes;
-    auto next_frame = frames_.begin();
-    for (const Dimension& dimension : dimensions_) {
-        const FrameOfReference& frame = *next_frame++;
+    for (const auto& [dimension, frame] : frames_) {
         const EncodedColumn& column = batch_.GetStorage(dimension.slot);
         const RowSelection selection = batch_.GetSelection(dimension.slot);
         if (frame.null_code == 1 && !column.HasNulls() && !selection.has_null_row) {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "worker/operators/scan_batch.hpp"
+#include "worker/operators/scan_pipeline.hpp"
 
 namespace splitplan {
 
@@ -11,8 +11,10 @@ namespace splitplan {
 /// belong to one group; a group can have several cells. Not thread-safe.
 class GroupCoder {
 public:
-    GroupCoder(ScanBatch& batch, const std::vector<Slot>& group_slots);
+    GroupCoder(ScanPipeline& pipeline, const std::vector<Slot>& group_slots);
 
+    /// Must be called at the start of each row group.
+    void ClearConstants();
     /// Returns the cell count of the current row group, or 0 if it exceeds `max_cell_count`.
     uint64_t BindRowGroup(uint64_t max_cell_count);
     /// For each row of the batch, multiplies its element of `cells` by the cell count and adds its cell.
@@ -28,12 +30,17 @@ private:
     };
 
     void AddColumnDimensions(Slot slot);
-    void AddExpressionDimensions(const duckdb::Expression& expression);
+    void AddExpressionDimensions(const duckdb::Expression& expression, Slot computed_slot);
 
+    /// Returns a timestamp in the bucket that holds all rows of the row group, if its statistics show one.
+    std::optional<int64_t> FindOnlyBucket(const Dimension& dimension);
+
+    ScanPipeline& pipeline_;
     ScanBatch& batch_;
+    std::map<Slot, Dimension> bucket_columns_;  ///< The computed columns that depend on one bucket alone.
     std::set<Slot> visited_slots_;
     std::set<Dimension> dimensions_;
-    std::vector<FrameOfReference> frames_;  ///< Parallel to `dimensions_`.
+    std::vector<std::pair<Dimension, FrameOfReference>> frames_;  ///< Omits the dimensions with only one bucket.
 };
 
 }  // namespace splitplan

@@ -28,7 +28,7 @@ RowGroupCursor::RowGroupCursor(ScanTask& task) : task_(task) {
                         split.segment().object_key(), row_counts.size());
         }
         for (uint32_t index = split.first_row_group(); index < end_index; ++index) {
-            row_groups_.push_back({.segment = &split.segment(),
+            candidates_.push_back({.segment = &split.segment(),
                                    .row_group_index = index,
                                    .row_count = row_counts[static_cast<int>(index)]});
         }
@@ -40,7 +40,20 @@ size_t RowGroupCursor::AddColumn(uint32_t column_id, const duckdb::LogicalType& 
     return columns_.size() - 1;
 }
 
+void RowGroupCursor::AddFilter(size_t column_index, const ColumnFilter& filter) {
+    columns_[column_index].filters.push_back(&filter);
+    RequestBounds(column_index);
+}
+
+void RowGroupCursor::RequestBounds(size_t column_index) {
+    Column& column = columns_[column_index];
+    column.needs_bounds = HasColumnBounds(column.type);
+    column.is_read_after_filters = false;
+    uses_statistics_ |= column.needs_bounds;
+}
+
 std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
+    SelectRowGroups();
     if (row_groups_.size() == 1) {
         return std::nullopt;
     }
@@ -49,11 +62,56 @@ std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
     return row_groups_.front().row_count;
 }
 
-std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_index) {
-    if (!columns_[column_index].has_filter && !std::exchange(has_read_unfiltered_column_, true)) {
-        RequestColumns(/*includes_unfiltered_columns=*/true);
+void RowGroupCursor::SelectRowGroups() {
+    while (!candidates_.empty() && row_groups_.size() <= kMaxRequestedRowGroupCount) {
+        for (RowGroup& candidate : std::views::take(candidates_, kMaxRequestedRowGroupCount)) {
+            if (uses_statistics_ && !candidate.statistics.valid()) {
+                candidate.statistics = task_.column_cache.RequestColumn(*candidate.segment,
+                                                                        {.row_group_index = candidate.row_group_index,
+                                                                         .column_id = kStatisticsColumnId,
+                                                                         .type = kStatisticsType},
+                                                                        task_.get_load_priority);
+            }
+        }
+        if (ApplyStatistics(candidates_.front())) {
+            row_groups_.push_back(std::move(candidates_.front()));
+        }
+        candidates_.pop_front();
     }
-    const auto& column = row_groups_.front().columns[column_index];
+}
+
+bool RowGroupCursor::ApplyStatistics(RowGroup& row_group) {
+    const auto& file_column_ids = row_group.segment->column_ids();
+    for (const Column& column : columns_) {
+        std::optional<ColumnBounds>& bounds = row_group.bounds.emplace_back();
+        if (column.needs_bounds) {
+            const size_t index = std::ranges::find(file_column_ids, column.column_id) - file_column_ids.begin();
+            bounds = ReadColumnBounds(*AwaitColumn(row_group.statistics), index, column.type);
+        }
+        bool needs_filtering = false;
+        for (const ColumnFilter* filter : column.filters) {
+            const FilterOutcome outcome = bounds ? filter->TestBounds(*bounds) : FilterOutcome::kSomeRows;
+            if (outcome == FilterOutcome::kNoRows) {
+                return false;
+            }
+            needs_filtering |= outcome != FilterOutcome::kAllRows;
+        }
+        row_group.needs_filtering.push_back(needs_filtering);
+    }
+    return true;
+}
+
+std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_index) {
+    if (DoAllRowsPass(column_index)) {
+        const bool is_new_use = !std::exchange(columns_[column_index].is_read_after_filters, true);
+        if (!std::exchange(has_read_unfiltered_column_, true) || is_new_use) {
+            RequestColumns(/*includes_unfiltered_columns=*/true);
+        }
+    }
+    return AwaitColumn(row_groups_.front().columns[column_index]);
+}
+
+const std::shared_ptr<const EncodedColumn>& RowGroupCursor::AwaitColumn(const ColumnCache::ColumnFuture& column) {
     while (!WaitForColumn(column)) {
         task_.run_blocking([&] { WaitForColumn(column, kCancellationCheckInterval); });
         task_.yield_cpu();
@@ -63,10 +121,12 @@ std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_ind
 
 void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
     uint64_t value_count = 0;
-    for (RowGroup& row_group : std::views::take(row_groups_, kMaxRequestedRowGroupCount)) {
+    for (RowGroup& row_group : row_groups_) {
         row_group.columns.resize(columns_.size());
         for (size_t index = 0; index < columns_.size(); ++index) {
-            if (!row_group.columns[index].valid() && (includes_unfiltered_columns || columns_[index].has_filter)) {
+            const bool is_needed = row_group.needs_filtering[index] ||
+                                   (includes_unfiltered_columns && columns_[index].is_read_after_filters);
+            if (is_needed && !row_group.columns[index].valid()) {
                 row_group.columns[index] = RequestColumn(row_group, columns_[index]);
             }
             value_count += row_group.columns[index].valid() ? row_group.row_count : 0;

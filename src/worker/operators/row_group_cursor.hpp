@@ -4,12 +4,14 @@
 #include <deque>
 #include <optional>
 
+#include "scan/column_filter.hpp"
 #include "worker/operators/scan_task.hpp"
 
 namespace splitplan {
 
 /// Requests columns ahead of their use, so that loads overlap with each other and with the scan. Columns without a
-/// filter are requested only while row groups have rows that pass the filters. Not thread-safe.
+/// filter are requested only while row groups have rows that pass the filters. Skips the row groups whose statistics
+/// rule out every row. Not thread-safe.
 class RowGroupCursor {
 public:
     /// Throws INVALID_PLAN if a split lies outside its segment.
@@ -17,9 +19,19 @@ public:
 
     /// Returns the index of the column.
     size_t AddColumn(uint32_t column_id, const duckdb::LogicalType& type);
-    void MarkFilteredColumn(size_t column_index) { columns_[column_index].has_filter = true; }
+    /// `filter` must outlive the iteration.
+    void AddFilter(size_t column_index, const ColumnFilter& filter);
+    /// Makes GetBounds available for the column, and defers its loads until its values are first read.
+    void RequestBounds(size_t column_index);
     /// Releases the current row group. Returns the row count of the next one, or nullopt after the last.
     std::optional<uint32_t> AdvanceRowGroup();
+    /// Returns true if the statistics show that all rows of the current row group pass the column's filters.
+    [[nodiscard]] bool DoAllRowsPass(size_t column_index) const {
+        return !row_groups_.front().needs_filtering[column_index];
+    }
+    [[nodiscard]] const std::optional<ColumnBounds>& GetBounds(size_t column_index) const {
+        return row_groups_.front().bounds[column_index];
+    }
     /// Waits for a column of the current row group.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);
 
@@ -27,22 +39,36 @@ private:
     struct Column {
         uint32_t column_id = 0;
         duckdb::LogicalType type;
-        bool has_filter = false;
+        std::vector<const ColumnFilter*> filters;
+        bool needs_bounds = false;
+        /// A column with a filter or requested bounds is assumed to have no other use until one is observed.
+        bool is_read_after_filters = true;
     };
 
     struct RowGroup {
         const proto::Segment* segment = nullptr;
         uint32_t row_group_index = 0;
         uint32_t row_count = 0;
+        ColumnCache::ColumnFuture statistics;
+        // By column index.
+        std::vector<std::optional<ColumnBounds>> bounds;
+        std::vector<bool> needs_filtering;
         std::vector<ColumnCache::ColumnFuture> columns;
     };
 
+    /// Moves row groups from `candidates_` to `row_groups_`, unless they are pruned.
+    void SelectRowGroups();
+    /// Sets `needs_filtering`. Returns false if no row can pass the filters.
+    bool ApplyStatistics(RowGroup& row_group);
+    const std::shared_ptr<const EncodedColumn>& AwaitColumn(const ColumnCache::ColumnFuture& column);
     void RequestColumns(bool includes_unfiltered_columns);
     ColumnCache::ColumnFuture RequestColumn(const RowGroup& row_group, const Column& column);
 
     ScanTask& task_;
     std::vector<Column> columns_;
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
+    std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.
+    bool uses_statistics_ = false;
     bool has_read_unfiltered_column_ = false;
 };
 

@@ -17,7 +17,7 @@ RowSelector::RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& tas
 }
 
 const FilterOutcome& RowSelector::AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter) {
-    cursor_.MarkFilteredColumn(slot);
+    cursor_.AddFilter(slot, *filter);
     filters_.push_back({.slot = slot, .predicate = std::move(filter)});
     return filters_.back().outcome;
 }
@@ -46,7 +46,9 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     run_filter_ = nullptr;
     remaining_runs_ = {};
     for (Filter& filter : filters_) {
-        filter.outcome = filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
+        filter.outcome = cursor_.DoAllRowsPass(filter.slot)
+                             ? FilterOutcome::kAllRows
+                             : filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
         if (filter.outcome == FilterOutcome::kNoRows) {
             return;
         }

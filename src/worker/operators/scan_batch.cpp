@@ -104,7 +104,9 @@ duckdb::Vector& ScanBatch::ComputeVector(Slot slot) {
         return vectors_.data[slot];
     }
     duckdb::Vector& vector = OverwriteVector(slot);
-    if (column.expression) {
+    if (column.constant) {
+        vector.Reference(*column.constant);
+    } else if (column.expression) {
         if (!column.executor) {
             column.executor = std::make_unique<duckdb::ExpressionExecutor>(context_, *column.expression);
         }

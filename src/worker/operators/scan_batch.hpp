@@ -34,6 +34,8 @@ public:
     Slot AddColumn(const duckdb::LogicalType& type);
 
     void ReleaseStorage(Slot slot) { columns_[slot].storage.reset(); }
+    /// While `value` is set, it replaces the evaluation of the computed column.
+    void SetConstant(Slot slot, std::optional<duckdb::Value> value) { columns_[slot].constant = std::move(value); }
     const EncodedColumn& GetStorage(Slot slot);
     /// Returns nullptr unless the column is computed.
     [[nodiscard]] const duckdb::Expression* GetExpression(Slot slot) const { return columns_[slot].expression.get(); }
@@ -76,6 +78,7 @@ private:
         duckdb::unique_ptr<duckdb::Expression> expression;
         std::unique_ptr<duckdb::ExpressionExecutor> executor;
         std::optional<Operation> operation;  ///< Equivalent to `expression`.
+        std::optional<duckdb::Value> constant;
         std::vector<Slot> operand_slots;
         std::unique_ptr<duckdb::VectorCache> vector_buffer;
         std::unique_ptr<IntegerVector> integers;

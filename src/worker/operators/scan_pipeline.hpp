@@ -29,6 +29,7 @@ public:
     [[nodiscard]] duckdb::ClientContext& GetContext() const { return context_; }
     [[nodiscard]] ScanTask& GetTask() const { return task_; }
     [[nodiscard]] ScanBatch& GetBatch() { return batch_; }
+    [[nodiscard]] RowGroupCursor& GetCursor() { return cursor_; }
     [[nodiscard]] RowSelector& GetSelector() { return selector_; }
     [[nodiscard]] bool IsScannedColumn(Slot slot) const { return slot < scanned_column_ids_.size(); }
     [[nodiscard]] std::optional<Slot> FindScannedColumn(uint32_t column_id) const;

@@ -103,6 +103,42 @@ TEST_P(ScanResultsTest, LoadsOnlyFilteredColumnsIfNoRowPasses) {
     EXPECT_EQ(statistics.cache_hit_count() + statistics.cache_miss_count(), 3);  // One per row group.
 }
 
+TEST_P(ScanResultsTest, StatisticsDecideFiltersWithoutLoadingColumns) {
+    const auto count_loads = [&](const std::string& predicate) {
+        ExpectCorrectResult("SELECT id, k, deadline FROM facts WHERE " + predicate);
+        const auto statistics = ExpectCorrectResult("SELECT count(*) FROM facts WHERE " + predicate).statistics;
+        return statistics.cache_hit_count() + statistics.cache_miss_count();
+    };
+    for (const char* predicate : {"id >= 0", "id >= 12000", "id BETWEEN 0 AND 11999", "k > 299", "day > '1971-01-01'",
+                                  "moment < '1969-12-10'"}) {
+        EXPECT_EQ(count_loads(predicate), 0) << predicate;
+    }
+    EXPECT_EQ(count_loads("id > 12000"), 1);
+    EXPECT_EQ(count_loads("id < 12344"), 1);
+    EXPECT_EQ(count_loads("id IN (SELECT range FROM range(12000, 13000))"), 1);
+    EXPECT_EQ(count_loads("v >= -20"), 3);  // Each row group has NULLs.
+    for (const char* predicate :
+         {"deadline > '2000-01-01'", "deadline < '1900-01-01'", "extreme > 1", "extreme < -1"}) {
+        EXPECT_GT(count_loads(predicate), 0) << predicate;
+    }
+}
+
+TEST_P(ScanResultsTest, StatisticsDecideTimeBuckets) {
+    // Each row group has one month, but the third also has a NULL and the fourth a second month.
+    RunSql(reference, R"(CREATE TABLE months AS
+        SELECT TIMESTAMP '1969-12-01' + to_months(i // 100 + (i = 399)::INTEGER) + to_hours(nullif(i, 250)) AS moment
+        FROM range(400) numbers(i))");
+    harness = std::make_unique<ScanHarness>(database, "months", 100, 6000);
+    const auto statistics =
+        ExpectCorrectResult("SELECT date_trunc('month', moment), year(moment), count(*) FROM months GROUP BY ALL")
+            .statistics;
+    EXPECT_EQ(statistics.cache_hit_count() + statistics.cache_miss_count(), 2);
+    for (const char* columns :
+         {"month(moment), max(moment)", "month(moment), moment::DATE, count(*)", "month(moment) + 1, count(*)"}) {
+        ExpectCorrectResult(std::format("SELECT {} FROM months GROUP BY ALL", columns));
+    }
+}
+
 TEST_P(ScanResultsTest, FusesJoins) {
     for (const auto* condition :
          {"f JOIN uniques b USING (k)", "f JOIN duplicates b ON f.k = b.long_k", "f JOIN uniques b ON f.long_k = b.k",
