@@ -173,6 +173,7 @@ private:
             attempt.set_task_index(task_index);
             attempt.set_attempt_id(input.attempt_id());
             attempt.set_backlog(input.backlog());
+            attempt.set_is_cache_thrashing(input.is_cache_thrashing());
         }
         unsent_results_.push_back(std::move(result));
     }

@@ -47,6 +47,8 @@ public:
     /// Returns a moving average of the reported backlog. It decays while the worker finishes no task.
     [[nodiscard]] double EstimateBacklog(SchedulerClock::time_point now) const;
     [[nodiscard]] SchedulerClock::time_point GetLastTaskTime() const { return last_task_time_; }
+    void SetCacheThrashing(bool is_thrashing) { is_cache_thrashing_ = is_thrashing; }
+    [[nodiscard]] bool IsCacheThrashing() const { return is_cache_thrashing_; }
     /// Returns when the worker registered or last refused a probe. Its memory cache may have been empty then.
     [[nodiscard]] SchedulerClock::time_point GetJoinTime() const { return join_time_; }
 
@@ -74,6 +76,7 @@ private:
     std::shared_ptr<grpc::Channel> channel_;
     std::unique_ptr<proto::WorkerService::Stub> stub_;
     ScannedRowGroups scanned_row_groups_;
+    std::atomic<bool> is_cache_thrashing_ = false;
     std::mutex mutex_;  ///< Serializes updates of the following members.
     std::atomic<std::chrono::milliseconds> probe_timeout_;
     std::weak_ptr<WorkerClient> probing_relay_;

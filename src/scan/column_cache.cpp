@@ -51,7 +51,7 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       segment_reader_(options.thread_count, GetPageBufferBytes(options), GetFooterCacheBytes(options)),
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
-      disk_cache_(options.directory, options.disk_capacity_bytes),
+      disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
       disk_loads_(std::max(kMinDiskReaderCount, options.thread_count)) {}
 

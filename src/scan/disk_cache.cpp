@@ -20,6 +20,10 @@ constexpr uint64_t kFileOverheadBytes = 4096;
 constexpr uint64_t kMaxReserveBytes = 1 << 30;
 constexpr uint64_t kFileSystemBytesPerReserveByte = 8;
 constexpr std::chrono::milliseconds kFreeSpaceCheckInterval{100};
+// The bucket drains at 1 MB/s per thread, which takes about 1% of its time to download and transcode.
+constexpr std::chrono::microseconds kOverflowDurationPerByte{1};
+constexpr std::chrono::seconds kMinThrashingDuration{60};
+constexpr std::chrono::seconds kMaxOverflowDuration{180};
 
 using ChecksumBytes = std::array<char, sizeof(uint64_t)>;
 
@@ -31,8 +35,11 @@ ChecksumBytes ComputeImageChecksum(const std::string& key, std::string_view imag
 
 }  // namespace
 
-DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes)
-    : directory_(std::move(directory)), max_capacity_bytes_(capacity_bytes), policy_(capacity_bytes) {
+DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, uint32_t thread_count)
+    : directory_(std::move(directory)),
+      max_capacity_bytes_(capacity_bytes),
+      thread_count_(thread_count),
+      policy_(capacity_bytes) {
     if (capacity_bytes == 0) {
         return;
     }
@@ -94,6 +101,9 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image) {
         // Creating the file under the mutex orders it before the deletion by any later eviction.
         const std::scoped_lock lock(mutex_);
         UpdateCapacity();
+        if (policy_.GetResidentBytes() + image.size() > policy_.GetCapacityBytes()) {
+            RecordOverflow(image.size());
+        }
         if (!AdmitFile(file_name, image.size())) {
             return;
         }
@@ -122,6 +132,16 @@ std::shared_ptr<void> DiskCache::ReleaseSpace() {
     space_holder_ = holder;
     UpdateCapacity();
     return holder;
+}
+
+bool DiskCache::IsThrashing(std::chrono::steady_clock::time_point now) const {
+    return overflow_end_time_.load() > now + kMinThrashingDuration;
+}
+
+void DiskCache::RecordOverflow(uint64_t byte_count) {
+    const auto now = std::chrono::steady_clock::now();
+    const auto duration = kOverflowDurationPerByte * static_cast<int64_t>(byte_count / thread_count_);
+    overflow_end_time_ = std::min(std::max(overflow_end_time_.load(), now) + duration, now + kMaxOverflowDuration);
 }
 
 void DiskCache::UpdateCapacity() {

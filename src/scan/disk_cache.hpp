@@ -1,6 +1,7 @@
 // A size-bounded directory of checksummed column images that survives restarts.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -16,8 +17,9 @@ namespace splitplan {
 /// The cache shrinks as other files grow, to keep a reserve of its file system free. Thread-safe.
 class DiskCache {
 public:
-    /// Adopts the images that `directory` holds. A `capacity_bytes` of 0 disables the cache.
-    DiskCache(std::filesystem::path directory, uint64_t capacity_bytes);
+    /// Adopts the images that `directory` holds. A `capacity_bytes` of 0 disables the cache. `thread_count` scales the
+    /// rate for IsThrashing.
+    DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, uint32_t thread_count = 1);
 
     /// Performs no I/O, so ReadImage can still miss.
     bool ContainsImage(const std::string& key);
@@ -29,18 +31,24 @@ public:
     bool ShouldPrefetchImage(const std::string& key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
     [[nodiscard]] std::shared_ptr<void> ReleaseSpace();
+    /// Returns true if images have recently arrived at a sustained rate although the cache is full.
+    [[nodiscard]] bool IsThrashing(std::chrono::steady_clock::time_point now = std::chrono::steady_clock::now()) const;
 
 private:
     /// Limits the policy to the bytes that leave the reserve free. The private methods require `mutex_`.
     void UpdateCapacity();
+    void RecordOverflow(uint64_t byte_count);
     void DeleteFiles(const std::vector<std::string>& file_names) const;
     /// Deletes the files that the policy evicts. Returns false if that includes `file_name`.
     bool AdmitFile(const std::string& file_name, uint64_t byte_count);
 
     std::filesystem::path directory_;
     uint64_t max_capacity_bytes_;
+    uint32_t thread_count_;
     std::mutex mutex_;
     EvictionPolicy policy_;
+    /// A leaky bucket of the images that found the cache full: the time at which it is empty.
+    std::atomic<std::chrono::steady_clock::time_point> overflow_end_time_;
     std::weak_ptr<void> space_holder_;  ///< The result of ReleaseSpace.
     std::optional<PeriodicTask> free_space_monitor_;
 };

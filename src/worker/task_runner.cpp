@@ -227,6 +227,7 @@ proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, Sc
     } catch (const std::exception& exception) {
         RecordFailure(stage, exception, result);
     }
+    result.set_is_cache_thrashing(stage.worker.column_cache.IsThrashing());
     result.mutable_statistics()->set_cpu_microseconds(GetThreadCpuMicroseconds() - start_cpu_microseconds);
     return result;
 }

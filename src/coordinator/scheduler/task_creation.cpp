@@ -45,19 +45,21 @@ std::vector<WorkerLoad> EstimateLoads(const WorkerList& workers) {
 
 /// The tasks of the last stage depend only on the membership, so that another coordinator can reproduce its result.
 /// So do those of a table's broadcast, which workers cache by its units.
-std::vector<WorkerLoad> ChooseScanLoads(const ExecutableQuery& query, const proto::Stage& stage,
-                                        const WorkerList& workers) {
-    const bool is_fixed =
-        std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
-    return is_fixed ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers);
+bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) {
+    return std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
 }
 
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
-                                       std::span<const WorkerLoad> loads) {
+                                       bool has_fixed_placement) {
+    const auto loads = has_fixed_placement ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers);
+    // Balancing caches row groups on several workers, which costs more than it gains if even one copy does not fit.
+    const bool is_thrashing =
+        2 * std::ranges::count_if(workers, &WorkerClient::IsCacheThrashing) >= std::ssize(workers);
+    const auto shares = is_thrashing && !has_fixed_placement ? std::vector<double>() : ComputeShares(loads);
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, ComputeShares(loads))) {
+    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, shares)) {
         const double backlog = loads[std::ranges::find(workers, worker) - workers.begin()].backlog;
         auto divisions =
             DivideRowGroups(row_groups, ChooseParallelism(worker->GetDescription().thread_count, backlog), limits);
@@ -193,7 +195,7 @@ std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph
     std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
     std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
     auto scan_tasks = CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
-                                      ChooseScanLoads(query, stage, workers));
+                                      HasFixedPlacement(query, stage));
     if (routes.GetGrid() != nullptr && &stage != &*query.plan.stages().rbegin()) {
         scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), workers);
     }

@@ -74,6 +74,7 @@ void TaskDispatcher::RecordOutcome(const TaskOutcome& outcome) {
         auto worker = std::move(retaining_workers_.at(attempt.attempt_id()));
         retaining_workers_.erase(attempt.attempt_id());
         worker->RecordFinishedTask(attempt.backlog(), now);
+        worker->SetCacheThrashing(attempt.is_cache_thrashing());
         return worker;
     };
     std::ranges::for_each(result.merged_attempts(), finish_attempt);

@@ -28,5 +28,20 @@ TEST(DiskCacheTest, MutatedFileIsAMiss) {
     std::filesystem::remove_all(directory);
 }
 
+TEST(DiskCacheTest, ThrashesOnlyDuringSustainedOverflow) {
+    const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
+    const auto start_time = std::chrono::steady_clock::now();
+    const ColumnImage image(10 << 20, 'a');
+    DiskCache cache(directory, 1 << 20);
+    cache.WriteImage("key", image);
+    EXPECT_FALSE(cache.IsThrashing());
+    for (int index = 0; index < 100; ++index) {
+        cache.WriteImage("key", image);
+    }
+    EXPECT_TRUE(cache.IsThrashing(start_time));
+    EXPECT_FALSE(cache.IsThrashing(std::chrono::steady_clock::now() + std::chrono::minutes(2)));
+    std::filesystem::remove_all(directory);
+}
+
 }  // namespace
 }  // namespace splitplan
