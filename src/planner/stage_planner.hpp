@@ -4,6 +4,7 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct StagePlannerOptions {
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
     /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
+    /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to
+    /// one equivalent output. These stages are not part of the plan.
+    std::map<uint32_t, proto::Stage>* output_mergers = nullptr;
     uint32_t worker_count = 1;
     /// With more workers than this, the plan uses relays and merge stages.
     uint32_t max_fan_out = 48;

@@ -7,6 +7,7 @@ import duckdb
 import pytest
 
 from harness.cluster import connect_warehouse, get_last_query, run_cluster, wait_until
+from harness.metrics import fetch_metrics
 
 SHARD_COUNT = 8
 ROW_COUNT = 8000
@@ -96,6 +97,37 @@ def test_rewritten_segments_are_scanned_again(cluster, client, table):
     assert run_query(client, sql) == (compute_totals(ROW_COUNT), SHARD_COUNT - 1, 1)
     cluster.load_files(table, "--replace-where", "shard = 3")
     assert count_hits(client, sql) == SHARD_COUNT - 1
+
+
+def count_merges(cluster):
+    address = next(process["metrics_address"] for process in cluster.processes if process["role"] == "coordinator")
+    return fetch_metrics(address).get("splitplan_result_cache_merges_total", 0)
+
+
+@pytest.mark.parametrize(
+    ("name", "sql"),
+    [
+        ("merged_totals", TOTALS_QUERY),
+        ("merged_groups", "SELECT id * 1000, avg(id), max(created_at) FROM wh.{} GROUP BY 1, created_at ORDER BY ALL"),
+        ("merged_summaries", "SELECT shard, median(id), count(DISTINCT id) FROM wh.{} GROUP BY ALL ORDER BY ALL"),
+    ],
+)
+def test_merged_entry_survives_appends_and_rewrites(cluster, client, name, sql):
+    sql = sql.format(name)
+    cluster.load_query(name, render_rows(0, 640), "--create", "--partition-by", "id // 10")
+    merge_count = count_merges(cluster)
+
+    def is_entry_merged():
+        """A merge can time out, and only a miss requests another."""
+        cluster.load_query(name, render_rows(639, 640), "--replace-where", "id = 639")
+        count_hits(client, sql)
+        return count_merges(cluster) > merge_count
+
+    wait_until(is_entry_merged)
+    cluster.load_query(name, render_rows(640, 641))
+    assert count_hits(client, sql) >= 63
+    cluster.load_files(name, "--replace-where", "id = 0")
+    assert count_hits(client, sql) <= 65
 
 
 def test_changed_schema_and_recreated_table_miss(cluster, client, table):

@@ -49,7 +49,7 @@ public:
             environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
         AnnouncePin(selected.pin);
         OpenResult(planned, selected);
-        const ExecutableQuery query = BuildExecutableQuery(std::move(planned.plan), scans, selected.pin);
+        const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
 
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
@@ -154,11 +154,13 @@ private:
                                                  });
     }
 
-    ExecutableQuery BuildExecutableQuery(proto::StagePlan plan, ScanResolver& scans, const proto::Pin& pin) {
-        ExecutableQuery query{.plan = std::move(plan),
+    ExecutableQuery BuildExecutableQuery(PlannedQuery planned, ScanResolver& scans, const proto::Pin& pin) {
+        ExecutableQuery query{.plan = std::move(planned.plan),
                               .upload_address = environment_.config.internal_address(),
                               .row_cost_factor = environment_.limits.row_cost_factor,
-                              .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr};
+                              .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr,
+                              .result_cache_merger = &environment_.result_cache_merger,
+                              .output_mergers = std::move(planned.output_mergers)};
         // The suffix separates the units of this call from those of any other call with the same query_id.
         query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
         query.request_prototype.set_user(principal_.user);

@@ -6,7 +6,7 @@
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
 #include "coordinator/scheduler/cache_warmer.hpp"
-#include "coordinator/scheduler/result_cache.hpp"
+#include "coordinator/scheduler/result_cache_merger.hpp"
 #include "proto/query.grpc.pb.h"
 
 namespace splitplan {
@@ -24,6 +24,7 @@ struct QueryEnvironment {
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     ResultCache result_cache{limits.result_cache_bytes, limits.upload_ttl};
+    ResultCacheMerger result_cache_merger{result_cache, worker_pool};
 };
 
 using ExecuteStream = grpc::ServerReaderWriter<proto::ExecuteResponse, proto::ExecuteRequest>;

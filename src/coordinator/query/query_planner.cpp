@@ -46,6 +46,9 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
         connection.context->transaction.BeginTransaction();
         auto plan = DeserializeClientPlan(*connection.context, start.plan());
         PlannedQuery planned{.result_types = plan->types};
+        if (start.uses_result_cache()) {
+            options.output_mergers = &planned.output_mergers;
+        }
         planned.plan = PlanStages(*connection.context, std::move(plan), options);
         // The client receives every task of the last stage, so a row limit cannot end it early.
         planned.plan.mutable_stages()->rbegin()->clear_row_limit();

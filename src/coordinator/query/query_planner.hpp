@@ -15,6 +15,7 @@ namespace splitplan {
 struct PlannedQuery {
     proto::StagePlan plan;
     duckdb::vector<duckdb::LogicalType> result_types;
+    std::map<uint32_t, proto::Stage> output_mergers;  ///< By stage_id. Empty without the partial-result cache.
 };
 
 /// Plans every query on one shared DuckDB instance, which it replaces if a plan invalidates it. Thread-safe.

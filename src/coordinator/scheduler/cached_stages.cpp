@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/digest.hpp"
-#include "coordinator/scheduler/result_cache.hpp"
+#include "coordinator/scheduler/result_cache_merger.hpp"
 
 namespace splitplan {
 namespace {
@@ -114,6 +114,12 @@ void CachedStages::StoreOutputs(TaskGraph& graph) const {
             }
         }
         query_.result_cache->StoreTasks(key, std::move(cached_tasks));
+        if (const auto merger = query_.output_mergers.find(stage_id); merger != query_.output_mergers.end()) {
+            proto::RunTasksRequest request = query_.request_prototype;
+            *request.mutable_stage() = merger->second;
+            request.set_output_partition_count(graph.GetStages()[stage_id].output_partition_count);
+            query_.result_cache_merger->RequestMerge(key, std::move(request));
+        }
     }
 }
 

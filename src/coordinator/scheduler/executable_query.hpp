@@ -11,6 +11,7 @@
 namespace splitplan {
 
 class ResultCache;
+class ResultCacheMerger;
 
 struct ExecutableQuery {
     /// The fields that every RunTasks call shares: query_id, user, snapshot and settings.
@@ -23,7 +24,9 @@ struct ExecutableQuery {
     std::string upload_address;
     /// Multiplies the cost of a row in task sizing, and lowers the size of the outputs that relays merge.
     uint64_t row_cost_factor = 1;
-    ResultCache* result_cache = nullptr;  ///< Null if the query does not use it.
+    ResultCache* result_cache = nullptr;               ///< Null if the query does not use it.
+    ResultCacheMerger* result_cache_merger = nullptr;  ///< Required if there are `output_mergers`.
+    std::map<uint32_t, proto::Stage> output_mergers;   ///< By stage_id; see StagePlannerOptions.
 };
 
 }  // namespace splitplan

@@ -267,13 +267,34 @@ proto::Stage& StageBuilder::CutBranch(const Fragment& fragment, Branch& branch, 
     return stage;
 }
 
+void StageBuilder::AddOutputMerger(const proto::Stage& stage, LogicalInput& leaf, const PartialMerger& merger) {
+    auto input = MakeInputForSubtree(leaf, leaf.input_id);
+    input->is_partitioned = true;
+    const auto rows =
+        AlignColumns(merger(MakeFragment(std::move(input), static_cast<double>(stage.estimated_row_count()))));
+    duckdb::LogicalOperator& plan = *rows.branches[0].plan;
+    if (!IsDeterministic(plan)) {
+        return;
+    }
+    proto::Stage& merge = (*options_.output_mergers)[stage.stage_id()];
+    merge.set_stage_id(stage.stage_id());
+    merge.set_plan(SerializePlan(plan));
+    merge.set_parallelism(proto::Stage::PARTITIONS);
+    *merge.mutable_partition_column_indexes() = stage.partition_column_indexes();
+    *merge.add_inputs() = inputs_.at(leaf.input_id).description;
+    merge.mutable_inputs(0)->set_is_partitioned(true);
+}
+
 proto::Stage& StageBuilder::AddExchange(const Fragment& fragment, Branch& branch, const BindingList& partition_columns,
                                         const PartialMerger& merger) {
     auto& stage = CutBranch(fragment, branch, partition_columns);
+    auto& leaf = dynamic_cast<LogicalInput&>(*branch.plan);
+    if (merger && options_.output_mergers != nullptr && stage.has_scan() && stage.is_deterministic()) {
+        AddOutputMerger(stage, leaf, merger);
+    }
     if (!stage_plan_.uses_relays() || (stage.parallelism() == proto::Stage::SINGLE && partition_columns.empty())) {
         return stage;
     }
-    auto& leaf = dynamic_cast<LogicalInput&>(*branch.plan);
     leaf.is_partitioned = true;
     inputs_.at(leaf.input_id).description.set_is_partitioned(true);
     if (merger) {

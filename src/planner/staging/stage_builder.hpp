@@ -77,6 +77,8 @@ private:
     proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
     /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.
     proto::Stage& CutBranch(const Fragment& fragment, Branch& branch, const BindingList& partition_columns);
+    /// `leaf` reads the output of `stage`.
+    void AddOutputMerger(const proto::Stage& stage, LogicalInput& leaf, const PartialMerger& merger);
     /// Like CutBranch, but a merge stage follows the returned one if the plan uses relays.
     proto::Stage& AddExchange(const Fragment& fragment, Branch& branch, const BindingList& partition_columns,
                               const PartialMerger& merger = {});
