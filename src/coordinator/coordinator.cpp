@@ -26,14 +26,15 @@ void RunCoordinator(const proto::NodeConfig& config) {
     TokenRegistry tokens(config, channels);
     AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);
-    WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels);
+    const QueryLimits limits = ReadQueryLimits(config.coordinator());
+    WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels, kDefaultProbeTimeout,
+                           limits.planner_options.max_fan_out);
     MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {
         return std::ranges::any_of(*worker_directory.ListNodes(), [&](const NodeDescription& worker) {
             return worker.name == node.name() && worker.address == node.address();
         });
     });
 
-    const QueryLimits limits = ReadQueryLimits(config.coordinator());
     const auto spill_directory = std::filesystem::path(config.data_directory()) / "spill";
     UploadService upload_service(config.security(), spill_directory, limits);
     QueryEnvironment environment{.config = config,

@@ -4,10 +4,12 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import psutil
 import pytest
 
 from harness.cluster import connect_plain_duckdb, get_last_query, run_cluster, wait_until
 from harness.connections import count_called_workers
+from harness.metrics import fetch_metrics
 from harness.results import assert_results_equal, fetch_result
 
 GRID_SIZE = 4
@@ -84,6 +86,33 @@ def test_shuffle_counts_each_row_once_after_a_worker_is_killed(cluster, client, 
             check.result()
         finally:
             cluster.start_processes()
+
+
+def test_retries_behind_a_paused_worker_are_counted_by_cause(cluster, client, reference):
+    def count_retries(cause_suffix=""):
+        (address,) = (process["metrics_address"] for process in cluster.processes if process["role"] == "coordinator")
+        return sum(
+            value
+            for name, value in fetch_metrics(address).items()
+            if name.startswith("splitplan_task_retries_total") and name.endswith(f'{cause_suffix}"}}')
+        )
+
+    initial_count, initial_stall_count = count_retries(), count_retries("_STALLED")
+    process = psutil.Process(cluster.get_pid("worker-5"))
+
+    def run_query_during_pause():
+        """A worker that the coordinator already avoids causes no retry."""
+        retry_counts.append(check_query(client, reference, QUERIES["aggregate"]))
+        process.suspend()
+        try:
+            retry_counts.append(check_query(client, reference, QUERIES["aggregate"]))
+        finally:
+            process.resume()
+        return count_retries("_STALLED") > initial_stall_count
+
+    retry_counts = []
+    wait_until(run_query_during_pause)
+    assert count_retries() == initial_count + sum(retry_counts)
 
 
 def test_shuffle_above_the_disk_limit_is_refused(tmp_path):

@@ -8,7 +8,6 @@ namespace {
 
 constexpr std::chrono::seconds kHedgeInterval{1};
 constexpr int kHedgeBurstCount = 16;
-constexpr size_t kMaxSmallClusterSize = 48;
 
 bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
@@ -31,8 +30,11 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
 }
 
 WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
-                       std::chrono::milliseconds probe_timeout)
-    : get_membership_(std::move(get_membership)), channels_(channels), probe_timeout_(probe_timeout) {}
+                       std::chrono::milliseconds probe_timeout, size_t max_fan_out)
+    : get_membership_(std::move(get_membership)),
+      channels_(channels),
+      probe_timeout_(probe_timeout),
+      max_fan_out_(max_fan_out) {}
 
 WorkerList SelectUsableWorkers(const WorkerList& workers) {
     const auto now = SchedulerClock::now();
@@ -63,9 +65,8 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
         const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
         workers.push_back(is_unchanged ? known_worker
                                        : std::make_shared<WorkerClient>(description, channels_, probe_timeout_));
-        workers.back()->SetProbeTimeout(membership->size() > kMaxSmallClusterSize
-                                            ? std::max(probe_timeout_, kLargeClusterProbeTimeout)
-                                            : probe_timeout_);
+        workers.back()->SetProbeTimeout(
+            membership->size() > max_fan_out_ ? std::max(probe_timeout_, kLargeClusterProbeTimeout) : probe_timeout_);
     }
     membership_ = std::move(membership);
     workers_ = std::make_shared<WorkerList>(std::move(workers));

@@ -15,8 +15,9 @@ class WorkerPool {
 public:
     using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
 
+    /// With more than `max_fan_out` workers, the probe timeout is at least kLargeClusterProbeTimeout.
     WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
-               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
+               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout, size_t max_fan_out = SIZE_MAX);
 
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
@@ -29,6 +30,7 @@ private:
     std::function<Membership()> get_membership_;
     ChannelPool& channels_;
     std::chrono::milliseconds probe_timeout_;
+    size_t max_fan_out_;
     std::mutex mutex_;
     Membership membership_;
     std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();

@@ -283,6 +283,30 @@ TEST_F(StageSchedulerTest, ProbesAWorkerThroughTheRelayThatReportedIt) {
     EXPECT_FALSE(worker->IsConnected());
 }
 
+TEST_F(StageSchedulerTest, MergeTasksReadOnlyTheirGroupWhileAWorkerIsUnresponsive) {
+    std::map<std::string, uint32_t> group_indexes;
+    const auto check_inputs = [&](const MockWorker& worker, const proto::RunTasksRequest& request) {
+        for (const proto::TaskInput& input : request.tasks(0).partitioned_inputs()) {
+            for (const proto::Unit& unit : input.units()) {
+                ++event_count;
+                EXPECT_EQ(group_indexes.at(unit.worker_address()), group_indexes.at(worker.GetAddress()));
+            }
+        }
+    };
+    StartWorkers(check_inputs);
+    const auto clients = pool->ListRegisteredWorkers();
+    for (const auto& client : *clients) {
+        group_indexes[client->GetDescription().address] = pool->GetGrid(clients)->GetGroupIndex(*client);
+    }
+    event_count = 0;  // Publishes group_indexes to the workers' threads.
+    workers[0]->is_crashed = true;
+    clients->front()->MarkUnresponsive();
+    AddConsumer(proto::Stage::SINGLE, {&AddMergeStage(AddScan(10))});
+    RunQuery();
+    EXPECT_EQ(rows, expected_rows);
+    EXPECT_GT(event_count, 0);
+}
+
 class SeededFaultTest : public StageSchedulerTest, public testing::WithParamInterface<int> {
 public:
     /// One worker crashes, pauses or loses its units when task number `fault_task_number` starts.

@@ -4,6 +4,8 @@
 #include <grpcpp/grpcpp.h>
 #include <duckdb/main/client_context.hpp>
 
+#include <thread>
+
 #include "base/digest.hpp"
 #include "bridge/batch_codec.hpp"
 #include "bridge/unit_reader.hpp"
@@ -202,6 +204,29 @@ TEST_F(WorkerServiceTest, FetchesARequestedUploadFromItsOwnSource) {
     };
     EXPECT_EQ(fetch_from_consumer("alice"), "batch");
     EXPECT_THAT([&] { fetch_from_consumer("bob"); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
+TEST_F(WorkerServiceTest, LargeUploadDoesNotEvictSmallOnes) {
+    InputCache cache(/*relation_capacity_bytes=*/1 << 20, kDefaultUploadTtl);
+    const auto is_cache_hit = [&](uint64_t byte_count) {
+        proto::TaskInput input;
+        input.mutable_upload()->set_digest(std::to_string(byte_count));
+        input.mutable_upload()->set_byte_count(byte_count);
+        bool is_hit = true;
+        cache.LoadBatches("alice", input, [&] {
+            is_hit = false;
+            auto batches = std::make_shared<BatchBuffer>(producer_.resources.batch_storage);
+            batches->AppendBatch(std::string(byte_count, 'x'));
+            return batches;
+        });
+        return is_hit;
+    };
+    EXPECT_FALSE(is_cache_hit(1000));
+    EXPECT_FALSE(is_cache_hit(2 << 20));
+    while (is_cache_hit(2 << 20)) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_TRUE(is_cache_hit(1000));
 }
 
 TEST_F(WorkerServiceTest, ReadsUnitsOfAlternatingWorkersInOrder) {
