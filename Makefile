@@ -45,6 +45,8 @@ bench: build
 	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@2.0.1-r.2
 	env PYTHONPATH=tests python -m bench.single_query $(BENCH_ARGUMENTS)
 
+package install: TARGETS = splitplan lib/splitplan.duckdb_extension
+
 package: build
 	scripts/package.sh build/package/splitplan
 	tar -czf build/package/splitplan-$$(build/bin/splitplan --version)-linux-x86_64.tar.gz -C build/package splitplan
