@@ -81,8 +81,8 @@ void TaskGraph::SetTasks(StageState& stage, std::vector<TaskState> tasks) {
 
 void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) {
     task.has_started = true;
-    task.retry_cause = {.name = "INPUT_LOST",
-                        .worker = attempt.parts.front().worker};  // Unless a later event says more.
+    // Every other event that ends an attempt overwrites the cause.
+    task.retry_cause = {.name = "INPUT_LOST", .worker = attempt.parts.front().worker};
     task.running_attempts.push_back(std::move(attempt));
     stage.pending_task_indexes.erase(task.task_index);
     stage.running_task_indexes.insert(task.task_index);

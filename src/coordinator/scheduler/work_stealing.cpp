@@ -51,6 +51,7 @@ std::vector<TaskState*> SelectTasksWithStealing(StageState& stage, const WorkerL
     const size_t stolen_count = std::min(waiting_tasks.size(), static_cast<size_t>(idle_thread_count));
     for (TaskState* task : std::span(waiting_tasks).last(stolen_count)) {
         task->has_started = true;
+        task->retry_cause = {.name = "STOLEN", .worker = task->preferred_worker};
         task->failed_workers.push_back(task->preferred_worker);
         tasks.push_back(task);
     }
