@@ -2,7 +2,9 @@
 function(add_duckdb_extension target name source library)
     add_library(${target} MODULE ${source})
     target_link_libraries(${target} PRIVATE ${library})
-    target_link_options(${target} PRIVATE LINKER:--no-undefined LINKER:--exclude-libs,ALL)
+    # Unless libstdc++ comes first, mold resolves the shared libraries' references to it with unrelated objects of the
+    # modules' archives, and those would make the extension load the AWS SDK.
+    target_link_options(${target} PRIVATE LINKER:--as-needed -lstdc++ LINKER:--no-undefined LINKER:--exclude-libs,ALL)
     set_target_properties(${target} PROPERTIES PREFIX "" OUTPUT_NAME ${name} SUFFIX .duckdb_extension)
 
     # DuckDB reads a footer of eight NUL-padded 32-byte fields (three unused, ABI, extension version, DuckDB version,
