@@ -11,7 +11,7 @@ target_sources(shell_extension PRIVATE "$<FILTER:$<TARGET_OBJECTS:splitplan_exte
 
 # Loading the modules' libraries would double the start-up time of `splitplan sql`, so this links single objects.
 add_executable(splitplan entry_point/main.cpp
-    "$<FILTER:$<TARGET_OBJECTS:splitplan_cli>,INCLUDE,/(command_line|installation|sql_command)[.]cpp>"
+    "$<FILTER:$<TARGET_OBJECTS:splitplan_cli>,INCLUDE,/(command_line|installation|script_inspection|sql_command)[.]cpp>"
     "$<FILTER:$<TARGET_OBJECTS:splitplan_base>,INCLUDE,/(error|file)[.]cpp>")
 target_link_libraries(splitplan PRIVATE $<COMPILE_ONLY:splitplan_cli> Threads::Threads)
 target_link_options(splitplan PRIVATE -static-libstdc++ -static-libgcc)

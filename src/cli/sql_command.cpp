@@ -16,7 +16,7 @@
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "cli/installation.hpp"
-#include "cli/shell_extension/exit_status.hpp"
+#include "cli/script_inspection.hpp"
 
 namespace splitplan {
 namespace {
@@ -28,26 +28,40 @@ struct SqlArguments {
     std::string format = "table";
 };
 
-enum class ShellMode : uint8_t { kInteractive, kBatch, kBatchWithOptionalWarehouse };
+enum class ShellMode : uint8_t { kInteractive, kBatch };
+
+/// Returns the SQL of `arguments` or of standard input. Returns "" for a stream, and for a file of such a size that
+/// start-up time is negligible.
+std::string ReadScript(const SqlArguments& arguments) {
+    constexpr uint64_t kMaxScriptBytes = 4 << 20;
+    constexpr auto kInputPath = "/proc/self/fd/0";
+    if (arguments.sql) {
+        return *arguments.sql;
+    }
+    std::error_code error;
+    const uint64_t byte_count = std::filesystem::file_size(kInputPath, error);
+    std::string script(error || byte_count > kMaxScriptBytes ? 0 : byte_count, '\0');
+    return pread(STDIN_FILENO, script.data(), script.size(), 0) == std::ssize(script) ? script : "";
+}
 
 std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
     // QuoteSqlString would link DuckDB into bin/splitplan.
     const auto quote_text = [](const std::string& text) {
         return (std::ostringstream() << std::quoted(text, '\'', '\'')).str();
     };
+    const std::string load_sql = "LOAD " + quote_text(GetExtensionPath("splitplan"));
     // The extension reads the token from the environment, so it appears on no command line.
-    std::string attach_sql = std::format(
-        "SET autoinstall_known_extensions = false; LOAD {}; ATTACH {} AS wh (PROFILE {}); SET search_path = "
-        "'memory.main,wh.main'",
-        quote_text(GetExtensionPath("splitplan")), quote_text("splitplan:" + arguments.client.endpoints),
-        quote_text(arguments.client.profile));
-    constexpr size_t kMaxInspectedSqlBytes = 32 << 10;  // When quoted, it must fit Linux's 128 KiB for one argument.
-    if (mode != ShellMode::kBatchWithOptionalWarehouse || !arguments.sql ||
-        arguments.sql->size() > kMaxInspectedSqlBytes) {
-        return attach_sql;
+    const std::string attach_sql =
+        std::format("ATTACH {} AS wh (PROFILE {})", quote_text("splitplan:" + arguments.client.endpoints),
+                    quote_text(arguments.client.profile));
+    constexpr auto kSearchPath = "'memory.main,wh.main'";
+    if (mode == ShellMode::kBatch && CanDeferWarehouse(ReadScript(arguments))) {
+        return std::format("LOAD {}; PRAGMA defer_warehouse({}, {}, {})",
+                           quote_text(GetExtensionPath("splitplan_shell")), quote_text(load_sql),
+                           quote_text(attach_sql), kSearchPath);
     }
-    return std::format("LOAD {}; PRAGMA run_unless_local({}, {})", quote_text(GetExtensionPath("splitplan_shell")),
-                       quote_text(attach_sql), quote_text(*arguments.sql));
+    return std::format("SET autoinstall_known_extensions = false; {}; {}; SET search_path = {}", load_sql, attach_sql,
+                       kSearchPath);
 }
 
 std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, ShellMode mode) {
@@ -110,7 +124,7 @@ bool ForwardOutput(int descriptor) {
 }
 
 /// The shell exits with status 1 for every error, so it runs as a child whose messages decide the status.
-int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
+int RunBatchShell(const SqlArguments& arguments) {
     if (!arguments.script_path.empty()) {
         dup2(File(arguments.script_path, O_RDONLY).GetDescriptor(), STDIN_FILENO);
     }
@@ -128,7 +142,7 @@ int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
         if (arguments.format == "json" || lseek(STDOUT_FILENO, 0, SEEK_CUR) >= 0) {
             dup2(output_pipe[1], STDOUT_FILENO);
         }
-        ExecuteProgram(BuildShellArguments(arguments, mode));
+        ExecuteProgram(BuildShellArguments(arguments, ShellMode::kBatch));
     }
     close(error_pipe[1]);
     close(output_pipe[1]);
@@ -143,9 +157,6 @@ int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
         }
         return EXIT_SUCCESS;
     }
-    if (mode == ShellMode::kBatchWithOptionalWarehouse && wait_status == W_EXITCODE(kWarehouseRequiredStatus, 0)) {
-        return RunBatchShell(arguments, ShellMode::kBatch);
-    }
     if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGPIPE) {
         throw Error(ErrorCode::kInternal, "the DuckDB shell was terminated by signal {}", WTERMSIG(wait_status));
     }
@@ -156,7 +167,7 @@ int RunBatchShell(const SqlArguments& arguments, ShellMode mode) {
     if (!arguments.sql && arguments.script_path.empty() && isatty(STDIN_FILENO) != 0) {
         ExecuteProgram(BuildShellArguments(arguments, ShellMode::kInteractive));
     }
-    std::_Exit(RunBatchShell(arguments, arguments.sql ? ShellMode::kBatchWithOptionalWarehouse : ShellMode::kBatch));
+    std::_Exit(RunBatchShell(arguments));
 }
 
 }  // namespace

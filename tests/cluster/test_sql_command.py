@@ -58,7 +58,14 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
         ("SELECT max(id) AS id FROM 'pairs.csv'", True),
         ("WITH ids AS (FROM read_csv('i*.csv', header = true)) FROM ids WHERE id IN (FROM 'ids.csv')", True),
         ("COPY (FROM 'ids.csv') TO '/dev/stdout'", True),
+        ("CREATE TABLE notes AS FROM 'ids.csv'; UPDATE notes SET id = 2; FROM notes", True),
         ("SELECT 2 AS id", False),
+        ("BEGIN; CREATE TABLE ids AS FROM 'ids.csv'; SELECT id FROM ids JOIN notes USING (id); COMMIT", False),
+        ("CREATE MACRO get_id() AS (SELECT max(id) FROM notes); SELECT get_id() AS id", False),
+        ("SELECT count(*) AS id FROM (DESCRIBE notes)", False),
+        ("SELECT 2 AS id FROM (SHOW TABLES) WHERE name = 'notes'", False),
+        ("SET splitplan_result_cache = false; FROM 'ids.csv'", False),
+        ("USE WH; FROM 'ids.csv'", False),
         ("FROM 'ids.csv' WHERE id IN (SELECT id FROM notes)", False),
         ("WITH notes AS (SELECT id FROM notes) FROM notes JOIN 'ids.csv' USING (id)", False),
         ("FROM 'ids.csv' WHERE 'notes' IN (SELECT table_name FROM duckdb_tables)", False),
@@ -66,14 +73,43 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
         ("FROM 'ids.csv' WHERE current_setting('splitplan_upload_policy') = 'as_needed'", False),
     ],
 )
-def test_only_a_statement_on_local_files_skips_the_cluster(cluster, tmp_path, sql, is_local):
+@pytest.mark.parametrize("option", ["-c", "-f"])
+def test_only_a_script_on_local_data_skips_the_cluster(cluster, tmp_path, option, sql, is_local):
+    (tmp_path / "script.sql").write_text(sql)
     (tmp_path / "ids.csv").write_text("id\n2\n")
     (tmp_path / "pairs.csv").write_text("id;note\n1;a\n2;b\n")
-    arguments = ("sql", "--format", "csv", "-c", sql)
+    arguments = ("sql", "--format", "csv", option, sql if option == "-c" else "script.sql")
     assert cluster.run_command(*arguments, cwd=tmp_path).stdout == "id\n2\n"
     environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
     result = cluster.run_command(*arguments, cwd=tmp_path, env=environment, check=False)
     assert (result.returncode, "UNAUTHENTICATED" in result.stderr) == ((0, False) if is_local else (1, True))
+
+
+def test_pipe_is_read_once_when_a_later_table_is_remote(cluster):
+    sql = "SELECT count(*) AS n FROM read_csv('/dev/stdin') JOIN notes USING (id)"
+    result = cluster.run_command("sql", "--format", "csv", "-c", sql, input="id\n" + "2\n" * 50000)
+    assert result.stdout == "n\n50000\n"
+
+
+def test_local_script_reports_its_own_error_without_the_cluster(cluster, tmp_path):
+    (tmp_path / "rates.csv").write_text("id;rate\n1;2,5\n2;3,25\n")
+    sql = "CREATE VIEW rates AS FROM 'rates.csv'; SELECT sum(rate) FROM rates"
+    environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
+    result = cluster.run_command("sql", "-c", sql, cwd=tmp_path, env=environment, check=False)
+    assert result.returncode == 1
+    assert "decimal_separator" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_names"),
+    [
+        ("ATTACH 'saved.duckdb'; CREATE TABLE saved.numbers AS FROM range(3)", ["saved.duckdb"]),
+        ("SET threads = 1; SET memory_limit = '40MB'; CREATE TABLE numbers AS FROM range(10000000)", []),
+    ],
+)
+def test_local_script_leaves_no_log_or_spill_file(cluster, tmp_path, sql, expected_names):
+    cluster.run_command("sql", "-c", sql, cwd=tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == expected_names
 
 
 @pytest.mark.parametrize("arguments", [("sql", "--format", "csv", "-c", QUERY), ("files", "notes")])

@@ -1,144 +1,173 @@
-// A DuckDB extension with which `splitplan sql -c` skips loading the main extension and connecting to the cluster if
-// the statement reads only local files. It links only DuckDB. See journal/shell-startup.md.
+// A DuckDB extension with which `splitplan sql` loads the main extension and connects to the cluster only when a
+// statement needs them. It links only DuckDB. See journal/shell-startup.md.
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
-#include <duckdb/common/file_system.hpp>
+#include <duckdb/catalog/catalog_search_path.hpp>
+#include <duckdb/common/local_file_system.hpp>
+#include <duckdb/execution/operator/scan/physical_table_scan.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/function/pragma_function.hpp>
 #include <duckdb/function/table/read_csv.hpp>
-#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/attached_database.hpp>
 #include <duckdb/main/client_context_state.hpp>
+#include <duckdb/main/client_data.hpp>
+#include <duckdb/main/connection.hpp>
+#include <duckdb/main/database_manager.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
-#include <duckdb/parser/expression/constant_expression.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
-#include <duckdb/parser/expression/subquery_expression.hpp>
-#include <duckdb/parser/parsed_expression_iterator.hpp>
-#include <duckdb/parser/parser.hpp>
-#include <duckdb/parser/statement/copy_statement.hpp>
-#include <duckdb/parser/tableref/basetableref.hpp>
-#include <duckdb/parser/tableref/table_function_ref.hpp>
+#include <duckdb/main/prepared_statement_data.hpp>
+#include <duckdb/planner/extension_callback.hpp>
+#include <duckdb/planner/planner.hpp>
 
 #include <filesystem>
+#include <utility>
 
-#include "cli/shell_extension/exit_status.hpp"
 #include "extension/file_cache/dialect_hint.hpp"
 
 namespace splitplan {
 namespace {
 
-using duckdb::ParsedExpressionIterator;
+using duckdb::RebindQueryInfo;
 
-constexpr auto kFileReaderNames =
-    std::to_array<std::string_view>({"read_csv", "read_csv_auto", "read_parquet", "read_json", "read_json_auto"});
+constexpr auto kExtensionName = "splitplan_shell";
 
-/// Classifies the table references of one query.
-class TableClassifier {
-public:
-    explicit TableClassifier(duckdb::QueryNode& query) : query_(query) { VisitQuery(query); }
+/// True while the shell's thread plans a statement without the warehouse, and can still plan it again.
+thread_local bool is_planning_locally = false;
 
-    /// False for a query without tables, because `SELECT 1` is the conventional test of a connection.
-    [[nodiscard]] bool ReadsOnlyFiles() const { return has_file_ && !has_other_table_; }
-
-private:
-    void VisitQuery(duckdb::QueryNode& query) {
-        ParsedExpressionIterator::EnumerateQueryNodeChildren(
-            query, [this](auto& expression) { VisitExpression(*expression); },
-            [this](const duckdb::TableRef& table) { has_other_table_ |= !IsLocalTable(table); });
-    }
-
-    void VisitExpression(const duckdb::ParsedExpression& expression) {
-        if (expression.GetExpressionClass() == duckdb::ExpressionClass::SUBQUERY) {
-            VisitQuery(*expression.Cast<duckdb::SubqueryExpression>().subquery->node);
-        }
-        ParsedExpressionIterator::EnumerateChildren(
-            expression, [this](const duckdb::ParsedExpression& child) { VisitExpression(child); });
-    }
-
-    bool IsLocalTable(const duckdb::TableRef& table) {
-        if (table.type == duckdb::TableReferenceType::BASE_TABLE) {
-            const auto& base_table = table.Cast<duckdb::BaseTableRef>();
-            return base_table.schema_name.empty() &&
-                   (query_.cte_map.map.contains(base_table.table_name) || TryRecordFile(base_table.table_name));
-        }
-        if (table.type == duckdb::TableReferenceType::TABLE_FUNCTION) {
-            const auto* call =
-                dynamic_cast<const duckdb::FunctionExpression*>(table.Cast<duckdb::TableFunctionRef>().function.get());
-            if (call == nullptr || call->children.empty() ||
-                std::ranges::count(kFileReaderNames, call->function_name) == 0) {
-                return false;
-            }
-            const auto* path = dynamic_cast<const duckdb::ConstantExpression*>(call->children[0].get());
-            return path != nullptr && TryRecordFile(path->value.ToString());
-        }
-        return table.type != duckdb::TableReferenceType::SHOW_REF;
-    }
-
-    /// A pipe does not count, because a second shell could not read it again.
-    bool TryRecordFile(const std::string& path) {
-        std::error_code ignored_error;
-        const bool is_file = duckdb::FileSystem::HasGlob(path) || std::filesystem::is_regular_file(path, ignored_error);
-        has_file_ |= is_file;
-        return is_file;
-    }
-
-    const duckdb::QueryNode& query_;
-    bool has_file_ = false;
-    bool has_other_table_ = false;
-};
-
-/// Returns whether `sql` is one query, or one COPY of a query, whose tables are all local files.
-bool IsLocalStatement(const std::string& sql) {
-    try {
-        duckdb::Parser parser;
-        parser.ParseQuery(sql);
-        const auto* statement = parser.statements.size() == 1 ? parser.statements[0].get() : nullptr;
-        if (const auto* select = dynamic_cast<const duckdb::SelectStatement*>(statement)) {
-            return TableClassifier(*select->node).ReadsOnlyFiles();
-        }
-        const auto* copy = dynamic_cast<const duckdb::CopyStatement*>(statement);
-        return copy != nullptr && copy->info->select_statement &&
-               TableClassifier(*copy->info->select_statement).ReadsOnlyFiles();
-    } catch (const duckdb::Exception&) {
-        return false;
+void RequireWarehouse() {
+    if (is_planning_locally) {
+        throw duckdb::CatalogException("the statement must be planned with the warehouse attached");
     }
 }
 
-/// The main extension can have a name that the statement failed to bind, or explain why a CSV file cannot be read.
-class PlanningErrorHandler final : public duckdb::ClientContextState {
+/// A pipe can be read only once, so the statement must not be planned again after it has opened one.
+class PipeGuard final : public duckdb::LocalFileSystem {
 public:
-    bool CanRequestRebind() override { return true; }
+    [[nodiscard]] std::string GetName() const override { return kExtensionName; }
 
-    duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
-                                            duckdb::ErrorData& error) override {
-        if (!context.interrupted) {
-            std::_Exit(kWarehouseRequiredStatus);
-        }
-        return duckdb::RebindQueryInfo::DO_NOT_REBIND;
+    bool CanHandleFile(const std::string& path) override {
+        std::error_code ignored_error;
+        return is_planning_locally && std::filesystem::is_other(ExpandPath(path), ignored_error);
+    }
+
+    duckdb::unique_ptr<duckdb::FileHandle> OpenFile(const std::string& path, duckdb::FileOpenFlags flags,
+                                                    duckdb::optional_ptr<duckdb::FileOpener> opener) override {
+        RequireWarehouse();
+        return LocalFileSystem::OpenFile(path, flags, opener);
     }
 };
+
+duckdb::unique_ptr<duckdb::TableRef> HandleUnknownTable(duckdb::ClientContext& context,
+                                                        duckdb::ReplacementScanInput& input,
+                                                        duckdb::optional_ptr<duckdb::ReplacementScanData> data) {
+    RequireWarehouse();
+    return nullptr;
+}
+
+bool ReadsCatalogMetadata(const duckdb::PhysicalOperator& plan) {
+    const auto* scan = dynamic_cast<const duckdb::PhysicalTableScan*>(&plan);
+    return (scan != nullptr &&
+            (scan->function.name.starts_with("duckdb_") || scan->function.name.starts_with("pragma_"))) ||
+           std::ranges::any_of(plan.GetChildren(), ReadsCatalogMetadata);
+}
 
 duckdb::unique_ptr<duckdb::FunctionData> BindCsv(duckdb::ClientContext& context, duckdb::TableFunctionBindInput& input,
                                                  duckdb::vector<duckdb::LogicalType>& types,
                                                  duckdb::vector<std::string>& names) {
     input.table_function.bind = duckdb::ReadCSVTableFunction::GetFunction().bind;
     const std::string path = input.inputs[0].ToString();
-    return duckdb::FileSystem::HasGlob(path) ? input.table_function.bind(context, input, types, names)
-                                             : BindWithDialectHint(context, input, path, types, names);
+    std::error_code ignored_error;
+    return is_planning_locally && !duckdb::FileSystem::HasGlob(path) &&
+                   std::filesystem::is_regular_file(path, ignored_error)
+               ? BindWithDialectHint(context, input, path, types, names)
+               : input.table_function.bind(context, input, types, names);
 }
 
-/// Applies to a file name in FROM, which DuckDB replaces with a call of read_csv_auto.
-void EnableDialectHints(duckdb::DatabaseInstance& database) {
-    duckdb::ExtensionLoader loader(database, "splitplan_shell");
-    for (duckdb::TableFunction& function : loader.GetTableFunction("read_csv_auto").functions.functions) {
-        function.bind = BindCsv;
+/// `context` is busy with the user's statement, so this uses another connection.
+void RunStatement(duckdb::ClientContext& context, const std::string& sql) {
+    if (const auto result = duckdb::Connection(*context.db).Query(sql); result->HasError()) {
+        result->ThrowError();
     }
 }
 
-/// Returns the statements that replace `PRAGMA run_unless_local(attach_sql, user_sql)`.
-std::string ExpandPragma(duckdb::ClientContext& context, const duckdb::FunctionParameters& parameters) {
-    if (!IsLocalStatement(parameters.values[1].ToString())) {
-        return parameters.values[0].ToString();
+/// Attaches the warehouse, and plans the statement again, when a name is unknown or a plan reads catalog metadata.
+class DeferredWarehouse final : public duckdb::ClientContextState {
+public:
+    explicit DeferredWarehouse(const duckdb::FunctionParameters& parameters)
+        : load_sql_(parameters.values[0].ToString()),
+          attach_sql_(parameters.values[1].ToString()),
+          search_path_(parameters.values[2].ToString()) {}
+
+    bool CanRequestRebind() override { return is_planning_locally = true; }
+
+    RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
+                                    duckdb::ErrorData& error) override {
+        is_planning_locally = false;
+        if (error.Type() == duckdb::ExceptionType::BINDER) {
+            ExplainBinderError(context, statement);
+        }
+        return error.Type() == duckdb::ExceptionType::CATALOG ? AttachWarehouse(context)
+                                                              : RebindQueryInfo::DO_NOT_REBIND;
     }
-    context.registered_state->GetOrCreate<PlanningErrorHandler>("splitplan_shell");
-    EnableDialectHints(*context.db);
+
+    RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
+                                      duckdb::PreparedStatementMode mode) override {
+        is_planning_locally = false;
+        return statement.physical_plan && ReadsCatalogMetadata(statement.physical_plan->Root())
+                   ? AttachWarehouse(context)
+                   : RebindQueryInfo::DO_NOT_REBIND;
+    }
+
+private:
+    RebindQueryInfo AttachWarehouse(duckdb::ClientContext& context) const {
+        RunStatement(context, load_sql_);
+        RunStatement(context, attach_sql_);
+        if (auto& path = *duckdb::ClientData::Get(context).catalog_search_path; path.GetSetPaths().empty()) {
+            path.Set(duckdb::CatalogSearchEntry::ParseList(search_path_), duckdb::CatalogSetPathType::SET_SCHEMAS);
+        }
+        context.registered_state->Remove(kExtensionName);
+        return RebindQueryInfo::ATTEMPT_TO_REBIND;
+    }
+
+    /// Repeats the error with the main extension loaded, which throws it with hints if a CSV file needs an option.
+    void ExplainBinderError(duckdb::ClientContext& context, duckdb::SQLStatement& statement) const {
+        RunStatement(context, load_sql_);
+        try {
+            duckdb::Planner(context).CreatePlan(statement.Copy());
+        } catch (const std::exception& exception) {
+            duckdb::ErrorData error(exception);
+            context.registered_state->Get<ClientContextState>("splitplan")->OnPlanningError(context, statement, error);
+        }
+    }
+
+    std::string load_sql_;
+    std::string attach_sql_;
+    std::string search_path_;
+};
+
+/// Destroying a DuckDB instance takes a tenth of a short script's time. This skips it if it would only free memory.
+class FastExit final : public duckdb::ExtensionCallback {
+public:
+    void OnConnectionClosed(duckdb::ClientContext& context) override {
+        const auto is_in_memory = [](const auto& database) {
+            return database->IsSystem() || database->GetCatalog().InMemory();
+        };
+        std::error_code ignored_error;
+        if (!context.registered_state->Get<DeferredWarehouse>(kExtensionName) ||
+            !std::ranges::all_of(duckdb::DatabaseManager::Get(context).GetDatabases(), is_in_memory) ||
+            std::filesystem::exists(context.db->config.options.temporary_directory, ignored_error) ||
+            context.db->GetLogManager().GetConfig().enabled) {
+            return;
+        }
+        const auto exit_process = [](int status, void* /*instance*/) {
+            std::ignore = std::fflush(nullptr);
+            std::_Exit(status);
+        };
+        on_exit(exit_process, new duckdb::shared_ptr<duckdb::DatabaseInstance>(context.db));
+    }
+};
+
+/// Returns the statement that replaces `PRAGMA defer_warehouse(load_sql, attach_sql, search_path)`.
+std::string DeferWarehouse(duckdb::ClientContext& context, const duckdb::FunctionParameters& parameters) {
+    context.registered_state->GetOrCreate<DeferredWarehouse>(kExtensionName, parameters);
     return "SET autoinstall_known_extensions = false";
 }
 
@@ -148,7 +177,17 @@ std::string ExpandPragma(duckdb::ClientContext& context, const duckdb::FunctionP
 extern "C" {
 
 DUCKDB_CPP_EXTENSION_ENTRY(splitplan_shell, loader) {
-    loader.RegisterFunction(duckdb::PragmaFunction::PragmaCall(
-        "run_unless_local", splitplan::ExpandPragma, {duckdb::LogicalTypeId::VARCHAR, duckdb::LogicalTypeId::VARCHAR}));
+    auto& config = loader.GetDatabaseInstance().config;
+    config.replacement_scans.emplace_back(splitplan::HandleUnknownTable);
+    config.file_system->RegisterSubSystem(duckdb::make_uniq<splitplan::PipeGuard>());
+    config.extension_callbacks.push_back(duckdb::make_uniq<splitplan::FastExit>());
+    for (const char* name : {"read_csv", "read_csv_auto"}) {
+        for (duckdb::TableFunction& function : loader.GetTableFunction(name).functions.functions) {
+            function.bind = splitplan::BindCsv;
+        }
+    }
+    const duckdb::vector<duckdb::LogicalType> argument_types(3, duckdb::LogicalTypeId::VARCHAR);
+    loader.RegisterFunction(
+        duckdb::PragmaFunction::PragmaCall("defer_warehouse", splitplan::DeferWarehouse, argument_types));
 }
 }
