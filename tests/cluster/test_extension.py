@@ -112,6 +112,20 @@ def test_transaction_reads_one_snapshot(cluster, table, client):
     assert count_rows(client, table) == 200
 
 
+def test_transaction_on_a_local_file_does_not_pin(cluster, table, client, tmp_path):
+    (tmp_path / "ids.csv").write_text("id\n1\n")
+    client.execute(f"SET search_path = 'memory.main,wh.main'; BEGIN; FROM '{tmp_path}/ids.csv'").fetchall()
+    cluster.load_query(table, ROWS_SQL)
+    assert count_rows(client, table) == 200
+
+
+def test_local_input_larger_than_the_memory_limit_spills(cluster, table, tmp_path):
+    keys = "SELECT hash(range % 5000 + 1) * (range > 0)::UBIGINT AS id FROM range(8000000)"
+    with cluster.connect_client(threads=2, memory_limit="32MB", temp_directory=str(tmp_path / "spill")) as connection:
+        assert connection.execute(f"SELECT count(*) FROM wh.{table} JOIN ({keys}) USING (id)").fetchall() == [(1,)]
+        assert (tmp_path / "spill").exists()
+
+
 def test_pin_is_renewed_until_commit(tmp_path):
     with run_cluster(tmp_path, "--workers", 1, "--lease-ttl", 20) as cluster:
         cluster.load_query("pinned", ROWS_SQL, "--create")

@@ -1,6 +1,5 @@
 #include "extension/bridge/bridge_upload.hpp"
 
-#include <duckdb/common/types/batched_data_collection.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
 
@@ -14,23 +13,23 @@ namespace {
 
 struct UploadState final : duckdb::GlobalSinkState {
     UploadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
-        : types(types), batches(context, types, true) {}
+        : rows(std::make_shared<RowBuffer>(context, types)) {}
 
-    duckdb::vector<duckdb::LogicalType> types;
+    duckdb::idx_t MaxThreads(duckdb::idx_t source_thread_count) override {
+        return std::min(source_thread_count, kMaxInputThreadCount);
+    }
+
     std::mutex mutex;
     ValueNumberings numberings;
-    duckdb::BatchedDataCollection batches;
     uint64_t next_thread_index = 0;
-    SharedInput input;
-    SharedRows rows;  ///< Set instead of `input` if the rows must be encoded together with another input.
+    std::shared_ptr<RowBuffer> rows;
+    SharedInput input;  ///< Replaces `rows`, unless they must be encoded together with another input.
 };
 
 struct UploadThreadState final : duckdb::LocalSinkState {
-    UploadThreadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types,
-                      uint64_t thread_index)
-        : batches(context, types, true), thread_index(thread_index) {}
+    UploadThreadState(RowBuffer& rows, uint64_t thread_index) : writer(rows), thread_index(thread_index) {}
 
-    duckdb::BatchedDataCollection batches;
+    RowBufferWriter writer;
     uint64_t thread_index;
     std::optional<ChunkNumberer> numberer;
 };
@@ -102,7 +101,7 @@ std::vector<SharedInput> PhysicalBridgeUpload::CollectInputs(duckdb::ClientConte
 
 uint64_t PhysicalBridgeUpload::GetRowCount() const {
     const auto& input = cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
-    return input ? input->upload->description.row_count() : sink_state->Cast<UploadState>().rows->Count();
+    return input ? input->upload->description.row_count() : sink_state->Cast<UploadState>().rows->GetRowCount();
 }
 
 duckdb::InsertionOrderPreservingMap<std::string> PhysicalBridgeUpload::ParamsToString() const {
@@ -124,7 +123,7 @@ duckdb::unique_ptr<duckdb::LocalSinkState> PhysicalBridgeUpload::GetLocalSinkSta
     duckdb::ExecutionContext& context) const {
     auto& state = sink_state->Cast<UploadState>();
     const std::scoped_lock guard(state.mutex);
-    auto thread_state = duckdb::make_uniq<UploadThreadState>(context.client, state.types, state.next_thread_index++);
+    auto thread_state = duckdb::make_uniq<UploadThreadState>(*state.rows, state.next_thread_index++);
     if (!SharesIds(columns_)) {
         thread_state->numberer.emplace(columns_, state.numberings);
     }
@@ -134,16 +133,14 @@ duckdb::unique_ptr<duckdb::LocalSinkState> PhysicalBridgeUpload::GetLocalSinkSta
 duckdb::SinkResultType PhysicalBridgeUpload::Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                                   duckdb::OperatorSinkInput& input) const {
     auto& state = input.local_state.Cast<UploadThreadState>();
-    state.batches.Append(state.numberer ? state.numberer->NumberChunk(chunk) : chunk,
-                         uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
+    state.writer.AppendChunk(state.numberer ? state.numberer->NumberChunk(chunk) : chunk,
+                             uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
     return duckdb::SinkResultType::NEED_MORE_INPUT;
 }
 
 duckdb::SinkCombineResultType PhysicalBridgeUpload::Combine(duckdb::ExecutionContext& context,
                                                             duckdb::OperatorSinkCombineInput& input) const {
-    auto& state = input.global_state.Cast<UploadState>();
-    const std::scoped_lock guard(state.mutex);
-    state.batches.Merge(input.local_state.Cast<UploadThreadState>().batches);
+    input.local_state.Cast<UploadThreadState>().writer.FlushBlock();
     return duckdb::SinkCombineResultType::FINISHED;
 }
 
@@ -151,14 +148,12 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
                                                         duckdb::ClientContext& context,
                                                         duckdb::OperatorSinkFinalizeInput& input) const {
     auto& state = input.global_state.Cast<UploadState>();
-    SharedRows rows = state.batches.FetchCollection();
     if (SharesIds(columns_)) {
-        state.rows = std::move(rows);
         return duckdb::SinkFinalizeType::READY;
     }
-    state.input =
-        EncodeNumberedInputs(context, {{.rows = std::move(rows), .columns = columns_, .sort_column = sort_column_}},
-                             std::move(state.numberings))[0];
+    state.input = EncodeNumberedInputs(
+        context, {{.rows = std::move(state.rows), .columns = columns_, .sort_column = sort_column_}},
+        std::move(state.numberings))[0];
     if (cache_key_) {
         GetInputCache(context).InsertValue(*cache_key_, state.input);
     }

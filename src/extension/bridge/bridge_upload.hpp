@@ -10,7 +10,7 @@ namespace splitplan {
 /// Returns the first integer join key of an input whose row order no operator of `fragment` depends on.
 std::optional<size_t> ChooseSortColumn(const RemoteFragment& fragment, uint32_t input_id);
 
-/// Materializes its child in DuckDB's buffer pool, in order if DuckDB would preserve the order, and encodes it. The
+/// Materializes its child in a RowBuffer, in order if DuckDB would preserve the order, and encodes it. The
 /// PhysicalBridgeDownload above it sends the rows.
 class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:

@@ -15,18 +15,23 @@ IdDictionary::IdDictionary(const ValueNumbering& numbering, const std::vector<Co
          numbering.IsRanked() ? values_->SortNumbers(ids_by_number_.size()) : constant_numbers_) {
         AssignNextId(number);
     }
-    for (const auto& [rows, column_index] : columns) {
-        for (auto& chunk : rows->Chunks({column_index})) {
+    for (const ColumnRows& column : columns) {
+        for (const auto& [batch_index, block] : column.rows->GetBlocks()) {
             if (GetIdCount() == ids_by_number_.size()) {
                 return;
             }
-            const auto* numbers = FlatVector::GetData<int32_t>(chunk.data[0]);
-            const auto& validity = FlatVector::Validity(chunk.data[0]);
-            for (uint64_t row = 0; row < chunk.size(); ++row) {
-                if (validity.RowIsValid(row)) {
-                    AssignNextId(numbers[row]);
-                }
-            }
+            column.rows->ReadBlock(
+                block, [&](duckdb::DataChunk& chunk) { AssignNextIds(chunk.data[column.column_index], chunk.size()); });
+        }
+    }
+}
+
+void IdDictionary::AssignNextIds(duckdb::Vector& numbers, uint64_t row_count) {
+    const auto* data = FlatVector::GetData<int32_t>(numbers);
+    const auto& validity = FlatVector::Validity(numbers);
+    for (uint64_t row = 0; row < row_count; ++row) {
+        if (validity.RowIsValid(row)) {
+            AssignNextId(data[row]);
         }
     }
 }

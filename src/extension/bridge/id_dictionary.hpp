@@ -1,14 +1,13 @@
 // The mapping between the values of a local column and the opaque ids that are uploaded instead.
 #pragma once
 
-#include <duckdb/common/types/column/column_data_collection.hpp>
-
+#include "extension/bridge/row_buffer.hpp"
 #include "extension/bridge/value_numbering.hpp"
 
 namespace splitplan {
 
 struct ColumnRows {
-    const duckdb::ColumnDataCollection* rows;
+    const RowBuffer* rows;
     size_t column_index;
 };
 
@@ -34,6 +33,7 @@ public:
 
 private:
     void AssignNextId(int32_t number);
+    void AssignNextIds(duckdb::Vector& numbers, uint64_t row_count);
 
     std::shared_ptr<ValueStore> values_;
     std::vector<int32_t> constant_numbers_;

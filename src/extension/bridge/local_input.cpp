@@ -79,11 +79,14 @@ std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, std::vecto
     ValueNumberings numberings;
     for (auto& input : inputs) {
         ChunkNumberer numberer(input.columns, numberings);
-        auto numbered_rows = std::make_shared<duckdb::ColumnDataCollection>(context, ListRemoteTypes(input.columns));
-        for (auto& chunk : input.rows->Chunks()) {
+        auto numbered_rows = std::make_shared<RowBuffer>(context, ListRemoteTypes(input.columns));
+        RowBufferWriter writer(*numbered_rows);
+        for (const auto& [batch_index, block] : input.rows->GetBlocks()) {
             CheckInterrupt(context.interrupted);
-            numbered_rows->Append(numberer.NumberChunk(chunk));
+            input.rows->ReadBlock(block,
+                                  [&](duckdb::DataChunk& chunk) { writer.AppendChunk(numberer.NumberChunk(chunk)); });
         }
+        writer.FlushBlock();
         input.rows = std::move(numbered_rows);
     }
     return EncodeNumberedInputs(context, inputs, std::move(numberings));

@@ -9,7 +9,7 @@ using SharedRows = std::shared_ptr<duckdb::ColumnDataCollection>;
 using ValueNumberings = std::map<const IdSpace*, ValueNumbering>;
 
 struct InputRows {
-    SharedRows rows;
+    std::shared_ptr<const RowBuffer> rows;
     std::vector<UploadColumn> columns;
     std::optional<size_t> sort_column;  ///< See EncodeUpload.
 };

@@ -1,7 +1,6 @@
 #include "extension/bridge/upload_encoder.hpp"
 
 #include <hwy/contrib/sort/vqsort.h>
-#include <duckdb/common/types/column/column_data_collection_segment.hpp>
 #include <duckdb/common/types/hyperloglog.hpp>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parallel/task_executor.hpp>
@@ -17,15 +16,12 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kRangeRowCount = 1 << 18;
-/// A range ends with the chunk that reaches kRangeRowCount.
-constexpr int kRowIndexBits = std::bit_width(kRangeRowCount + STANDARD_VECTOR_SIZE);
+/// A range ends with the block that reaches kRangeRowCount, and a block has fewer rows than that.
+constexpr int kRowIndexBits = std::bit_width(kRangeRowCount);
 
-using ChunkConsumer = std::function<void(duckdb::DataChunk& chunk)>;
-
-/// Consecutive chunks of a collection that one task encodes.
-struct ChunkRange {
-    uint64_t first_chunk = 0;
-    uint64_t chunk_count = 0;
+/// Consecutive blocks that one thread encodes.
+struct BlockRange {
+    std::vector<const RowBuffer::Block*> blocks;
     uint64_t row_count = 0;
     std::vector<std::string> batches;
     std::map<size_t, duckdb::HyperLogLog> distinct_values;  ///< By column index.
@@ -61,32 +57,24 @@ private:
     std::function<void()> function_;
 };
 
-std::vector<ChunkRange> DivideIntoRanges(const duckdb::ColumnDataCollection& rows) {
+std::vector<BlockRange> DivideIntoRanges(const RowBuffer& rows) {
     constexpr uint64_t kRangeValueCount = 1 << 21;
-    const uint64_t max_row_count = std::min(kRangeRowCount, kRangeValueCount / rows.ColumnCount());
-    std::vector<ChunkRange> ranges;
-    uint64_t chunk_index = 0;
-    for (const auto& segment : rows.GetSegments()) {
-        for (const auto& chunk : segment->chunk_data) {
-            if (ranges.empty() || ranges.back().row_count >= max_row_count) {
-                ranges.push_back({.first_chunk = chunk_index});
-            }
-            ++ranges.back().chunk_count;
-            ++chunk_index;
-            ranges.back().row_count += chunk.count;
+    const uint64_t max_row_count = std::min(kRangeRowCount, kRangeValueCount / rows.GetTypes().size());
+    std::vector<BlockRange> ranges;
+    for (const auto& [batch_index, block] : rows.GetBlocks()) {
+        if (ranges.empty() || ranges.back().row_count >= max_row_count) {
+            ranges.emplace_back();
         }
+        ranges.back().blocks.push_back(&block);
+        ranges.back().row_count += block.row_count;
     }
     return ranges;
 }
 
 /// Passes the chunks of `range`, with ids, to `consume` and sketches them.
-void ReadRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries, ChunkRange& range,
+void ReadRange(const RowBuffer& rows, const IdDictionaries& dictionaries, BlockRange& range,
                const ChunkConsumer& consume) {
-    duckdb::DataChunk chunk;
-    rows.InitializeScanChunk(chunk);
-    for (uint64_t chunk_offset = 0; chunk_offset < range.chunk_count; ++chunk_offset) {
-        chunk.Reset();
-        rows.FetchChunk(range.first_chunk + chunk_offset, chunk);
+    const auto convert_chunk = [&](duckdb::DataChunk& chunk) {
         for (const auto& [index, dictionary] : dictionaries) {
             duckdb::Vector ids(kOpaqueIdType);
             dictionary->ConvertNumbers(chunk.data[index], chunk.size(), ids);
@@ -98,6 +86,9 @@ void ReadRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& d
             sketch.Update(chunk.data[index], hashes, chunk.size());
         }
         consume(chunk);
+    };
+    for (const auto* block : range.blocks) {
+        rows.ReadBlock(*block, convert_chunk);
     }
 }
 
@@ -145,10 +136,10 @@ void ReadSortedChunks(duckdb::DataChunk& rows, size_t sort_column, const ChunkCo
     }
 }
 
-std::vector<std::string> EncodeRange(const duckdb::ColumnDataCollection& rows, const IdDictionaries& dictionaries,
-                                     ChunkRange& range, std::optional<size_t> sort_column, SizeLimit& limit) {
+std::vector<std::string> EncodeRange(const RowBuffer& rows, const IdDictionaries& dictionaries, BlockRange& range,
+                                     std::optional<size_t> sort_column, SizeLimit& limit) {
     std::vector<std::string> batches;
-    BatchEncoder encoder(rows.Types(), BatchCompression::kCompact);
+    BatchEncoder encoder(rows.GetTypes(), BatchCompression::kCompact);
     uint64_t remaining_row_count = range.row_count;
     const auto encode_chunk = [&](duckdb::DataChunk& chunk) {
         encoder.AppendChunk(chunk);
@@ -160,7 +151,7 @@ std::vector<std::string> EncodeRange(const duckdb::ColumnDataCollection& rows, c
     };
     if (sort_column) {
         duckdb::DataChunk range_rows;
-        range_rows.Initialize(duckdb::Allocator::DefaultAllocator(), rows.Types(), range.row_count);
+        range_rows.Initialize(duckdb::Allocator::DefaultAllocator(), rows.GetTypes(), range.row_count);
         ReadRange(rows, dictionaries, range, [&](duckdb::DataChunk& chunk) { range_rows.Append(chunk); });
         ReadSortedChunks(range_rows, *sort_column, encode_chunk);
     } else {
@@ -176,8 +167,8 @@ double CountBytes(const std::vector<std::string>& batches) {
 
 /// Encodes `range` in the better of both orders. Returns true if that is the sorted one, which is not the case if
 /// other columns ascend or the keys repeat periodically.
-bool EncodeInBetterOrder(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
-                         const IdDictionaries& dictionaries, ChunkRange& range, size_t sort_column) {
+bool EncodeInBetterOrder(duckdb::ClientContext& context, const RowBuffer& rows, const IdDictionaries& dictionaries,
+                         BlockRange& range, size_t sort_column) {
     constexpr double kMaxSortedFraction = 0.9;
     SizeLimit unsorted_limit(context);
     SizeLimit sorted_limit(context);
@@ -190,7 +181,7 @@ bool EncodeInBetterOrder(duckdb::ClientContext& context, const duckdb::ColumnDat
     return true;
 }
 
-uint64_t EstimateDistinctCount(const std::vector<ChunkRange>& ranges, size_t column_index, uint64_t row_count) {
+uint64_t EstimateDistinctCount(const std::vector<BlockRange>& ranges, size_t column_index, uint64_t row_count) {
     if (ranges.size() <= 1) {
         return row_count;
     }
@@ -203,26 +194,33 @@ uint64_t EstimateDistinctCount(const std::vector<ChunkRange>& ranges, size_t col
 
 }  // namespace
 
-SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows,
-                          const IdDictionaries& dictionaries, std::optional<size_t> sort_column) {
+SharedUpload EncodeUpload(duckdb::ClientContext& context, const RowBuffer& rows, const IdDictionaries& dictionaries,
+                          std::optional<size_t> sort_column) {
     auto ranges = DivideIntoRanges(rows);
     SizeLimit limit(context);
-    duckdb::TaskExecutor executor(context);
     for (auto& range : ranges) {
-        for (size_t index = 0; ranges.size() > 1 && index < rows.ColumnCount(); ++index) {
+        for (size_t index = 0; ranges.size() > 1 && index < rows.GetTypes().size(); ++index) {
             if (!dictionaries.contains(index)) {
                 range.distinct_values.try_emplace(index);
             }
         }
-        if (sort_column && &range == &ranges.front()) {
-            sort_column =
-                EncodeInBetterOrder(context, rows, dictionaries, range, *sort_column) ? sort_column : std::nullopt;
-            limit.AddBytes(static_cast<uint64_t>(CountBytes(range.batches)));
-            continue;
-        }
+    }
+    std::atomic<size_t> next_range_index = 0;
+    if (sort_column && !ranges.empty()) {
+        auto& range = ranges[next_range_index++];
+        sort_column =
+            EncodeInBetterOrder(context, rows, dictionaries, range, *sort_column) ? sort_column : std::nullopt;
+        limit.AddBytes(static_cast<uint64_t>(CountBytes(range.batches)));
+    }
+    duckdb::TaskExecutor executor(context);
+    const uint64_t task_count = std::min(kMaxInputThreadCount, ranges.size() - next_range_index);
+    for (uint64_t task_index = 0; task_index < task_count; ++task_index) {
         executor.ScheduleTask(duckdb::make_uniq<FunctionTask>(executor, [&] {
-            CheckInterrupt(context.interrupted);
-            range.batches = EncodeRange(rows, dictionaries, range, sort_column, limit);
+            for (size_t index = next_range_index++; index < ranges.size() && !executor.HasError();
+                 index = next_range_index++) {
+                CheckInterrupt(context.interrupted);
+                ranges[index].batches = EncodeRange(rows, dictionaries, ranges[index], sort_column, limit);
+            }
         }));
     }
     executor.WorkOnTasks();
@@ -238,15 +236,25 @@ SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDa
         }
     }
 
-    for (size_t index = 0; index < rows.ColumnCount(); ++index) {
+    for (size_t index = 0; index < rows.GetTypes().size(); ++index) {
         description.add_distinct_counts(dictionaries.contains(index)
-                                            ? std::min(dictionaries.at(index)->GetIdCount(), rows.Count())
-                                            : EstimateDistinctCount(ranges, index, rows.Count()));
+                                            ? std::min(dictionaries.at(index)->GetIdCount(), rows.GetRowCount())
+                                            : EstimateDistinctCount(ranges, index, rows.GetRowCount()));
     }
     description.set_digest(digest.FinishDigest());
-    description.set_row_count(rows.Count());
+    description.set_row_count(rows.GetRowCount());
     description.set_batch_count(upload->batches.size());
     return upload;
+}
+
+SharedUpload EncodeUpload(duckdb::ClientContext& context, const duckdb::ColumnDataCollection& rows) {
+    RowBuffer buffer(context, rows.Types());
+    RowBufferWriter writer(buffer);
+    for (auto& chunk : rows.Chunks()) {
+        writer.AppendChunk(chunk);
+    }
+    writer.FlushBlock();
+    return EncodeUpload(context, buffer, {}, std::nullopt);
 }
 
 }  // namespace splitplan

@@ -67,12 +67,14 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
         }
         return schema->FindTable(name);
     }
-    PinExplicitTransaction(context);
     if (!current_schema_ && ConnectionState::Get(context)->CanRebind()) {
         auto* table = cached_schema_->FindTable(name);
-        is_cached_schema_used_ = is_cached_schema_used_ || table != nullptr;
-        // After USE, DuckDB looks every file name up as a table first.
-        if (table != nullptr || name.find('.') != std::string::npos) {
+        // If the warehouse is on the search path, DuckDB looks every file name up as a table first.
+        if (table == nullptr && name.find('.') != std::string::npos) {
+            return nullptr;
+        }
+        if (table != nullptr && context.transaction.IsAutoCommit()) {
+            is_cached_schema_used_ = true;
             return table;
         }
     }

@@ -100,7 +100,13 @@ public:
         reader_state_ = data.reader.init_global(context, reader_input_);
     }
 
-    [[nodiscard]] duckdb::idx_t MaxThreads() const override { return reader_state_->MaxThreads(); }
+    /// DuckDB frees the file's 32 MB buffers in order, so each further thread that can fall behind adds to the memory.
+    /// A query that records also buffers the rows for upload.
+    [[nodiscard]] duckdb::idx_t MaxThreads() const override {
+        constexpr duckdb::idx_t kMaxRecordingThreadCount = 8;
+        return std::min(reader_state_->MaxThreads(),
+                        data_.is_recording_enabled ? kMaxRecordingThreadCount : MAX_THREADS);
+    }
 
     duckdb::unique_ptr<CsvScanCursor> CreateCursor(duckdb::ExecutionContext& context) override {
         ++open_cursor_count_;  // Before the cursor claims a range of the file.
