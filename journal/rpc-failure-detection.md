@@ -15,7 +15,8 @@ gRPC 1.83 waits for its separate ping timeout, 60 s by default. With it set, a c
 after 7.0 s, which `KeepaliveTest` exercises against a silent socket.
 
 The risk of a short timeout is a ping queued behind an upload. Loading 8 MB through a token bucket with a 1 s queue took
-4.1 s at 20 Mbit/s and 34.2 s at 2 Mbit/s, and sent 8.4 MB each time, so nothing was retried. Timeouts of this size
+4.1 s at 20 Mbit/s and 34.2 s at 2 Mbit/s, and sent 8.4 MB each time, so nothing was retried. Slower links did
+fail; see [client-connections.md](client-connections.md). Timeouts of this size
 bound a stall; they are too long to protect the p99, which is the job of hedging.
 
 ## A crash at exit
