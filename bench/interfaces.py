@@ -1,7 +1,4 @@
-"""Times the shell, `sql -c`, Python and `load` of the importable splitplan package, alternately with plain DuckDB.
-
-The cluster of the environment or default profile must have the table `shipments`, loaded from the Parquet files.
-"""
+"""Times each client interface and `load` alternately with plain DuckDB, against a local cluster."""
 
 import argparse
 import math
@@ -20,15 +17,23 @@ from pathlib import Path
 import psutil
 
 import splitplan
+from bench.freight.dataset import FULL_DAY_COUNT, FreightDataset
 from bench.testbed import get_cpu_seconds
-from harness.cluster import connect_plain_duckdb, quote_literal
+from harness.cluster import (
+    BINARY_PATH,
+    BUILD_DIRECTORY,
+    EXTENSION_PATH,
+    connect_plain_duckdb,
+    quote_literal,
+    run_cluster,
+)
 from harness.terminal import open_terminal, read_until
-from splitplan.installation import BINARY_PATH, NATIVE_DIRECTORY
 
 SqlRunner = Callable[[str], object]
-DUCKDB_PATH = NATIVE_DIRECTORY / "libexec" / "duckdb"
+Interfaces = dict[str, tuple[SqlRunner, SqlRunner]]  # splitplan's and plain DuckDB's, by name.
+DUCKDB_PATH = BUILD_DIRECTORY / "libexec" / "duckdb"
 JOIN_AND_LOAD_PAIR_COUNT = 6
-SECONDS_PER_MIN_PAIR = 1  # Faster actions run more pairs than the minimum.
+SECONDS_PER_MIN_PAIR = 0.25  # Faster actions run more pairs than the minimum.
 LOCAL_SQL = "SELECT region, count(*), max(route_id) FROM {plan} GROUP BY ALL"
 JOIN_SQL = "SELECT count(*), sum(charge_usd) FROM {shipments} WHERE route_id IN (SELECT route_id FROM {plan})"
 
@@ -82,37 +87,50 @@ def print_comparison(label: str, actions: Sequence[Callable[[], object]], min_pa
     print(f"| {' | '.join(cells)} |", flush=True)
 
 
-def compare_queries(csv_paths: Sequence[Path], parquet_glob: str, local_pair_count: int) -> None:
+def run_script(command: Sequence[str | Path], sql: str) -> None:
+    """Runs a file of several statements, which stores the result of `sql` in a table and prints it."""
+    *settings, query = sql.split(";")
+    with tempfile.NamedTemporaryFile("w") as script:
+        print(*settings, f"CREATE TABLE result AS {query}", "FROM result;", sep=";\n", file=script, flush=True)
+        run_program(*command, "-f", script.name)
+
+
+@contextmanager
+def open_interfaces() -> Iterator[Interfaces]:
+    attach_sql = f"LOAD {quote_literal(EXTENSION_PATH)}; ATTACH 'splitplan:' AS wh"
     with (
         open_shell(BINARY_PATH, "sql") as shell,
+        open_shell(DUCKDB_PATH, "-unsigned", "-cmd", attach_sql) as stock_shell,
         open_shell(DUCKDB_PATH) as plain_shell,
-        splitplan.connect() as connection,
+        splitplan.connect(extension_path=EXTENSION_PATH) as connection,
         connect_plain_duckdb() as plain_connection,
     ):
         connection.execute("SET enable_progress_bar = false")
-        interfaces: dict[str, tuple[SqlRunner, SqlRunner]] = {
+        yield {
             "Shell": (shell, plain_shell),
+            "Stock shell": (stock_shell, plain_shell),
             "`sql -c`": (partial(run_program, BINARY_PATH, "sql", "-c"), partial(run_program, DUCKDB_PATH, "-c")),
+            "`sql -f`": (partial(run_script, [BINARY_PATH, "sql"]), partial(run_script, [DUCKDB_PATH])),
             "Python": (
                 lambda sql: connection.execute(sql).fetchall(),
                 lambda sql: plain_connection.execute(sql).fetchall(),
             ),
         }
-        # The local queries run first, because a join fills the file cache.
-        for job_name, template, pair_count in (
-            ("Local", LOCAL_SQL, local_pair_count),
-            ("Join", JOIN_SQL, JOIN_AND_LOAD_PAIR_COUNT),
-        ):
-            for path in csv_paths:
-                sql = template.format(plan=quote_literal(path), shipments="wh.shipments")
-                plain_sql = template.format(plan=quote_literal(path), shipments=quote_literal(parquet_glob))
-                if template == JOIN_SQL:
-                    sql = f"SET splitplan_result_cache = false; {sql}"
-                run_sql, run_plain_sql = interfaces["Python"]
-                assert run_sql(f"{sql} ORDER BY ALL") == run_plain_sql(f"{plain_sql} ORDER BY ALL"), sql
-                for name, (run_sql, run_plain_sql) in interfaces.items():
-                    actions = partial(run_sql, sql), partial(run_plain_sql, plain_sql)
-                    print_comparison(f"{job_name} | {path.name} | {name}", actions, pair_count)
+
+
+def compare_query(interfaces: Interfaces, label: str, sql: str, plain_sql: str, min_pair_count: int) -> None:
+    run_sql, run_plain_sql = interfaces["Python"]
+    assert run_sql(f"{sql} ORDER BY ALL") == run_plain_sql(f"{plain_sql} ORDER BY ALL"), sql
+    for name, (run_sql, run_plain_sql) in interfaces.items():
+        print_comparison(
+            f"{label} | {name}", (partial(run_sql, sql), partial(run_plain_sql, plain_sql)), min_pair_count
+        )
+
+
+def convert_file(source_path: Path, path: Path, options: str) -> Path:
+    with connect_plain_duckdb() as connection:
+        connection.execute(f"COPY (FROM {quote_literal(source_path)}) TO {quote_literal(path)} ({options})")
+    return path
 
 
 def compare_loads(csv_paths: Sequence[Path], database_path: Path) -> None:
@@ -129,17 +147,38 @@ def compare_loads(csv_paths: Sequence[Path], database_path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("parquet_glob", help="the files of the table shipments")
-    parser.add_argument("csv_paths", type=Path, nargs="+", help="files with the columns route_id and region")
+    parser.add_argument("--row-count", type=int, default=10_000_000, help="rows of the shipments table")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--day-count", type=int, default=FULL_DAY_COUNT, help="days of the large file")
     parser.add_argument("--local-pair-count", type=int, default=30, help="minimum for each local-only comparison")
+    parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        os.environ["XDG_CACHE_HOME"] = temporary_directory
-        print(
-            "| Job | File | Interface | Pairs | splitplan, ms | DuckDB, ms | Wall time ratio | Client CPU time ratio |"
-        )
-        compare_queries(options.csv_paths, options.parquet_glob, options.local_pair_count)
-        compare_loads(options.csv_paths, Path(temporary_directory) / "plain.duckdb")
+    dataset = FreightDataset(options.data_directory, options.row_count, options.seed)
+    csv_paths = [dataset.generate_route_plan(0), dataset.generate_daily_plan(options.day_count)]
+    shipments = f"read_parquet([{', '.join(map(quote_literal, dataset.generate_tables()['shipments']))}])"
+    with (
+        tempfile.TemporaryDirectory(dir=dataset.directory) as directory,
+        run_cluster(Path(directory, "cluster"), "--workers", 2, "--worker-threads", 2) as cluster,
+    ):
+        dataset.load_tables(cluster)
+        os.environ.update(cluster.get_environment(), XDG_CACHE_HOME=directory)
+        converted_paths = [
+            convert_file(csv_paths[0], Path(directory, "route_plan.parquet"), "FORMAT parquet"),
+            convert_file(csv_paths[0], Path(directory, "quoted_plan.csv"), "FORCE_QUOTE *"),
+        ]
+        print("| Job | File | Interface | Pairs | splitplan, ms | DuckDB, ms | Wall time ratio | CPU time ratio |")
+        with open_interfaces() as interfaces:
+            # The local queries run first, because a join fills the file cache.
+            for path in converted_paths + csv_paths:
+                sql = LOCAL_SQL.format(plan=quote_literal(path))
+                compare_query(interfaces, f"Local | {path.name}", sql, sql, options.local_pair_count)
+            for path in csv_paths:
+                sql, plain_sql = (
+                    JOIN_SQL.format(plan=quote_literal(path), shipments=table) for table in ("wh.shipments", shipments)
+                )
+                sql = f"SET splitplan_result_cache = false; {sql}"
+                compare_query(interfaces, f"Join | {path.name}", sql, plain_sql, JOIN_AND_LOAD_PAIR_COUNT)
+        compare_loads(csv_paths, Path(directory, "plain.duckdb"))
 
 
 if __name__ == "__main__":
