@@ -41,6 +41,7 @@ public:
         }
     }
     void MergeList(Integers list) { AddValues(list); }
+    [[nodiscard]] const StateIntegers& GetBuffer() const { return values_; }
     void AppendList(std::vector<int64_t>& elements) {
         RemoveDuplicates();
         elements.insert(elements.end(), values_.begin(), values_.end());
@@ -115,13 +116,17 @@ public:
         }
     }
     void AppendList(std::vector<int64_t>& elements) const {
+        const auto append_entry = [&](int64_t value, int64_t count) {
+            elements.push_back(value);
+            elements.push_back(count);
+        };
         for (int64_t value = 0; value < std::ssize(small_value_counts_); ++value) {
             if (small_value_counts_[value] > 0) {
-                elements.insert(elements.end(), {value, small_value_counts_[value]});
+                append_entry(value, small_value_counts_[value]);
             }
         }
         for (const auto& [value, count] : counts_) {
-            elements.insert(elements.end(), {value, count});
+            append_entry(value, count);
         }
     }
 
@@ -160,6 +165,7 @@ public:
             elements.insert(elements.end(), short_list_.begin(), short_list_.end());
         }
     }
+    [[nodiscard]] const StateIntegers& GetBuffer() const { return short_list_; }
 
 private:
     /// Unless it returns true, it replaces `short_list_` with `counts_`.
@@ -223,6 +229,18 @@ private:
         return *duckdb::FlatVector::GetData<Summary*>(states)[is_constant ? 0 : index];
     }
 
+    /// Overlaps the cache misses of the states, and then those of the buffers that they point to.
+    static void PrefetchStates(Vector& states, idx_t count) {
+        for (idx_t index = 0; index < count; ++index) {
+            __builtin_prefetch(&GetState(states, index));
+        }
+        for (idx_t index = 0; index < count; ++index) {
+            const StateIntegers& buffer = GetState(states, index).GetBuffer();
+            __builtin_prefetch(buffer.begin());
+            __builtin_prefetch(buffer.end());
+        }
+    }
+
     static void InitializeState(const duckdb::AggregateFunction& /*function*/, duckdb::data_ptr_t state) {
         new (state) Summary();
     }
@@ -232,6 +250,7 @@ private:
                              idx_t count) {
         Vector flat_states(states);  // A FILTER clause makes `states` a dictionary vector.
         flat_states.Flatten(count);
+        PrefetchStates(flat_states, count);
         VisitIntegers(arguments[0], count, [&](idx_t index, Integers integers) {
             std::invoke(kAddIntegers, GetState(flat_states, index), integers);
         });
@@ -250,6 +269,7 @@ private:
                                idx_t offset) {
         const idx_t first_element = duckdb::ListVector::GetListSize(result);
         std::vector<int64_t> elements;
+        PrefetchStates(states, count);
         for (idx_t index = 0; index < count; ++index) {
             const size_t begin = elements.size();
             GetState(states, index).AppendList(elements);

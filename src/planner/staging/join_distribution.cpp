@@ -24,7 +24,7 @@ constexpr double kGatherCost = 100;
 constexpr double kProbeInOneTaskCost = 80;
 constexpr double kDeduplicationCost = 100;
 constexpr double kIntegerIndexCost = 15;
-constexpr double kByteIndexCost = 60;
+constexpr double kByteIndexCost = 240;
 
 struct SideEstimate {
     double row_count = 0;
@@ -52,7 +52,7 @@ double GetIndexCost(LogicalOperator& join) {
 double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost) {
     const double gather_cost = side.is_distributed ? side.row_count * kGatherCost : 0;
     if (!other_side.is_distributed) {
-        return gather_cost + (other_side.row_count * kProbeInOneTaskCost);
+        return gather_cost + ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
     }
     return gather_cost + (side.row_count * index_cost);
 }
@@ -101,8 +101,8 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     return cheapest_side;
 }
 
-/// Removes the key filters of the shuffled `side` whose keys cost more to extract, broadcast and index than shuffling
-/// half of the scanned rows.
+/// Removes the key filters of `side` whose keys cost more to extract, broadcast and index than shuffling half of the
+/// scanned rows. BroadcastChild restores them, because a broadcast is indexed anyway.
 void RemoveExpensiveKeyFilters(const StageBuilder& builder, LogicalOperator& join, size_t side) {
     const auto& options = builder.GetOptions();
     RemoveKeyFilters(
@@ -157,6 +157,8 @@ Fragment ShuffleMembershipTest(StageBuilder& builder, OperatorPointer join, cons
 }  // namespace
 
 Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
+    RemoveExpensiveKeyFilters(builder, *join, kLeftSide);
+    RemoveExpensiveKeyFilters(builder, *join, kRightSide);
     if (const auto side = ChooseBroadcastSide(builder, *join)) {
         BroadcastJoin inputs{.broadcast_side = *side,
                              .broadcast_rows = BroadcastChild(builder, *join, *side, required),
@@ -165,8 +167,6 @@ Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const Bindi
         inputs.node = std::move(join);
         return ApplyBroadcastJoin(builder, std::move(inputs), required);
     }
-    RemoveExpensiveKeyFilters(builder, *join, kLeftSide);
-    RemoveExpensiveKeyFilters(builder, *join, kRightSide);
     if (IsMembershipTest(*join)) {
         return ShuffleMembershipTest(builder, std::move(join), required);
     }
