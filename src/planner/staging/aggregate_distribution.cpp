@@ -113,10 +113,6 @@ std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAg
 
     auto& input = *aggregate.children[0];
     const double row_count = EstimateRowCount(builder, input);
-    // Workers cannot spill the summaries of grouping sets.
-    const double resident_group_count = aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty()
-                                            ? EstimateGroupCount(builder, input, aggregate.groups)
-                                            : 1;
     double value_count = 0;
     for (const auto& expression : aggregate.expressions) {
         const auto& call = expression->Cast<BoundAggregateExpression>();
@@ -126,8 +122,7 @@ std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAg
         const SummaryFunctions* functions = FindSummaryFunctions(call);
         const double distinct_count = EstimateGroupCount(builder, input, call.children);
         if (functions == nullptr || distinct_count > functions->max_distinct_count ||
-            resident_group_count * distinct_count >
-                static_cast<double>(builder.GetOptions().max_in_memory_median_rows)) {
+            distinct_count > static_cast<double>(builder.GetOptions().max_in_memory_median_rows)) {
             return std::nullopt;
         }
         value_count += std::min(row_count, EstimateRowCount(builder, aggregate) * distinct_count);

@@ -3,6 +3,7 @@
 #include <hwy/cache_control.h>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/planner/logical_operator.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
@@ -25,6 +26,10 @@ size_t GetColumnIndex(const duckdb::Expression& reference) {
     return reference.Cast<duckdb::BoundReferenceExpression>().index;
 }
 
+duckdb::vector<duckdb::LogicalType> GetKeyTypes(const duckdb::PhysicalHashAggregate& aggregate) {
+    return duckdb::LogicalOperator::MapTypes(GetExpandedTypes(aggregate), GetExpandedKeyColumns(aggregate));
+}
+
 /// Inlines where std::equal would call memcmp.
 bool AreKeysEqual(const uint64_t* first, const uint64_t* second, size_t word_count) {
     return std::mismatch(first, first + word_count, second).first == first + word_count;
@@ -34,14 +39,14 @@ bool AreKeysEqual(const uint64_t* first, const uint64_t* second, size_t word_cou
 
 bool GroupTable::SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate) {
     const duckdb::GroupedAggregateData& data = aggregate.grouped_aggregate_data;
-    return !data.groups.empty() && aggregate.grouping_sets.size() == 1 &&
-           aggregate.grouping_sets[0].size() == data.groups.size() && data.grouping_functions.empty() &&
-           aggregate.distinct_filter.empty() && std::ranges::all_of(data.group_types, HasBitwiseEquality);
+    return !data.groups.empty() && aggregate.distinct_filter.empty() &&
+           std::ranges::all_of(data.group_types, HasBitwiseEquality);
 }
 
 GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
     : aggregate_(aggregate),
-      codec_(aggregate.grouped_aggregate_data.group_types),
+      key_columns_(GetExpandedKeyColumns(aggregate)),
+      codec_(GetKeyTypes(aggregate)),
       row_word_count_(codec_.GetWordCount()),
       memory_limit_bytes_(static_cast<int64_t>(std::min(
           kMaxMemoryBytes, duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / kMemoryLimitDivisor))),
@@ -96,6 +101,21 @@ bool GroupTable::TryAddAllRows(duckdb::DataChunk& input) {
     return AddRows(input, skipped_indexes.data()) == 0 && (!is_full_ || group_count_ <= 1);
 }
 
+void GroupTable::AddGrandTotals() {
+    duckdb::DataChunk input;
+    input.InitializeEmpty(aggregate_.children[0].get().types);
+    input.SetCardinality(1);
+    ExpandGroupingSets(aggregate_, input, [this](const duckdb::GroupingSet& set, duckdb::DataChunk& keys) {
+        if (set.empty()) {
+            uint32_t hash = 0;
+            uint64_t* row = nullptr;
+            ReserveSlots(group_count_ + 1);
+            HashKeys(keys, &hash);
+            FindRows({&hash, 1}, &row);
+        }
+    });
+}
+
 void GroupTable::ReserveSlots(size_t group_count) {
     const size_t slot_count = std::bit_ceil(group_count * kSlotsPerGroup);
     if (slot_count <= slots_.size()) {
@@ -125,9 +145,8 @@ void GroupTable::HashKeys(duckdb::DataChunk& input, uint32_t* hashes) {
     const size_t word_count = codec_.GetWordCount();
     const size_t row_count = input.size();
     keys_.assign(row_count * word_count, 0);
-    const auto& groups = aggregate_.grouped_aggregate_data.groups;
-    for (size_t index = 0; index < groups.size(); ++index) {
-        codec_.EncodeColumn(index, input.data[GetColumnIndex(*groups[index])], row_count, !is_full_, keys_.data());
+    for (size_t index = 0; index < key_columns_.size(); ++index) {
+        codec_.EncodeColumn(index, input.data[key_columns_[index]], row_count, !is_full_, keys_.data());
     }
     for (size_t index = 0; index < row_count; ++index) {
         uint64_t hash = 0;
@@ -236,6 +255,11 @@ bool GroupTable::ReadGroups(duckdb::DataChunk& output) {
                                            SelectStates(call, read_group_count_), 0);
     }
     output.SetCardinality(count);
+    if (HasGroupingSets(aggregate_)) {
+        duckdb::Vector set_indexes(duckdb::LogicalTypeId::UINTEGER);
+        codec_.DecodeColumn(key_columns_.size() - 1, GetRow(read_group_count_), row_word_count_, count, set_indexes);
+        WriteGroupingValues(aggregate_, set_indexes, output);
+    }
     read_group_count_ += count;
     return true;
 }

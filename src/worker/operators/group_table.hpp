@@ -4,6 +4,7 @@
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 
 #include "worker/operators/group_key_codec.hpp"
+#include "worker/operators/grouping_sets.hpp"
 
 namespace splitplan {
 
@@ -11,7 +12,7 @@ namespace splitplan {
 /// it stops adding groups at a memory limit. Groups are numbered in order of first occurrence. Not thread-safe.
 class GroupTable {
 public:
-    /// Returns true if a GroupTable can compute `aggregate`.
+    /// Returns true if a GroupTable can compute `aggregate`, from the chunks of ExpandGroupingSets.
     static bool SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate);
 
     GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate);
@@ -27,6 +28,8 @@ public:
     /// Like AddRows, for states that grow with their input. Returns false once several groups exceed the memory limit;
     /// the table must then be discarded.
     bool TryAddAllRows(duckdb::DataChunk& input);
+    /// Adds the group of each empty grouping set, which exists even without rows.
+    void AddGrandTotals();
     /// Fills `output` with the results of the next groups. Returns false after the last.
     bool ReadGroups(duckdb::DataChunk& output);
 
@@ -58,6 +61,7 @@ private:
     size_t SelectStates(const Call& call, uint32_t first_group);
 
     const duckdb::PhysicalHashAggregate& aggregate_;
+    duckdb::vector<duckdb::idx_t> key_columns_;
     GroupKeyCodec codec_;
     std::vector<Call> calls_;
     size_t row_word_count_;

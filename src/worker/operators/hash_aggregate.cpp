@@ -191,22 +191,25 @@ public:
 
     duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
         auto state = duckdb::make_uniq<SinkState>();
-        if (context.config.force_external) {
-            state->partitions = std::make_unique<PartitionedGroupTable>(context, GetAggregate());
-        } else {
-            state->table = std::make_unique<GroupTable>(context, GetAggregate());
-        }
+        state->table = std::make_unique<GroupTable>(context, GetAggregate());
+        state->table->AddGrandTotals();
         return state;
     }
 
     duckdb::SinkResultType Sink(ExecutionContext& context, DataChunk& chunk,
                                 duckdb::OperatorSinkInput& input) const override {
-        const auto& state = sink_state->Cast<SinkState>();
-        if (state.partitions) {
-            state.partitions->AddRows(chunk);
-        } else if (!state.table->TryAddAllRows(chunk)) {
-            throw duckdb::OutOfMemoryException("the value summaries do not fit in memory");
+        auto& state = sink_state->Cast<SinkState>();
+        if (context.client.config.force_external && !state.partitions) {
+            state.partitions = std::make_unique<PartitionedGroupTable>(context.client, GetAggregate());
         }
+        ExpandGroupingSets(GetAggregate(), chunk, [&](const duckdb::GroupingSet& /*set*/, DataChunk& rows) {
+            yield_cpu_();
+            if (state.partitions) {
+                state.partitions->AddRows(rows);
+            } else if (!state.table->TryAddAllRows(rows)) {
+                throw duckdb::OutOfMemoryException("the value summaries do not fit in memory");
+            }
+        });
         return duckdb::SinkResultType::NEED_MORE_INPUT;
     }
 
@@ -223,10 +226,9 @@ public:
     }
 
 private:
-    /// One member is set.
     struct SinkState final : duckdb::GlobalSinkState {
         std::unique_ptr<GroupTable> table;
-        std::unique_ptr<PartitionedGroupTable> partitions;
+        std::unique_ptr<PartitionedGroupTable> partitions;  ///< If set, it replaces `table`.
     };
 
     std::function<void()> yield_cpu_;
@@ -241,13 +243,17 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
     if (aggregate == nullptr || !GroupTable::SupportsAggregate(*aggregate)) {
         return root;
     }
-    for (const auto* call : aggregate->grouped_aggregate_data.bindings) {
-        if (IsPartialSummary(*call)) {
-            return plan.Make<FlushingAggregate>(*aggregate);
-        }
-        if (FindSummaryFunctions(call->function.name) != nullptr) {
-            return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
-        }
+    const auto& calls = aggregate->grouped_aggregate_data.bindings;
+    const auto summary = std::ranges::find_if(
+        calls, [](const auto* call) { return FindSummaryFunctions(call->function.name) != nullptr; });
+    if (summary != calls.end() && !IsPartialSummary(**summary)) {
+        return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
+    }
+    if (HasGroupingSets(*aggregate)) {
+        return root;
+    }
+    if (summary != calls.end()) {
+        return plan.Make<FlushingAggregate>(*aggregate);
     }
     // With many distinct strings, DuckDB's table is faster; see journal/hash-aggregate.md.
     const bool has_string_key = std::ranges::any_of(

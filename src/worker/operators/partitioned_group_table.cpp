@@ -1,7 +1,5 @@
 #include "worker/operators/partitioned_group_table.hpp"
 
-#include <duckdb/planner/expression/bound_reference_expression.hpp>
-
 namespace splitplan {
 namespace {
 
@@ -13,10 +11,10 @@ constexpr int kHashBitCount = 64;
 
 PartitionedGroupTable::PartitionedGroupTable(duckdb::ClientContext& context,
                                              const duckdb::PhysicalHashAggregate& aggregate)
-    : context_(context), aggregate_(aggregate) {
-    for (const auto& group : aggregate.grouped_aggregate_data.groups) {
-        key_columns_.push_back(group->Cast<duckdb::BoundReferenceExpression>().index);
-    }
+    : context_(context),
+      aggregate_(aggregate),
+      types_(GetExpandedTypes(aggregate)),
+      key_columns_(GetExpandedKeyColumns(aggregate)) {
     OpenPartitions(/*hash_bit_count=*/0);
 }
 
@@ -25,7 +23,7 @@ void PartitionedGroupTable::OpenPartitions(int hash_bit_count) {
         throw duckdb::OutOfMemoryException("the groups with one hash do not fit in memory");
     }
     while (writers_.size() < kPartitionCount) {
-        writers_.push_back({.encoder = {aggregate_.children[0].get().types, BatchCompression::kFast},
+        writers_.push_back({.encoder = {types_, BatchCompression::kFast},
                             .partition = {.hash_bit_count = hash_bit_count + kBitsPerLevel}});
     }
 }
@@ -70,11 +68,10 @@ void PartitionedGroupTable::ClosePartitions() {
 }
 
 void PartitionedGroupTable::VisitChunks(StoredBatch& batch, const std::function<void(duckdb::DataChunk&)>& visit) {
-    const auto& types = aggregate_.children[0].get().types;
     const auto buffer = duckdb::BufferManager::GetBufferManager(context_).Pin(batch.block);
     duckdb::DataChunk chunk;
-    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
-    for (BatchDecoder decoder(types, {duckdb::const_char_ptr_cast(buffer.Ptr()), batch.byte_count});
+    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types_);
+    for (BatchDecoder decoder(types_, {duckdb::const_char_ptr_cast(buffer.Ptr()), batch.byte_count});
          decoder.ReadChunk(chunk);) {
         visit(chunk);
     }

@@ -17,6 +17,7 @@ public:
     /// Requires GroupTable::SupportsAggregate.
     PartitionedGroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate);
 
+    /// `input` is a chunk of ExpandGroupingSets.
     void AddRows(duckdb::DataChunk& input);
     /// Does one step of the aggregation, which can leave `output` empty. Returns false after the last.
     bool ReadGroups(duckdb::DataChunk& output);
@@ -47,6 +48,7 @@ private:
 
     duckdb::ClientContext& context_;
     const duckdb::PhysicalHashAggregate& aggregate_;
+    duckdb::vector<duckdb::LogicalType> types_;
     duckdb::vector<duckdb::idx_t> key_columns_;
     std::deque<PartitionWriter> writers_;
     std::vector<Partition> partitions_;  ///< The last one is being aggregated or divided.

@@ -239,6 +239,25 @@ TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
     }
 }
 
+TEST_P(ScanResultsTest, MergesSummariesOfGroupingSets) {
+    RegisterSummaryFunctions(*database.instance);
+    for (const auto* clauses :
+         {"GROUP BY CUBE (label, id)", "GROUP BY GROUPING SETS ((), (), id, id, label)", "GROUP BY label, id",
+          "WHERE token = '?' GROUP BY GROUPING SETS ((), (), (label, id))"}) {
+        const auto make_sql = [&](const char* aggregate) {
+            return std::format(
+                "SELECT count(*), sum(hash(t)) FROM (SELECT label, id, grouping(id), grouping(label, id), sum(id), {} "
+                "FROM facts {}) t",
+                aggregate, clauses);
+        };
+        auto plan = harness->PlanQuery(make_sql("len(__splitplan_merge_sets([id // 3]))"));
+        for (const SpillMode spill_mode : {SpillMode::kAtLimit, SpillMode::kEager}) {
+            plan.spill_mode = spill_mode;
+            ExpectCorrectResult(make_sql("count(DISTINCT id // 3)"), plan, {});
+        }
+    }
+}
+
 TEST_P(ScanResultsTest, DividesPartitionsOfSummariesThatExceedMemory) {
     RegisterSummaryFunctions(*database.instance);
     LimitTaskMemory();
