@@ -57,6 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--key-kinds", nargs="+", choices=JOIN_CONDITIONS, default=list(JOIN_CONDITIONS))
     parser.add_argument("--joins", nargs="+", choices=QUERY_TEMPLATES, default=["inner", "semi"])
     parser.add_argument("--cluster-by", help="columns by which both systems sort the table")
+    parser.add_argument("--extra-column-count", type=int, default=0, help="further columns, which the queries sum")
     parser.add_argument("--repeat-count", type=int, default=3)
     return parser.parse_args()
 
@@ -72,7 +73,7 @@ def main() -> None:
         connect_warehouse(proxy.endpoint, cluster.token, threads=THREAD_COUNT) as client,
         connect_plain_duckdb(threads=THREAD_COUNT) as reference,
     ):
-        events_sql = make_events_sql(arguments.row_count, domain_size)
+        events_sql = make_events_sql(arguments.row_count, domain_size, arguments.extra_column_count)
         layout = ("--cluster-by", arguments.cluster_by) if arguments.cluster_by else ()
         cluster.load_query("events", events_sql, "--create", *layout)
         events_sql += f" ORDER BY {arguments.cluster_by}" if arguments.cluster_by else ""

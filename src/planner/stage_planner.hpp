@@ -22,6 +22,8 @@ struct StagePlannerOptions {
     /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to
     /// one equivalent output. These stages are not part of the plan.
     std::map<uint32_t, proto::Stage>* output_mergers = nullptr;
+    /// Optional. Returns the fraction of the rows of those segments that lie in `scan.ranges` if values are uniform.
+    std::function<double(const proto::StageScan& scan)> estimate_range_selectivity;
     uint32_t worker_count = 1;
     /// With more workers than this, the plan uses relays and merge stages.
     uint32_t max_fan_out = 48;

@@ -13,9 +13,9 @@ JOIN_CONDITIONS = {
     "expression": "upper(e.string_key) = upper(k.string_key)",
 }
 QUERY_TEMPLATES = {
-    "inner": "SELECT label, count(*), sum(amount) FROM wh.events e JOIN keys k ON {} GROUP BY 1 ORDER BY 1",
-    "semi": "SELECT count(*), sum(amount) FROM wh.events e SEMI JOIN keys k ON {}",
-    "anti": "SELECT count(*), sum(amount) FROM wh.events e ANTI JOIN keys k ON {}",
+    "inner": "SELECT label, count(*), sum(COLUMNS('amount')) FROM wh.events e JOIN keys k ON {} GROUP BY 1 ORDER BY 1",
+    "semi": "SELECT count(*), sum(COLUMNS('amount')) FROM wh.events e SEMI JOIN keys k ON {}",
+    "anti": "SELECT count(*), sum(COLUMNS('amount')) FROM wh.events e ANTI JOIN keys k ON {}",
 }
 
 
@@ -25,8 +25,12 @@ def make_rows_sql(select_list: str, row_count: int, domain_size: int, seed: int)
     return f"SELECT {KEY_COLUMNS}, {select_list} FROM (SELECT i, {key_number} AS n FROM range({row_count}) r(i))"
 
 
-def make_events_sql(row_count: int, domain_size: int) -> str:
+def make_events_sql(row_count: int, domain_size: int, extra_column_count: int = 0) -> str:
+    """Every query template sums the extra columns too."""
     select_list = "date_key + to_seconds(i % 86400) AS occurred_at, (i % 1009)::INTEGER AS amount"
+    select_list += "".join(
+        f", (hash(i + {index}) % 1000)::INTEGER AS amount_{index}" for index in range(extra_column_count)
+    )
     return make_rows_sql(select_list, row_count, domain_size, seed=1)
 
 

@@ -28,6 +28,39 @@ std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t c
     return minimum <= maximum && width < UINT64_MAX ? std::optional(width + 1) : std::nullopt;
 }
 
+/// Returns the fraction of the integers in `bounds` that all `ranges` on its column contain.
+double MeasureOverlap(const proto::ColumnRange& bounds,
+                      const google::protobuf::RepeatedPtrField<proto::ColumnRange>& ranges) {
+    if (!bounds.minimum().has_integer() || !bounds.maximum().has_integer()) {
+        return 1;
+    }
+    int64_t minimum = bounds.minimum().integer();
+    int64_t maximum = bounds.maximum().integer();
+    const auto count_integers = [&] { return static_cast<double>(static_cast<uint64_t>(maximum) - minimum) + 1; };
+    const double total_count = count_integers();
+    for (const proto::ColumnRange& range : ranges) {
+        if (range.column_id() == bounds.column_id()) {
+            minimum = range.minimum().has_integer() ? std::max(minimum, range.minimum().integer()) : minimum;
+            maximum = range.maximum().has_integer() ? std::min(maximum, range.maximum().integer()) : maximum;
+        }
+    }
+    return minimum <= maximum ? count_integers() / total_count : 0;
+}
+
+/// Uses only the most selective column of each segment, because columns can be correlated.
+double EstimateRangeSelectivity(ScanResolver& scans, const proto::StageScan& scan) {
+    const ResolvedScan& resolved = scans.ResolveScan(scan);
+    double row_count = 0;
+    for (const proto::Segment& segment : resolved.segments) {
+        double overlap = 1;
+        for (const proto::ColumnRange& bounds : segment.column_ranges()) {
+            overlap = std::min(overlap, MeasureOverlap(bounds, scan.ranges()));
+        }
+        row_count += overlap * static_cast<double>(segment.row_count());
+    }
+    return row_count / std::max(1.0, static_cast<double>(resolved.row_count));
+}
+
 }  // namespace
 
 QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) { GetValidInstance(); }
@@ -39,6 +72,7 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
     options.estimate_distinct_count = [&](const proto::StageScan& scan, uint32_t column_id) {
         return MeasureIntegerRange(scans.ResolveScan(scan), column_id);
     };
+    options.estimate_range_selectivity = std::bind_front(EstimateRangeSelectivity, std::ref(scans));
     options.worker_count = std::max(worker_count, 1U);
     try {
         duckdb::Connection connection(*GetValidInstance());

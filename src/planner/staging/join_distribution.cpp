@@ -41,6 +41,19 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
             .is_distributed = IsDistributed(side)};
 }
 
+/// Returns the selectivity of the range predicates within the segments of the only scan of `side`, or 1. It assumes
+/// uniform values, so it only ranks plans and never decides that rows fit in a broadcast.
+double EstimateRangeSelectivity(const StagePlannerOptions& options, LogicalOperator& side) {
+    constexpr double kMinSelectivity = 1.0 / 16;
+    if (side.children.size() == 1) {
+        return EstimateRangeSelectivity(options, *side.children[0]);
+    }
+    const auto* scan = dynamic_cast<LogicalRemoteScan*>(&side);
+    return scan != nullptr && !scan->ranges.empty() && options.estimate_range_selectivity
+               ? std::max(kMinSelectivity, options.estimate_range_selectivity(DescribeScan(*scan)))
+               : 1;
+}
+
 double GetIndexCost(LogicalOperator& join) {
     const auto is_integer = [](const auto* key) {
         return duckdb::TypeIsIntegral(key->left->return_type.InternalType());
@@ -71,8 +84,8 @@ double EstimateRecipientCount(const StagePlannerOptions& options, LogicalOperato
 /// Returns nullopt if both sides should be shuffled.
 std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOperator& join) {
     const auto& options = builder.GetOptions();
-    const std::array sides = {EstimateSide(builder, *join.children[kLeftSide]),
-                              EstimateSide(builder, *join.children[kRightSide])};
+    std::array sides = {EstimateSide(builder, *join.children[kLeftSide]),
+                        EstimateSide(builder, *join.children[kRightSide])};
     const size_t smaller_side = sides[kLeftSide].row_count < sides[kRightSide].row_count ? kLeftSide : kRightSide;
     const auto is_small = [&](size_t side) {
         return sides[side].fits_broadcast && sides[side].row_count <= static_cast<double>(options.max_gather_rows);
@@ -86,6 +99,9 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     const size_t key_count = IsMembershipTest(join) ? 1 : GetKeyConditions(join).size();
     if (key_count == 0 || is_small(smaller_side)) {
         return smaller_side;
+    }
+    for (const size_t side : {kLeftSide, kRightSide}) {
+        sides[side].row_count *= EstimateRangeSelectivity(options, *join.children[side]);
     }
     std::optional<size_t> cheapest_side;
     double lowest_cost = kShuffleAndJoinCost * (sides[kLeftSide].row_count + sides[kRightSide].row_count);

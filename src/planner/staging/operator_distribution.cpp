@@ -147,7 +147,12 @@ Fragment DistributeSetOperation(StageBuilder& builder, OperatorPointer node, con
 }
 
 Fragment DistributeCte(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
-    const auto input = builder.ShareRows(DistributeChild(builder, *node, 0, required));
+    std::vector<double> distinct_counts;
+    for (auto& column : MakeOutputReferences(*node->children[0])) {
+        distinct_counts.push_back(
+            EstimateGroupCount(builder, *node->children[0], MakeExpressionList(std::move(column))));
+    }
+    const auto input = builder.ShareRows(DistributeChild(builder, *node, 0, required), distinct_counts);
     auto body = std::move(node->children[1]);
     ReplaceCteReferences(builder.GetContext(), body, node->Cast<duckdb::LogicalMaterializedCTE>().table_index, *input);
     DeriveKeyFilters(*body);

@@ -381,7 +381,7 @@ Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys, cons
     return ShuffleRows(std::move(fragment), keys, merger);
 }
 
-OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
+OperatorPointer StageBuilder::ShareRows(Fragment fragment, const std::vector<double>& distinct_counts) {
     const bool is_small = fragment.IsComplete() || RoundRowCount(fragment.row_count) <= options_.max_gather_rows;
     const auto partition_columns = is_small ? BindingList() : fragment.columns;
     fragment = AlignColumns(is_small ? GatherRows(std::move(fragment)) : std::move(fragment));
@@ -391,6 +391,10 @@ OperatorPointer StageBuilder::ShareRows(Fragment fragment) {
             AddExchange(fragment, branch, partition_columns);
         }
         fragment = MergeBranches(std::move(fragment));
+    }
+    Input& input = inputs_.at(dynamic_cast<LogicalInput&>(*fragment.branches[0].plan).input_id);
+    for (size_t index = input.distinct_counts.size(); index < distinct_counts.size(); ++index) {
+        input.distinct_counts.push_back(std::min(input.row_count, RoundRowCount(distinct_counts[index])));
     }
     return std::move(fragment.branches[0].plan);
 }

@@ -56,8 +56,8 @@ public:
     Fragment ColocateRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 
     /// Returns an input with exactly the fragment's columns that several consumers can read. It is partitioned if
-    /// large.
-    OperatorPointer ShareRows(Fragment fragment);
+    /// large. `distinct_counts` is empty or has an estimate for each column.
+    OperatorPointer ShareRows(Fragment fragment, const std::vector<double>& distinct_counts = {});
 
     /// Adds the stage that yields `result` and returns all stages.
     proto::StagePlan FinishPlan(Fragment result);

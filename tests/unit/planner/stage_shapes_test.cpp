@@ -138,6 +138,25 @@ TEST_F(StageShapesTest, OnlyBroadcastsWithoutQueryValuesAreShared) {
     }
 }
 
+TEST_F(StageShapesTest, SideWithASelectiveRangeIsBroadcast) {
+    options.max_gather_rows = 0;
+    const auto find_filtered_table = [&] {
+        const auto plan = DividePlan(PlanQuery("SELECT a.k, b.k FROM facts a JOIN events b USING (id) WHERE a.v < 3"));
+        return plan.stages().rbegin()->scan().table().name();
+    };
+    EXPECT_EQ(find_filtered_table(), "facts");
+    options.estimate_range_selectivity = [](const proto::StageScan&) { return 0.1; };
+    EXPECT_EQ(find_filtered_table(), "events");
+}
+
+TEST_F(StageShapesTest, DistinctCountsPassThroughACommonTableExpression) {
+    options.max_gather_rows = 100;
+    const auto plan =
+        DividePlan(PlanQuery("WITH t AS MATERIALIZED (SELECT a.g, b.v FROM facts a JOIN dimensions b USING (k)) "
+                             "SELECT g, sum(v) FROM t WHERE v > (SELECT avg(v) FROM t) GROUP BY g"));
+    EXPECT_EQ(plan.stages().rbegin()->parallelism(), proto::Stage::SINGLE);
+}
+
 TEST_F(StageShapesTest, NestedOuterJoinsDoNotGrowExponentially) {
     std::string sql = "SELECT id FROM facts";
     for (int depth = 0; depth < 25; ++depth) {
