@@ -69,8 +69,9 @@ OperatorPointer RewriteJoinToDistinctKeys(StageBuilder& builder, OperatorPointer
     auto& join = node->Cast<duckdb::LogicalComparisonJoin>();
     for (const size_t side : {kRightSide, kLeftSide}) {
         auto* grouping = FindGrouping(*join.children[side]);
-        // Deduplicating a large upload once is cheaper than indexing it on every worker.
-        if (grouping != nullptr && !IsDistributed(*grouping) &&
+        // Deduplicating many rows once is cheaper than indexing them on every worker. A CTE has no estimate yet.
+        const auto is_cte = [](auto& leaf) { return leaf.type == duckdb::LogicalOperatorType::LOGICAL_CTE_REF; };
+        if (grouping != nullptr && !IsDistributed(*grouping) && !ContainsOperator(*grouping, is_cte) &&
             EstimateRowCount(builder, *grouping->children[0]) <=
                 static_cast<double>(builder.GetOptions().max_gather_rows) &&
             TrySortConditionsByColumn(join, side)) {

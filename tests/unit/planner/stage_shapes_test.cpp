@@ -108,9 +108,13 @@ TEST_F(StageShapesTest, PartitioningIsReused) {
 TEST_F(StageShapesTest, LargeUploadReachesScansAsDistinctKeys) {
     options.max_gather_rows = 100;
     const std::string sql = "SELECT a.id, b.id FROM dimensions a JOIN local_wide b USING (k, day)";
-    EXPECT_EQ(DescribeStages(sql), "SINGLE SPLITS SINGLE");
-    EXPECT_FALSE(DividePlan(PlanQuery(sql)).stages(1).inputs(0).has_upload_digest());
-    ExpectCorrectResult(sql);
+    const std::string plan_bytes = PlanQuery(sql);
+    options.uploads.at(0).mutable_distinct_counts()->Resize(3, 20);
+    const auto plan = DividePlan(plan_bytes);
+    ASSERT_EQ(plan.stages_size(), 3);
+    EXPECT_EQ(plan.stages(1).scan().key_filters_size(), 2);
+    EXPECT_FALSE(plan.stages(1).inputs(0).has_upload_digest());
+    EXPECT_EQ(ExecutePlan(plan).rows.size(), ExpectCorrectResult(sql).rows.size());
 }
 
 TEST_F(StageShapesTest, ShuffledJoinOmitsKeyFilterThatCostsMoreThanItCanSave) {
@@ -149,12 +153,11 @@ TEST_F(StageShapesTest, SideWithASelectiveRangeIsBroadcast) {
     EXPECT_EQ(find_filtered_table(), "events");
 }
 
-TEST_F(StageShapesTest, DistinctCountsPassThroughACommonTableExpression) {
+TEST_F(StageShapesTest, DistinctKeysOfAJoinFilterTheScanOfACorrelatedSubquery) {
     options.max_gather_rows = 100;
-    const auto plan =
-        DividePlan(PlanQuery("WITH t AS MATERIALIZED (SELECT a.g, b.v FROM facts a JOIN dimensions b USING (k)) "
-                             "SELECT g, sum(v) FROM t WHERE v > (SELECT avg(v) FROM t) GROUP BY g"));
-    EXPECT_EQ(plan.stages().rbegin()->parallelism(), proto::Stage::SINGLE);
+    const std::string sql = "SELECT a.id, b.v FROM facts a JOIN dimensions b USING (k) "
+                            "WHERE a.v < (SELECT avg(v) FROM events c WHERE c.id = a.g)";
+    EXPECT_LE(ExpectCorrectResult(sql).scanned_row_counts["events"], CountRows("events WHERE id IN (SELECT g FROM facts)"));
 }
 
 TEST_F(StageShapesTest, NestedOuterJoinsDoNotGrowExponentially) {
