@@ -24,10 +24,19 @@ constexpr double kGatherCost = 100;
 constexpr double kProbeInOneTaskCost = 80;
 constexpr double kDeduplicationCost = 100;
 constexpr double kIntegerIndexCost = 15;
-constexpr double kByteIndexCost = 240;
+constexpr double kByteIndexCost = 60;
+constexpr double kDistinctByteKeyCost = 180;  ///< In addition to kByteIndexCost.
+
+/// Returns what a row of `types` adds to the cost of an exchange, beyond that of a key and one value.
+double EstimateWidthCost(const duckdb::vector<duckdb::LogicalType>& types) {
+    constexpr double kNarrowRowBytes = 40;
+    constexpr double kCostPerByte = 5;
+    return std::max(0.0, EstimateRowBytes(types) - kNarrowRowBytes) * kCostPerByte;
+}
 
 struct SideEstimate {
     double row_count = 0;
+    double width_cost = 0;
     bool fits_broadcast = false;
     bool is_distributed = false;
 };
@@ -37,6 +46,7 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
     const double row_count = EstimateRowCount(builder, side);
     const auto max_bytes = static_cast<double>(builder.GetOptions().max_broadcast_bytes);
     return {.row_count = row_count,
+            .width_cost = EstimateWidthCost(side.types),
             .fits_broadcast = row_count * EstimateRowBytes(side.types) <= max_bytes,
             .is_distributed = IsDistributed(side)};
 }
@@ -54,16 +64,31 @@ double EstimateRangeSelectivity(const StagePlannerOptions& options, LogicalOpera
                : 1;
 }
 
-double GetIndexCost(LogicalOperator& join) {
-    const auto is_integer = [](const auto* key) {
-        return duckdb::TypeIsIntegral(key->left->return_type.InternalType());
-    };
-    return std::ranges::all_of(GetKeyConditions(join), is_integer) ? kIntegerIndexCost : kByteIndexCost;
+bool IsIntegerKey(const duckdb::JoinCondition* key) {
+    return duckdb::TypeIsIntegral(key->left->return_type.InternalType());
+}
+
+/// `distinct_fraction` is the number of distinct values per row of the keys that are not integers.
+double GetIndexCost(LogicalOperator& join, double distinct_fraction) {
+    return std::ranges::all_of(GetKeyConditions(join), IsIntegerKey)
+               ? kIntegerIndexCost
+               : kByteIndexCost + (distinct_fraction * kDistinctByteKeyCost);
+}
+
+/// Returns the cost per row for one worker to index `side`.
+double EstimateIndexCost(const StageBuilder& builder, LogicalOperator& join, size_t side, double row_count) {
+    ExpressionList byte_keys;
+    for (auto* key : GetKeyConditions(join)) {
+        if (!IsIntegerKey(key)) {
+            byte_keys.push_back(GetOperand(*key, side)->Copy());
+        }
+    }
+    return GetIndexCost(join, std::min(1.0, EstimateGroupCount(builder, *join.children[side], byte_keys) / row_count));
 }
 
 /// `index_cost` is that of one row on all workers.
 double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost) {
-    const double gather_cost = side.is_distributed ? side.row_count * kGatherCost : 0;
+    const double gather_cost = side.is_distributed ? side.row_count * (kGatherCost + side.width_cost) : 0;
     if (!other_side.is_distributed) {
         return gather_cost + ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
     }
@@ -100,15 +125,16 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     if (key_count == 0 || is_small(smaller_side)) {
         return smaller_side;
     }
+    double lowest_cost = 0;
     for (const size_t side : {kLeftSide, kRightSide}) {
         sides[side].row_count *= EstimateRangeSelectivity(options, *join.children[side]);
+        lowest_cost += sides[side].row_count * (kShuffleAndJoinCost + sides[side].width_cost);
     }
     std::optional<size_t> cheapest_side;
-    double lowest_cost = kShuffleAndJoinCost * (sides[kLeftSide].row_count + sides[kRightSide].row_count);
     for (const size_t side : {kRightSide, kLeftSide}) {
-        const double cost =
-            EstimateBroadcastCost(sides[side], sides[1 - side],
-                                  GetIndexCost(join) * EstimateRecipientCount(options, *join.children[1 - side]));
+        const double cost = EstimateBroadcastCost(sides[side], sides[1 - side],
+                                                  EstimateIndexCost(builder, join, side, sides[side].row_count) *
+                                                      EstimateRecipientCount(options, *join.children[1 - side]));
         if (sides[side].fits_broadcast && cost < lowest_cost) {
             cheapest_side = side;
             lowest_cost = cost;
@@ -125,9 +151,11 @@ void RemoveExpensiveKeyFilters(const StageBuilder& builder, LogicalOperator& joi
         join, side, *join.children[1 - side], [&](LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
             const double key_count = builder.EstimateDistinctCount(filter.input_id(), filter.input_column_index());
             const double key_cost =
-                kDeduplicationCost + kGatherCost + (GetIndexCost(join) * EstimateRecipientCount(options, scan));
+                kDeduplicationCost + kGatherCost +
+                (GetIndexCost(join, /*distinct_fraction=*/1) * EstimateRecipientCount(options, scan));
             return key_count > static_cast<double>(options.max_gather_rows) &&
-                   key_count * key_cost > static_cast<double>(scan.estimated_cardinality) * kShuffleAndJoinCost / 2;
+                   key_count * key_cost > static_cast<double>(scan.estimated_cardinality) *
+                                              (kShuffleAndJoinCost + EstimateWidthCost(scan.column_types)) / 2;
         });
 }
 

@@ -153,11 +153,26 @@ TEST_F(StageShapesTest, SideWithASelectiveRangeIsBroadcast) {
     EXPECT_EQ(find_filtered_table(), "events");
 }
 
-TEST_F(StageShapesTest, DistinctKeysOfAJoinFilterTheScanOfACorrelatedSubquery) {
+TEST_F(StageShapesTest, DistinctKeysOfALargeCteAreBroadcast) {
+    is_optimizer_enabled = false;
     options.max_gather_rows = 100;
-    const std::string sql = "SELECT a.id, b.v FROM facts a JOIN dimensions b USING (k) "
-                            "WHERE a.v < (SELECT avg(v) FROM events c WHERE c.id = a.g)";
-    EXPECT_LE(ExpectCorrectResult(sql).scanned_row_counts["events"], CountRows("events WHERE id IN (SELECT g FROM facts)"));
+    options.estimate_distinct_count = [](const proto::StageScan&, uint32_t /*column_id*/) { return 50; };
+    const std::string sql =
+        "WITH t AS MATERIALIZED (SELECT a.k, b.v FROM facts a JOIN dimensions b USING (k) WHERE a.k < 3) "
+        "SELECT c.id, (SELECT max(v) FROM t) FROM events c JOIN (SELECT k FROM t GROUP BY k) USING (k)";
+    EXPECT_LE(ExpectCorrectResult(sql).scanned_row_counts["events"], CountRows("events WHERE k < 3"));
+}
+
+TEST_F(StageShapesTest, WideRowsAreNotExchangedToSaveIndexes) {
+    options.max_gather_rows = 0;
+    options.worker_count = 4;
+    const auto reads_upload_in_scan = [&](const std::string& select_list) {
+        const auto plan =
+            DividePlan(PlanQuery("SELECT " + select_list + " FROM facts a JOIN local_wide b USING (label)"));
+        return plan.stages_size() == 1;
+    };
+    EXPECT_FALSE(reads_upload_in_scan("a.k"));
+    EXPECT_TRUE(reads_upload_in_scan("a.*"));
 }
 
 TEST_F(StageShapesTest, NestedOuterJoinsDoNotGrowExponentially) {
