@@ -1,7 +1,9 @@
 """The options and the set-up that the benchmarks share."""
 
 import argparse
+import functools
 import os
+import shutil
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
@@ -9,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+
+import psutil
 
 from bench.freight.dataset import FreightDataset
 from bench.freight.reference import ReferenceDatabase
@@ -44,12 +48,19 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
         parser.add_argument(option, dest=option, metavar="VALUE", help="passed to `splitplan cluster up`")
     parser.add_argument("--unclustered", action="store_true", help="store shipments in arrival order in both systems")
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="keeps generated files")
+    parser.add_argument("--cluster-copy", type=Path, help="keeps the loaded cluster's files for later runs")
     return parser
+
+
+@functools.cache
+def list_node_pids(node_pid: int) -> list[int]:
+    """A catalog member runs etcd as its child."""
+    return [node_pid, *(child.pid for child in psutil.Process(node_pid).children() if child.name() == "etcd")]
 
 
 def get_cpu_seconds(pids: Iterable[int]) -> float:
     """Sums the processes' CPU clocks. The clock id is the one that clock_getcpuclockid(3) returns on Linux."""
-    return sum(time.clock_gettime((~pid << 3) | 2) for pid in pids)
+    return sum(time.clock_gettime((~pid << 3) | 2) for node_pid in pids for pid in list_node_pids(node_pid))
 
 
 def get_peak_resident_mib(pid: int) -> int:
@@ -94,6 +105,13 @@ def wait_for_idle_cluster(cluster: LocalCluster) -> None:
     wait_until(is_cluster_idle, timeout_seconds=600)
 
 
+def load_cluster(cluster: LocalCluster, dataset: FreightDataset, is_clustered: bool) -> None:
+    with report_duration("Load the cluster"):
+        dataset.load_tables(cluster, is_clustered)
+    with report_duration("Warm the cluster"):
+        warm_cluster(cluster, dataset)
+
+
 @contextmanager
 def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> Iterator[Testbed]:
     """Loads the same data into a cluster, the peer's database file and the reference database."""
@@ -111,15 +129,22 @@ def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> I
         os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
         up_arguments = ["--workers", options.workers]
         up_arguments += [f"{option}={value}" for option in CLUSTER_OPTIONS if (value := vars(options)[option])]
+        is_loaded = options.cluster_copy and options.cluster_copy.exists()
+        if is_loaded:
+            shutil.copytree(options.cluster_copy, directory / "cluster")
         with restrict_cores(server_cores):
             cluster = stack.enter_context(run_cluster(directory / "cluster", *up_arguments))
-        with report_duration("Load the cluster"):
-            dataset.load_tables(cluster, not options.unclustered)
-        with report_duration("Warm the cluster, load the peer and the reference"), ThreadPoolExecutor() as executor:
-            warm_up = executor.submit(warm_cluster, cluster, dataset)
+        with report_duration("Load all systems"), ThreadPoolExecutor() as executor:
+            loads = [] if is_loaded else [executor.submit(load_cluster, cluster, dataset, not options.unclustered)]
             if includes_peer:
                 copy_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
             reference = ReferenceDatabase(dataset)
-            warm_up.result()
+            for load in loads:
+                load.result()
+        if options.cluster_copy and not is_loaded:
+            cluster.stop_processes()
+            shutil.copytree(cluster.data_directory, options.cluster_copy, ignore=shutil.ignore_patterns("*.socket*"))
+            with restrict_cores(server_cores):
+                cluster.start_processes()
         client_cores = all_cores - server_cores or all_cores
         yield Testbed(dataset, cluster, directory / "peer.duckdb", reference, server_cores, client_cores)
