@@ -133,18 +133,20 @@ ImageHeader ColumnEncoder::PlanImage() const {
 
 void ColumnEncoder::WriteCodes(const ImageHeader& header, ColumnImage& image, const BuildScheduler& scheduler) const {
     BitPacker packer = CreatePacker(image, header.codes);
+    integers_.WriteCodes(packer, scheduler);
+    packer.AppendValue(header.frame.null_code);
+    if (header.bucket_starts.value_count == 0) {
+        return;
+    }
+
     auto bucket_row_counts = MakeFilledVector(header.bucket_starts.value_count, 0U, scheduler);
-    integers_.VisitIntegers([&](const IntegerVector& integers, size_t row_count) {
-        scheduler.yield_cpu();
-        VectorArray<uint64_t> codes;
-        EncodeIntegers(integers, row_count, header.frame, codes.data());
-        packer.AppendValues({codes.data(), row_count});
-        for (size_t index = 0; !bucket_row_counts.empty() && index < row_count; ++index) {
-            ++bucket_row_counts[codes[index] >> header.bucket_shift];
+    const PackedArray codes{.bytes = duckdb::const_data_ptr_cast(image.data()) + header.codes.offset,
+                            .bit_width = header.codes.bit_width};
+    VisitBlocks(row_count_, scheduler, [&](size_t first_row, size_t row_count) {
+        for (size_t row = first_row; row < first_row + row_count; ++row) {
+            ++bucket_row_counts[codes.GetValue(row) >> header.bucket_shift];
         }
     });
-    packer.AppendValue(header.frame.null_code);
-
     packer = CreatePacker(image, header.bucket_starts);
     uint64_t first_row = 0;
     VisitBlocks(bucket_row_counts.size(), scheduler, [&](size_t first_bucket, size_t bucket_count) {

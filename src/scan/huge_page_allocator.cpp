@@ -18,7 +18,7 @@ constexpr size_t kRegionBytes = 16 << 20;
 /// Free extents stay resident for reuse while they total at most this size plus a fraction of the used bytes. Clearing
 /// a new page costs more than decoding an input into it.
 constexpr size_t kMinRetainedBytes = 128 << 20;
-constexpr size_t kUsedBytesPerRetainedByte = 8;
+constexpr size_t kUsedBytesPerRetainedByte = 2;
 
 /// Free address ranges, with best-fit lookup. Not thread-safe.
 class ExtentSet {

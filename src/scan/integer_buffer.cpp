@@ -4,6 +4,21 @@
 #include <numeric>
 
 namespace splitplan {
+namespace {
+
+constexpr uint32_t kMaxExtraBitCount = 8;
+
+FrameOfReference MakeFrame(ValueRange range) { return {.base = range.minimum, .null_code = range.GetWidth() + 1}; }
+
+uint32_t GetBitWidth(const FrameOfReference& frame) { return PackedArray::GetBitWidth(frame.null_code); }
+
+void AppendCodes(const IntegerVector& integers, size_t count, const FrameOfReference& frame, BitPacker& packer) {
+    VectorArray<uint64_t> codes;
+    EncodeIntegers(integers, count, frame, codes.data());
+    packer.AppendValues({codes.data(), count});
+}
+
+}  // namespace
 
 bool IntegerBuffer::TryAppendIntegers(const IntegerVector& integers, size_t count) {
     VectorArray<int64_t> buffer;
@@ -19,7 +34,12 @@ bool IntegerBuffer::TryAppendIntegers(const IntegerVector& integers, size_t coun
                      (!integers.has_null_flags || std::ranges::is_sorted(std::span(integers.null_flags).first(count)));
         minimum_ = std::min(minimum_, minimum);
         maximum_ = std::max(maximum_, maximum);
-        frame = {.base = minimum, .null_code = static_cast<uint64_t>(maximum) - minimum + 1};
+        frame = MakeFrame({.minimum = minimum, .maximum = maximum});
+        // If the frame of all values so far is also the final one, WriteCodes can copy the vector.
+        const FrameOfReference shared_frame = MakeFrame({.minimum = minimum_, .maximum = maximum_});
+        if (GetBitWidth(shared_frame) <= GetBitWidth(frame) + kMaxExtraBitCount) {
+            frame = shared_frame;
+        }
     }
     has_nulls_ = has_nulls_ || values.size() < count;
     PackVector(integers, count, frame);
@@ -37,7 +57,7 @@ void IntegerBuffer::UpdateStep(std::span<const int64_t> values, int64_t referenc
 }
 
 void IntegerBuffer::PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame) {
-    const uint32_t bit_width = PackedArray::GetBitWidth(frame.null_code);
+    const uint32_t bit_width = GetBitWidth(frame);
     const size_t byte_count = duckdb::AlignValue(PackedArray::GetByteCount(count, bit_width));
     if (blocks_.empty() || blocks_.back().size() + byte_count > blocks_.back().capacity()) {
         constexpr size_t kBlockBytes = 256 << 10;
@@ -47,21 +67,39 @@ void IntegerBuffer::PackVector(const IntegerVector& integers, size_t count, Fram
     vectors_.push_back(
         {.frame = frame, .count = count, .block_index = blocks_.size() - 1, .block_offset = block.size()});
     block.resize(block.size() + byte_count);
-    VectorArray<uint64_t> codes;
-    EncodeIntegers(integers, count, frame, codes.data());
-    BitPacker(&block[vectors_.back().block_offset], bit_width).AppendValues({codes.data(), count});
+    BitPacker packer(&block[vectors_.back().block_offset], bit_width);
+    AppendCodes(integers, count, frame, packer);
+}
+
+PackedArray IntegerBuffer::GetCodes(const PackedVector& vector) const {
+    return {.bytes = &blocks_[vector.block_index][vector.block_offset], .bit_width = GetBitWidth(vector.frame)};
+}
+
+void IntegerBuffer::UnpackVector(const PackedVector& vector, IntegerVector& integers) const {
+    VectorArray<uint32_t> rows;
+    integers.has_null_flags = has_nulls_;
+    DecodeIntegers(GetCodes(vector), vector.frame, SelectRange(0, vector.count, rows), integers);
 }
 
 void IntegerBuffer::VisitIntegers(const std::function<void(const IntegerVector&, size_t)>& visit) const {
-    VectorArray<uint32_t> rows;
-    FillSequence(0, kVectorSize, rows.data());
     IntegerVector integers;
-    integers.has_null_flags = has_nulls_;
     for (const PackedVector& vector : vectors_) {
-        DecodeIntegers({.bytes = &blocks_[vector.block_index][vector.block_offset],
-                        .bit_width = PackedArray::GetBitWidth(vector.frame.null_code)},
-                       vector.frame, {.rows = rows.data(), .count = vector.count, .is_contiguous = true}, integers);
+        UnpackVector(vector, integers);
         visit(integers, vector.count);
+    }
+}
+
+void IntegerBuffer::WriteCodes(BitPacker& packer, const BuildScheduler& scheduler) const {
+    const FrameOfReference frame = GetFrame();
+    IntegerVector integers;
+    for (const PackedVector& vector : vectors_) {
+        scheduler.yield_cpu();
+        if (vector.frame == frame) {
+            packer.AppendPackedValues(GetCodes(vector).bytes, vector.count);
+        } else {
+            UnpackVector(vector, integers);
+            AppendCodes(integers, vector.count, frame, packer);
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "scan/build_scheduler.hpp"
 #include "scan/huge_page_allocator.hpp"
 #include "scan/kernels.hpp"
 
@@ -17,6 +18,8 @@ public:
     bool TryAppendIntegers(const IntegerVector& integers, size_t count);
     /// Replays the appended vectors.
     void VisitIntegers(const std::function<void(const IntegerVector& integers, size_t count)>& visit) const;
+    /// Appends the code of each value in the result of GetFrame.
+    void WriteCodes(BitPacker& packer, const BuildScheduler& scheduler) const;
 
     /// Returns the frame with the fewest codes that represents all values.
     [[nodiscard]] FrameOfReference GetFrame() const;
@@ -34,6 +37,8 @@ private:
 
     void UpdateStep(std::span<const int64_t> values, int64_t reference_value);
     void PackVector(const IntegerVector& integers, size_t count, FrameOfReference frame);
+    [[nodiscard]] PackedArray GetCodes(const PackedVector& vector) const;
+    void UnpackVector(const PackedVector& vector, IntegerVector& integers) const;
 
     std::vector<PackedVector> vectors_;
     std::vector<HugePageVector<uint8_t>> blocks_;  ///< They hold the packed bytes.

@@ -18,6 +18,8 @@ namespace simd = hwy::HWY_NAMESPACE;
 constexpr simd::CappedTag<uint32_t, 16> kLanes;
 constexpr simd::CappedTag<int32_t, 16> kSignedLanes;
 constexpr size_t kGatherPrefetchRows = 128;
+/// A bitmap of this size stays in the L2 cache.
+constexpr size_t kMaxCachedBitmapBytes = 512 << 10;
 constexpr size_t kScatteredPrefetchRows = 320;
 constexpr size_t kClusteredPrefetchRows = 1024;
 constexpr size_t kClusteredPrefetchStride = 8;
@@ -254,17 +256,25 @@ size_t SelectCodesInBitmap(std::span<const uint32_t> codes, uint32_t null_code, 
 void LookUpRanks(std::span<const int64_t> keys, int64_t base, std::span<const RankWord> bitmap,
                  uint32_t* HWY_RESTRICT ranks) {
     const uint64_t last_bit = (bitmap.size() * 32) - 1;
-    alignas(64) std::array<uint32_t, kVectorSize + kGatherPrefetchRows> bits;
+    alignas(64) std::array<uint32_t, kVectorSize + kGatherPrefetchRows + kLanes.MaxLanes()> bits;
     for (size_t index = 0; index < keys.size(); ++index) {
         bits[index] = std::min(static_cast<uint64_t>(keys[index]) - static_cast<uint64_t>(base), uint64_t{last_bit});
     }
-    std::fill_n(bits.data() + keys.size(), kGatherPrefetchRows, 0);
-    for (size_t index = 0; index < keys.size(); ++index) {
-        hwy::Prefetch(&bitmap[bits[index + kGatherPrefetchRows] / 32]);
-        const uint32_t bit = bits[index];
-        const RankWord word = bitmap[bit / 32];
-        const uint32_t bits_through_key = word.bits << (31 - (bit % 32));
-        ranks[index] = (word.rank + std::popcount(bits_through_key) - 1) | ((bits_through_key >> 31) - 1);
+    const size_t lane_count = simd::Lanes(kLanes);
+    std::fill_n(bits.data() + keys.size(), kGatherPrefetchRows + lane_count, 0);
+    for (size_t index = 0; index < keys.size(); index += lane_count) {
+        for (size_t lane = 0; bitmap.size_bytes() > kMaxCachedBitmapBytes && lane < lane_count; ++lane) {
+            hwy::Prefetch(&bitmap[bits[index + kGatherPrefetchRows + lane] / 32]);
+        }
+        const auto bit = simd::Load(kLanes, bits.data() + index);
+        const auto field_index = simd::BitCast(kSignedLanes, simd::ShiftLeft<1>(simd::ShiftRight<5>(bit)));
+        const auto bits_through_key = simd::Shl(simd::GatherIndex(kLanes, &bitmap.front().bits, field_index),
+                                                simd::AndNot(bit, simd::Set(kLanes, 31)));
+        const auto count_through_key = simd::Add(simd::GatherIndex(kLanes, &bitmap.front().rank, field_index),
+                                                 simd::PopulationCount(bits_through_key));
+        const auto is_set = simd::TestBit(bits_through_key, simd::Set(kLanes, 1U << 31));
+        simd::StoreN(simd::Sub(simd::IfThenElseZero(is_set, count_through_key), simd::Set(kLanes, 1)), kLanes,
+                     ranks + index, keys.size() - index);
     }
 }
 

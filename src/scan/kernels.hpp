@@ -42,6 +42,7 @@ struct FrameOfReference {
     uint64_t step = 1;
     uint64_t null_code = 0;  ///< Represents NULL. Every other code is smaller.
 
+    bool operator==(const FrameOfReference&) const = default;
     [[nodiscard]] int64_t DecodeValue(uint64_t code) const {
         return static_cast<int64_t>(static_cast<uint64_t>(base) + (code * step));
     }

@@ -102,6 +102,21 @@ size_t GetTableIndex(const IntegerVector& packed_keys, size_t index, size_t null
     return packed_keys.IsNull(index) ? null_index : packed_keys.values[index];
 }
 
+/// Stores each row at the element of its packed key, or at the last for a NULL. Returns how many were kNoMatch before.
+uint32_t InsertRows(const IntegerVector& packed_keys, RowSelection selection, std::span<uint32_t> row_table) {
+    std::array<uint32_t, kVectorSize + kPrefetchRowCount> table_indexes;
+    for (size_t index = 0; index < selection.count; ++index) {
+        table_indexes[index] = GetTableIndex(packed_keys, index, row_table.size() - 1);
+    }
+    std::fill_n(table_indexes.data() + selection.count, kPrefetchRowCount, 0);
+    uint32_t new_key_count = 0;
+    for (size_t index = 0; index < selection.count; ++index) {
+        hwy::Prefetch(&row_table[table_indexes[index + kPrefetchRowCount]]);
+        new_key_count += std::exchange(row_table[table_indexes[index]], selection.rows[index]) == kNoMatch ? 1 : 0;
+    }
+    return new_key_count;
+}
+
 }  // namespace
 
 bool KeyIndex::SupportsType(const duckdb::LogicalType& type) {
@@ -208,14 +223,7 @@ void KeyIndex::BuildRowTable(ValueRange bounds, const BuildScheduler& scheduler)
     VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
         IntegerVector buffer;
         const IntegerVector& keys = ReadPackedKeys(selection, buffer);
-        uint32_t new_key_count = 0;
-        for (size_t index = 0; index < selection.count; ++index) {
-            const size_t later_index = std::min(index + kPrefetchRowCount, selection.count - 1);
-            hwy::Prefetch(&row_table_[GetTableIndex(keys, later_index, bounds.maximum)]);
-            uint32_t& row = row_table_[GetTableIndex(keys, index, bounds.maximum)];
-            new_key_count += std::exchange(row, selection.rows[index]) == kNoMatch ? 1 : 0;
-        }
-        key_count_ += new_key_count;
+        key_count_ += InsertRows(keys, selection, row_table_);
         keyed_row_count_ += keys.has_null_flags
                                 ? std::ranges::count(std::span(keys.null_flags).first(selection.count), 0)
                                 : selection.count;

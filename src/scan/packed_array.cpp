@@ -18,4 +18,19 @@ void BitPacker::AppendValues(std::span<const uint64_t> values) {
     }
 }
 
+void BitPacker::AppendPackedValues(const uint8_t* bytes, size_t count) {
+    constexpr uint32_t kWordBits = 56;
+    const PackedArray words{.bytes = bytes, .bit_width = kWordBits};
+    const size_t word_count = count * bit_width_ / kWordBits;
+    BitPacker packer = *this;
+    packer.bit_width_ = kWordBits;
+    for (size_t index = 0; index < word_count; ++index) {
+        packer.AppendValue(words.GetValue(index));
+    }
+    packer.bit_width_ = count * bit_width_ % kWordBits;
+    packer.AppendValue(words.GetValue(word_count) & ((uint64_t{1} << packer.bit_width_) - 1));
+    packer.bit_width_ = bit_width_;
+    *this = packer;
+}
+
 }  // namespace splitplan

@@ -54,6 +54,8 @@ public:
     }
 
     void AppendValues(std::span<const uint64_t> values);
+    /// Appends the first `count` values of a PackedArray with the same bit width.
+    void AppendPackedValues(const uint8_t* bytes, size_t count);
 
 private:
     uint8_t* output_;

@@ -27,6 +27,14 @@ public:
         return duckdb::SinkResultType::NEED_MORE_INPUT;
     }
 
+    /// The base class would look up the client's settings for the result.
+    duckdb::unique_ptr<duckdb::QueryResult> GetResult(duckdb::GlobalSinkState& state) override {
+        return duckdb::make_uniq<duckdb::MaterializedQueryResult>(
+            statement_type, properties, names,
+            duckdb::make_uniq<duckdb::ColumnDataCollection>(duckdb::Allocator::DefaultAllocator(), types),
+            duckdb::ClientProperties());
+    }
+
 private:
     const PlanCallbacks& callbacks_;
 };

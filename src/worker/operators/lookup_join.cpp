@@ -192,7 +192,7 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
         }
         const uint32_t null_row = probe.index_.GetRowCount();
         for (uint32_t& row : input_rows) {
-            row = row == kNoMatch ? null_row : row;
+            row = std::min(row, null_row);  // Replaces kNoMatch.
         }
         return input_rows.size();
     });

@@ -32,7 +32,11 @@ TEST_P(KernelsTest, DecodesAndFiltersEveryBitWidth) {
         std::vector<uint8_t> bytes(PackedArray::GetByteCount(codes.size(), bit_width));
         BitPacker packer(bytes.data(), bit_width);
         packer.AppendValues(std::span(codes).first(iteration));
-        packer.AppendValues(std::span(codes).subspan(iteration));
+        std::vector<uint8_t> copied_bytes(bytes.size());
+        const size_t copied_count = random() % 100;
+        BitPacker(copied_bytes.data(), bit_width).AppendValues(std::span(codes).subspan(iteration));
+        packer.AppendPackedValues(copied_bytes.data(), copied_count);
+        packer.AppendValues(std::span(codes).subspan(iteration + copied_count));
         const PackedArray array{.bytes = bytes.data(), .bit_width = bit_width};
 
         const RowSelection selection{
