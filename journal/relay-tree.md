@@ -87,3 +87,5 @@ measured separately.
 
 **A call still holds a thread.** A test process with a worker, 1,500 queued calls and their caller had 1,556 threads and
 181 MiB resident, so gRPC's callback API was not needed.
+
+[large-cluster-stalls.md](large-cluster-stalls.md) continues with the changes after the run on 1,000 machines.

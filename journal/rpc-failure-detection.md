@@ -19,6 +19,16 @@ The risk of a short timeout is a ping queued behind an upload. Loading 8 MB thro
 fail; see [client-connections.md](client-connections.md). Timeouts of this size
 bound a stall; they are too long to protect the p99, which is the job of hedging.
 
+## A paused coordinator behind HAProxy
+
+HAProxy's checks stopped new connections to a paused coordinator, but existing ones waited for the client's pings. It now
+closes them (`on-marked-down shutdown-sessions`). Two sessions, queried in turn after the pause, took 15.8, 13.5 and 13.4 s
+before and 6.7, 6.0 and 7.3 s after, timed alternately.
+
+A false verdict now restarts queries, so a check's handshake gets 2 s instead of 1 s. Shorter client pings were the
+alternative, but they also cross the slow link. A killed coordinator was already noticed at once: its queries are slow
+because they upload and queue again.
+
 ## A crash at exit
 
 Commands over TLS sometimes aborted with a double free after doing their work. The suspected cause was OpenSSL's

@@ -18,7 +18,7 @@ using SchedulerClock = std::chrono::steady_clock;
 
 /// A probe is overdue after this delay.
 inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
-/// Among hundreds of workers, some probe is always late. See journal/relay-tree.md.
+/// Among hundreds of workers, some probe is always late. See journal/large-cluster-stalls.md.
 inline constexpr std::chrono::milliseconds kLargeClusterProbeTimeout{1000};
 
 /// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until it
