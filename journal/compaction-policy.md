@@ -44,3 +44,15 @@ partition idle under a writer that appends to thousands of them in each commit.
 
 The [whole day](../docs/benchmarks-storage.md) now ends with 46 segments in q03's 22 partitions. One attempt failed after
 about 7,000 commits because other jobs filled the disk.
+
+## Large segments
+
+Any merge whose result was final used to qualify. Parallel loads of 4 million rows, just under the final size, therefore made
+compaction rewrite a whole table to halve its segment count, during traffic (`many-machines.md`). The growth factor of 3 now
+applies to those merges too, so that table is not rewritten at all. We rejected lowering the final size instead: a steady writer
+would end with many more segments, each with shorter runs of the cluster key.
+
+Rewrites ran at nice 5, which takes a quarter of a core from one runnable query thread, and every query waits for its slowest
+worker. Nice 19 takes 1.5%; both are the kernel's weights, not measurements. It had been rejected because a starved rewrite holds
+memory that queries wait for, and a thread cannot raise its priority again. Such a rewrite now stops after 2 s instead. Merges
+below 8 MiB stay at nice 5, because they remove the fresh segments that slow every query.

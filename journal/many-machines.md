@@ -40,7 +40,7 @@ start in 53 s.
 
 **258 small loads committed at about one per second.** A commit writes a manifest and then swaps the head. With the object
 store saturated and 20 coordinators competing, some commits reached their 60 s timeout, and their loads stored the segments
-again. We used larger loads. A group commit would be the fix.
+again. We used larger loads. See `competing-commits.md`.
 
 **Throughput was 20 to 50 queries per second with the median worker 35% busy.** Loads of 4 million rows left segments just
 under the final size, so compaction was rewriting the table. Four workers were saturated, and the one that we profiled was
@@ -52,13 +52,12 @@ could not separate the two causes.
 **The catalog collapsed when 800 workers started at once.** Its three one-core members were saturated with over 4,000
 connections each, 52 workers were registered, and it had not recovered after three minutes. Leases of 6 s need 620 renewals
 a second, and each `deploy up` also polls the whole membership list. With leases of 40 s, starts spread over 50 s and
-`deploy up --timeout 1`, all 927 registered in 49 s. We changed all three at once. The client's retries still have a fixed
-50 ms backoff, and the probe still lists every worker.
+`deploy up --timeout 1`, all 927 registered in 49 s. We changed all three at once. `catalog-overload.md` has the fix.
 
 **Cold caches collapsed the object store.** With 150 queries in flight and empty caches, no query finished in 70 s. Forty
 one-core Garage nodes had up to 3,300 connections each, and even manifest reads timed out. The first query completed 115 s
 after the clients stopped. Warming the table with 8 concurrent queries over narrow date ranges then took 100 s. Nothing
-limits the cluster's total of concurrent reads. **This is not fixed.**
+limited the cluster's total of concurrent reads; see `object-store-overload.md`.
 
 **Warm, it ran 50 queries per second with workers 27% busy and coordinators 33%.** A third of the queries had a retry with no
 fault injected. We suspect probe timeouts on a network that delays the first packet to a new peer, but had no time to confirm it.

@@ -1,4 +1,4 @@
-"""Overloads a TLS deployment from many simulated nodes. All catalog members share one core, and the object store one."""
+"""Overloads a TLS deployment from many simulated nodes. The catalog and the object store get one core each."""
 
 import argparse
 import subprocess
