@@ -36,6 +36,14 @@ heartbeat with every member.
 The leader won every row, so coordinators now look it up every 2 s; the first table predates that. Limiting Go's threads
 trades latency for CPU and was not adopted.
 
+## Larger batches under load
+
+At 100 queries a second a read ends before the next query arrives, so nothing was batched, and etcd took 5 to 6% of the
+servers' CPU time and 59 of a query's 230 context switches. A read now waits until an eighth of the shortest recent
+query's run time, at most 50 ms, has passed since the previous read. On a saturated cluster that time would be spent in a
+worker's queue anyway, and a lone client's previous read is always older. A commit ends the wait at once. etcd's share
+fell to 2.9, 3.8 and 3.2% in three profiles. At 12 queries a second the three members still use 0.17 cores.
+
 ## What remains
 
 At 400 queries a second, etcd used about 0.8 cores on this machine. Read leases would remove that: a coordinator serves

@@ -49,6 +49,32 @@ To check the microbenchmark, a temporary build chose one of 12 variants at rando
 
 `prefetcht1` had won the microbenchmark (2.15 ns) and lost here by a third.
 
+## One prefetch per line was a mistake
+
+Gathers were still 10% of all server CPU time at peak, and 62% of their samples were on the gather instruction, waiting
+for lines that had been prefetched 48 lines earlier. A new microbenchmark used the freight table's skewed run lengths
+instead of uniform ones. Nanoseconds per value, medians of 61 alternating passes at a load average near 200:
+
+| Run lengths of a table of | 100M rows, 8 bits | 100M rows, 21 bits | 2 billion rows, 21 bits | An upload's column, 10 bits |
+|---|---|---|---|---|
+| One prefetch per distinct line, 48 lines ahead | 5.40 | 8.00 | 2.22 | 1.25 |
+| The same with scalar loads | 4.82 | 7.33 | 2.20 | 1.09 |
+| The same, 96 lines ahead | 5.26 | 7.49 | 2.61 | 1.06 |
+| No prefetch, scalar loads | 6.74 | 8.48 | 4.50 | 0.78 |
+| **One prefetch per value, 256 values ahead** | 4.32 | 5.07 | 1.86 | 0.83 |
+
+Over four such runs, the last variant saved 16 to 43% in the second column. Its distance in lines is about the same, so
+the repetition itself helps. The likely cause is that the CPU drops prefetches under pressure; without performance
+counters that is not proved. Touching each page first, a second prefetch nearer the load, and scalar loads instead of the
+gather instruction made no further difference.
+
+With the run lengths of 7.7 billion rows, one prefetch per value gains nothing (1.58 against 1.54 ns), but one per 8
+values, 1,024 ahead, with a shared vector load takes 1.02. So each batch chooses between two kernels.
+
+The run index now uses the first of them too, and compacts its runs with vector instructions. That was not measured by
+itself. It reads 0.8 cache lines per key. An index of 10 bits per key instead of 21 would save an estimated 1.5% of the
+traffic's CPU time, and nothing on large tables, so it was not built.
+
 ## Queries
 
 *Long runs* is one month of 25 million rows on a quarter of the routes, which has the run lengths of a table of 2.4

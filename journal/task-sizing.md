@@ -34,7 +34,8 @@ Coordinator CPU per q01 with 8 clients, in ms:
 | channelz off | 5.0, 5.1, 5.9 |
 | Pin on the query's thread | 4.8, 5.0, 5.6 |
 
-No difference exceeds the noise. The profile is flat: gRPC's I/O threads take 32%, starting worker calls 13%, reading
+The mimalloc row is probably void: conda-forge's build [does not replace malloc](peak-profile.md#what-failed) when it is
+preloaded. No difference exceeds the noise. The profile is flat: gRPC's I/O threads take 32%, starting worker calls 13%, reading
 their results 11% and planning 16%.
 
 We expected to hide the pin's latency behind planning, on a second thread. But planning needs the snapshot at its first

@@ -39,6 +39,8 @@ loading (111 queries per second, 67.4 ms) is not in the table.
 | Large tasks, jemalloc, minimal stack and 6 slots | 145 | 51.5 | 5.0 | 7.48 |
 | Every process under `SCHED_BATCH` | 163 | 45.0 | 4.0 | 7.32 |
 
+These CPU times omit etcd, which [explains most of the cores that seemed idle](peak-profile.md).
+
 Only the hand-over was kept. When a task yields, no core is idle yet, so the kernel can queue the woken thread behind a
 running task. Pinning it to the yielding thread's core until it wakes uses 2% more of the cores. On a busy machine, idle
 time fell from 1.0 to 0.8 of 8 cores.
