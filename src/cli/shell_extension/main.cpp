@@ -103,6 +103,11 @@ public:
         is_planning_locally = false;
         if (error.Type() == duckdb::ExceptionType::BINDER) {
             ExplainBinderError(context, statement);
+            try {
+                return AttachWarehouse(context);
+            } catch (const std::exception&) {  // The statement's own error is more useful.
+                return RebindQueryInfo::DO_NOT_REBIND;
+            }
         }
         return error.Type() == duckdb::ExceptionType::CATALOG ? AttachWarehouse(context)
                                                               : RebindQueryInfo::DO_NOT_REBIND;
