@@ -14,8 +14,19 @@
 namespace splitplan {
 namespace {
 
-/// The weight of all uploads in the progress bar, relative to that of the remote work.
-constexpr double kUploadProgressRatio = 0.25;
+/// Returns the weight of `upload` in the progress bar, relative to that of the remote work.
+double EstimateProgressRatio(const duckdb::PhysicalOperator& upload, const RemoteFragment& fragment) {
+    constexpr double kMinTotalRatio = 0.25;
+    constexpr double kMaxRatio = 4;
+    constexpr double kRowsPerUnitRatio = 5e6;  // The client needs seconds for this many.
+    const auto* source = &upload;
+    while (!source->children.empty()) {
+        source = &source->children[0].get();
+    }
+    const auto row_count = static_cast<double>(source->estimated_cardinality);
+    return std::clamp(row_count / kRowsPerUnitRatio, kMinTotalRatio / static_cast<double>(fragment.uploads.size()),
+                      kMaxRatio);
+}
 
 struct DownloadState final : duckdb::GlobalSourceState {
     DownloadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
@@ -137,9 +148,8 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));
     for (auto* upload : uploads) {
         download.children.push_back(*upload);
-        upload->Cast<PhysicalBridgeUpload>().SetProgressWeight(kUploadProgressRatio *
-                                                               static_cast<double>(estimated_cardinality + 1) /
-                                                               static_cast<double>(uploads.size()));
+        upload->Cast<PhysicalBridgeUpload>().SetProgressWeight(EstimateProgressRatio(*upload, *fragment_) *
+                                                               static_cast<double>(estimated_cardinality + 1));
     }
     return download;
 }
