@@ -13,7 +13,12 @@ namespace {
 
 class ConnectionListener final : public duckdb::ExtensionCallback {
 public:
-    void OnConnectionOpened(duckdb::ClientContext& context) override { ConnectionState::Get(context); }
+    void OnConnectionOpened(duckdb::ClientContext& context) override {
+        ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
+    }
+    void OnConnectionClosed(duckdb::ClientContext& context) override {
+        ConnectionState::Get(context)->SetOpenContext({});
+    }
 };
 
 }  // namespace
@@ -34,6 +39,30 @@ void ConnectionState::AddStatistics(uint64_t query_number, const QueryStatistics
 std::optional<QueryStatistics> ConnectionState::GetLastStatistics() const {
     const std::scoped_lock lock(mutex_);
     return last_statistics_;
+}
+
+void ConnectionState::SetOpenContext(const duckdb::weak_ptr<duckdb::ClientContext>& context) {
+    const std::scoped_lock lock(mutex_);
+    open_context_ = context;
+}
+
+bool ConnectionState::IsStatementAbandoned() {
+    // DuckDB starts the execution just before it creates the result object.
+    constexpr std::chrono::seconds kGracePeriod{3};
+    const auto now = std::chrono::steady_clock::now();
+    const std::scoped_lock lock(mutex_);
+    // The connection holds one reference to the context, and each result object another.
+    if (open_context_.use_count() != 1) {
+        result_missing_since_.reset();
+        return false;
+    }
+    result_missing_since_ = result_missing_since_.value_or(now);
+    return now - *result_missing_since_ > kGracePeriod;
+}
+
+void ConnectionState::QueryBegin(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    result_missing_since_.reset();
 }
 
 bool ConnectionState::CanRequestRebind() {
@@ -64,7 +93,7 @@ duckdb::RebindQueryInfo ConnectionState::OnFinalizePrepare(duckdb::ClientContext
 void RegisterConnectionState(duckdb::DatabaseInstance& database) {
     duckdb::DBConfig::GetConfig(database).extension_callbacks.push_back(duckdb::make_uniq<ConnectionListener>());
     for (const auto& context : duckdb::ConnectionManager::Get(database).GetConnectionList()) {
-        ConnectionState::Get(*context);
+        ConnectionState::Get(*context)->SetOpenContext(context);
     }
 }
 

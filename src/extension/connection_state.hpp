@@ -3,6 +3,7 @@
 
 #include <duckdb/main/client_context_state.hpp>
 
+#include <chrono>
 #include <mutex>
 #include <optional>
 
@@ -23,6 +24,13 @@ public:
     void AddStatistics(uint64_t query_number, const QueryStatistics& statistics);
     [[nodiscard]] std::optional<QueryStatistics> GetLastStatistics() const;
 
+    /// `context` is null once the connection is closed; its results can still be read then.
+    void SetOpenContext(const duckdb::weak_ptr<duckdb::ClientContext>& context);
+    /// Returns true if no result object exists through which the running statement could be read. On Ctrl-C, DuckDB's
+    /// Python module destroys that object without interrupting the statement. Thread-safe.
+    bool IsStatementAbandoned();
+
+    void QueryBegin(duckdb::ClientContext& context) override;
     bool CanRequestRebind() override;
     duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
                                             duckdb::ErrorData& error) override;
@@ -32,6 +40,8 @@ public:
 private:
     bool can_rebind_ = false;
     mutable std::mutex mutex_;
+    duckdb::weak_ptr<duckdb::ClientContext> open_context_;
+    std::optional<std::chrono::steady_clock::time_point> result_missing_since_;
     uint64_t last_query_number_ = 0;
     std::optional<QueryStatistics> last_statistics_;
 };

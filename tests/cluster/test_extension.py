@@ -229,8 +229,8 @@ def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_
         with pytest.raises((duckdb.InterruptException, RuntimeError), match=r"(?i)interrupt"):
             connection.execute(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)")
         thread.join()
-        assert count_rows(connection, large_table) == 3000000
         cluster.wait_until_idle()
+        assert count_rows(connection, large_table) == 3000000
 
 
 def test_query_restarts_after_its_connection_fails(cluster, large_table):

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
+#include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
 #include "planner/placement/anonymous_plan.hpp"
 #include "planner/placement/input_reduction.hpp"
@@ -26,7 +27,10 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
     start.set_local_consumer(fragment.local_reason);
-    return {catalog.GetSession(), std::move(start), std::move(used_uploads), context.interrupted};
+    auto is_interrupted = [&context, state = ConnectionState::Get(context)] {
+        return context.interrupted || state->IsStatementAbandoned();
+    };
+    return {catalog.GetSession(), std::move(start), std::move(used_uploads), std::move(is_interrupted)};
 }
 
 }  // namespace

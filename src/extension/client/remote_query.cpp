@@ -23,8 +23,11 @@ bool IsLargeUpload(const proto::Upload& upload) {
 }  // namespace
 
 RemoteQuery::RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
-                         std::map<uint32_t, SharedUpload> uploads, const InterruptFlag& interrupted)
-    : session_(std::move(session)), start_(std::move(start)), uploads_(std::move(uploads)), interrupted_(interrupted) {
+                         std::map<uint32_t, SharedUpload> uploads, std::function<bool()> is_interrupted)
+    : session_(std::move(session)),
+      start_(std::move(start)),
+      uploads_(std::move(uploads)),
+      is_interrupted_(std::move(is_interrupted)) {
     statistics_.query_id = GenerateRandomId();
     for (const auto& [input_id, upload] : uploads_) {
         auto& description = *start_.add_uploads() = upload->description;
@@ -60,7 +63,7 @@ std::optional<std::string> RemoteQuery::ReadBatch() {
     PollBatch([] {});
     if (reception_.valid()) {
         while (reception_.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
-            CheckInterrupt(interrupted_);
+            CheckInterrupt(is_interrupted_());
         }
         reception_.get();
     }

@@ -28,7 +28,7 @@ class RemoteQuery {
 public:
     /// Fills the session, query id and upload fields of `start`. `uploads` is keyed by input_id.
     RemoteQuery(std::shared_ptr<RemoteSession> session, proto::StartQuery start,
-                std::map<uint32_t, SharedUpload> uploads, const InterruptFlag& interrupted);
+                std::map<uint32_t, SharedUpload> uploads, std::function<bool()> is_interrupted);
 
     RemoteQuery(const RemoteQuery&) = delete;
     RemoteQuery& operator=(const RemoteQuery&) = delete;
@@ -51,7 +51,7 @@ public:
     [[nodiscard]] uint32_t GetProgressPercent() const { return progress_percent_; }
 
 private:
-    [[nodiscard]] bool IsInterrupted() const { return interrupted_ || is_cancelled_; }
+    [[nodiscard]] bool IsInterrupted() const { return is_interrupted_() || is_cancelled_; }
     void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
     bool SendRequest(const proto::ExecuteRequest& request);
     void SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests);
@@ -63,7 +63,7 @@ private:
     std::shared_ptr<ClusterConnection> connection_;
     proto::StartQuery start_;
     std::map<uint32_t, SharedUpload> uploads_;
-    const InterruptFlag& interrupted_;
+    std::function<bool()> is_interrupted_;  ///< Called from both threads.
     InterruptFlag is_cancelled_ = false;
     std::atomic<uint32_t> progress_percent_ = 0;
     /// While it is pending, the receiving thread owns every other member.
