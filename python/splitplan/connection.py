@@ -30,6 +30,8 @@ def connect(
     come from SPLITPLAN_ENDPOINT, SPLITPLAN_TOKEN and SPLITPLAN_CA_FILE, and then from the default profile.
     `database` and `config` are passed to duckdb.connect.
     """
+    if "://" in endpoint:  # ATTACH would take it for a remote file.
+        raise duckdb.InvalidInputException(f"INVALID_ARGUMENT: endpoint={endpoint!r} is a URL; pass host:port")
     options = {"TOKEN": token, "CA_FILE": ca_file, "PROFILE": profile, "SECRET": secret}
     clauses = [f"{name} {quote_literal(value)}" for name, value in options.items() if value]
     options_sql = f"({', '.join(clauses)})" if clauses else ""

@@ -164,6 +164,9 @@ int RunBatchShell(const SqlArguments& arguments) {
 }
 
 [[noreturn]] void RunSql(const SqlArguments& arguments) {
+    if (arguments.client.endpoints.find("://") != std::string::npos) {  // ATTACH would take it for a remote file.
+        throw Error(ErrorCode::kInvalidArgument, "endpoint='{}' is a URL; pass host:port", arguments.client.endpoints);
+    }
     if (!arguments.sql && arguments.script_path.empty() && isatty(STDIN_FILENO) != 0) {
         ExecuteProgram(BuildShellArguments(arguments, ShellMode::kInteractive));
     }

@@ -94,6 +94,10 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
     if (first_rows->RowCount() == 0) {
         throw Error(ErrorCode::kInvalidInput, "no row is readable; check --skip-rows and --encoding");
     }
+    // UTF-16 text has NUL bytes, and its header is skipped as invalid UTF-8.
+    if (first_rows->GetValue(0, 0).ToString().find('\0') != std::string::npos && file.has_column_names) {
+        throw Error(ErrorCode::kInvalidInput, "the header contains a NUL byte; for UTF-16, pass --encoding utf-16");
+    }
     if (options.delimiter.empty()) {
         RejectUnsplitRows(*first_rows);
     }

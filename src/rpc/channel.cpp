@@ -131,7 +131,8 @@ ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::
     const std::vector<std::string> addresses =
         absl::StrSplit(options.endpoints, absl::ByAnyChar(", "), absl::SkipEmpty());
     if (addresses.empty()) {
-        throw Error(ErrorCode::kInvalidArgument, "no endpoint was given; pass host:port or set SPLITPLAN_ENDPOINT");
+        throw Error(ErrorCode::kInvalidArgument,
+                    "no endpoint was given; pass host:port, set SPLITPLAN_ENDPOINT or run `splitplan profile save`");
     }
     const Header header = CreateAuthorizationHeader(options.token);
     const std::string ca_file = options.ca_file;

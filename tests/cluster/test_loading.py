@@ -125,6 +125,8 @@ def test_utf16_file_with_leading_zeros(cluster, client, tmp_path):
     assert_fails(cluster, ("load", "codes", path, "--create"), "INVALID_INPUT", "--encoding")
     cluster.load_files("codes", path, "--create", "--encoding", "utf-16")
     assert client.execute("FROM wh.codes").fetchall() == [("007", "Müller")]
+    path.write_text("code,name\n008,Meier\n009,Weber\n", encoding="utf-16")
+    assert_fails(cluster, ("load", "codes", path), "INVALID_INPUT", "--encoding")
 
 
 def test_header_alone_creates_an_empty_table(cluster, client, tmp_path):

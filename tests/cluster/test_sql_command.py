@@ -5,9 +5,10 @@ import os
 import pty
 import subprocess
 
+import duckdb
 import pytest
 
-from harness.cluster import BINARY_PATH
+from harness.cluster import BINARY_PATH, connect_warehouse
 
 QUERY = "FROM wh.notes ORDER BY id"
 
@@ -32,6 +33,13 @@ def test_script_stops_at_the_first_error(cluster, tmp_path):
     for arguments, standard_input in ((("-f", path), ""), (("-c", script), ""), ((), script)):
         result = cluster.run_command("sql", "--format", "csv", *arguments, input=standard_input, check=False)
         assert (result.returncode, result.stdout) == (1, "n\n2\n")
+
+
+def test_url_is_refused_as_an_endpoint(cluster):
+    endpoint = f"http://{cluster.endpoint}"
+    assert "INVALID_ARGUMENT" in cluster.run_command("sql", "--endpoint", endpoint, "-c", QUERY, check=False).stderr
+    with pytest.raises(duckdb.Error, match="INVALID_ARGUMENT"):
+        connect_warehouse(endpoint, cluster.token)
 
 
 def test_invalid_token_is_not_retryable(cluster):
@@ -65,6 +73,7 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
         ("SELECT count(*) AS id FROM (DESCRIBE notes)", False),
         ("SELECT 2 AS id FROM (SHOW TABLES) WHERE name = 'notes'", False),
         ("SET splitplan_result_cache = false; FROM 'ids.csv'", False),
+        ("SELECT max(id) AS id FROM notes AT (VERSION => 1)", False),
         ("USE WH; FROM 'ids.csv'", False),
         ("FROM 'ids.csv' WHERE id IN (SELECT id FROM notes)", False),
         ("WITH notes AS (SELECT id FROM notes) FROM notes JOIN 'ids.csv' USING (id)", False),
