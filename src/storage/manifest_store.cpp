@@ -19,9 +19,14 @@ void VerifyDigest(const std::string& content, const std::string& digest, const s
     }
 }
 
+/// A leaf holds over a thousand small messages, which an arena allocates and frees together.
 template <typename Message>
 std::shared_ptr<Message> ParseMessage(const std::string& content, const std::string& manifest_key) {
-    auto message = std::make_shared<Message>();
+    const auto arena = std::make_shared<google::protobuf::Arena>();
+    // A manifest's nodes are removed after parsing, which would not free their memory in an arena.
+    auto message = std::is_same_v<Message, proto::Manifest>
+                       ? std::make_shared<Message>()
+                       : std::shared_ptr<Message>(arena, google::protobuf::Arena::Create<Message>(arena.get()));
     if (!message->ParseFromString(content)) {
         throw Error(ErrorCode::kCorruptObject, "manifest_key={} holds a malformed {}", manifest_key,
                     message->GetTypeName());

@@ -13,7 +13,8 @@ MetadataCache::MessagePointer MetadataCache::FindMessage(const std::string& dige
 }
 
 void MetadataCache::InsertMessage(const std::string& digest, MessagePointer message) {
-    const uint64_t byte_count = message->SpaceUsedLong();
+    const uint64_t byte_count =
+        message->GetArena() != nullptr ? message->GetArena()->SpaceAllocated() : message->SpaceUsedLong();
     std::list<Entry> evicted_entries;  // Destroyed after the mutex is released.
     const std::scoped_lock lock(mutex_);
     if (index_.contains(digest)) {
