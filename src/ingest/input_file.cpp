@@ -8,10 +8,24 @@
 namespace splitplan {
 namespace {
 
-bool IsParquetFile(const std::string& path) {
+std::string ReadMagicNumber(const std::string& path) {
     std::string magic_number(4, '\0');
     std::ifstream(path, std::ios::binary).read(magic_number.data(), std::ssize(magic_number));
-    return path.ends_with(".parquet") || (magic_number == "PAR1" && !path.ends_with(".csv"));
+    return magic_number;
+}
+
+bool IsParquetFile(const std::string& path) {
+    return path.ends_with(".parquet") || (ReadMagicNumber(path) == "PAR1" && !path.ends_with(".csv"));
+}
+
+void CheckCsvMagicNumber(const std::string& path, const CsvOptions& options) {
+    const std::string magic_number = ReadMagicNumber(path);
+    if (magic_number == "PK\x03\x04") {
+        throw Error(ErrorCode::kInvalidInput, "it is a workbook or ZIP archive; save or extract its data as CSV");
+    }
+    if (magic_number.starts_with("\xff\xfe") && options.encoding != "utf-16") {
+        throw Error(ErrorCode::kInvalidInput, "it starts with a UTF-16 byte-order mark; pass --encoding utf-16");
+    }
 }
 
 }  // namespace
@@ -69,6 +83,7 @@ std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::
 InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
     try {
         if (!IsParquetFile(path)) {
+            CheckCsvMagicNumber(path, options);
             InputFile file = InspectCsvFile(session, path, options);
             if (!options.keeps_summary_rows) {
                 RejectLabelledTotals(session, file);

@@ -68,6 +68,24 @@ std::string BuildEmptyRowFilter(const InputFile& file, const CsvOptions& options
                              "--skip-empty-rows, or --keep-empty-rows to load it as NULLs')");
 }
 
+/// Concatenated files repeat their header, which would make every column of a new table VARCHAR.
+std::string BuildRepeatedHeaderFilter(const InputFile& file, const CsvOptions& options) {
+    if (!file.is_csv || !file.has_column_names || file.column_names.size() == 1 || options.keeps_summary_rows) {
+        return "true";
+    }
+    std::vector<std::string> conditions;
+    conditions.reserve(file.column_names.size());
+    for (const auto& name : file.column_names) {
+        conditions.push_back(
+            std::format("trim({}, ' \uFEFF') = {}", GetInputColumnAlias(conditions.size()), QuoteSqlString(name)));
+    }
+    // The first test is cheaper than trim.
+    return std::format(
+        "CASE WHEN NOT contains({}, {}) THEN true WHEN {} THEN error('file ''' || file_path || ''' repeats its header "
+        "in a later row; delete the row, or pass --keep-summary-rows to load it as data') ELSE true END",
+        GetInputColumnAlias(0), QuoteSqlString(file.column_names[0]), JoinSqlList(conditions, " AND "));
+}
+
 std::string BuildCheckedValue(const proto::TableSchema& table, const proto::ColumnSchema& column,
                               const std::string& input, const std::string& output, const ValueConversion& conversion) {
     const std::string location = std::format("', column '{}': value '", column.name());
@@ -100,8 +118,9 @@ std::string BuildGroupQuery(IngestSession& session, const proto::TableSchema& ta
         values.push_back(
             std::format("CAST({} AS {}) AS {}", value, type.ToString(), QuoteSqlIdentifier(column.name())));
     }
-    return std::format("SELECT {} FROM (SELECT {} FROM {} WHERE {})", JoinSqlList(values), JoinSqlList(casts),
-                       file.BuildReaderSql(group.paths), BuildEmptyRowFilter(file, options));
+    return std::format("SELECT {} FROM (SELECT {} FROM {} WHERE {} AND {})", JoinSqlList(values), JoinSqlList(casts),
+                       file.BuildReaderSql(group.paths), BuildEmptyRowFilter(file, options),
+                       BuildRepeatedHeaderFilter(file, options));
 }
 
 }  // namespace

@@ -55,6 +55,10 @@ proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& optio
         RequireMatchingOptions(session, options.table, *existing_table);
         return *existing_table;
     }
+    if (duckdb::StringUtil::Lower(options.table.name).starts_with("wh.")) {
+        throw Error(ErrorCode::kInvalidArgument, "TABLE '{}' starts with 'wh.', which only SQL uses; omit that prefix",
+                    options.table.name);
+    }
     if (!options.creates_table || files.empty()) {
         throw Error(ErrorCode::kTableNotFound, "table '{}' does not exist; pass --create and a file to create it",
                     options.table.name);

@@ -160,6 +160,21 @@ def test_add_column_compact_and_drop(cluster, client, tmp_path):
     assert_fails(cluster, ("load", "evolving", narrow_path), "TABLE_NOT_FOUND")
 
 
+@pytest.mark.parametrize(
+    ("table", "content", "expected_text"),
+    [
+        ("wh.rates", b"id,rate\n1,2\n", "omit that prefix"),
+        ("rates", "\ufeffid,rate\n1,2\n".encode() * 2, "repeats its header"),
+        ("rates", b"PK\x03\x04\x14\x00", "ZIP archive"),
+        ("rates", "id,rate\n1,2\n".encode("utf-16"), "--encoding utf-16"),
+    ],
+    ids=["prefix", "concatenated", "workbook", "utf-16"],
+)
+def test_refusal_names_its_cause(cluster, tmp_path, table, content, expected_text):
+    (tmp_path / "rates").write_bytes(content)
+    assert_fails(cluster, ("load", table, tmp_path / "rates", "--create"), "INVALID_", expected_text)
+
+
 def test_interrupted_load_removes_its_files(cluster, plain_duckdb, tmp_path):
     with start_long_load(cluster, plain_duckdb, tmp_path) as process:
         process.send_signal(signal.SIGTERM)
