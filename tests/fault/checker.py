@@ -9,6 +9,7 @@ import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 from fault import workload
@@ -22,7 +23,7 @@ RECONNECT_SECONDS = 10
 OBJECT_FAULT_NAMES = ("corrupt_segment", "delete_segment")
 LARGE_UPLOAD_BYTES = 1 << 20
 READ_KINDS = ("read", "final_read")
-CLIENT_KINDS = ("write", *READ_KINDS, "maintenance")
+CLIENT_KINDS = ("write", *READ_KINDS, "maintenance", "token_change")
 
 
 class Violation(NamedTuple):
@@ -73,7 +74,7 @@ def check_results(history: list[Operation]) -> Iterator[Violation]:
     """Replays each batch once, in commit order, and runs each query at the snapshot that it reported."""
     pending_commits = deque(map_commits(history).items())
     expected_results = {}
-    with connect_plain_duckdb(threads=1) as connection:
+    with connect_plain_duckdb(threads=1) as connection, TemporaryDirectory() as input_directory:
         connection.execute(f"ATTACH ':memory:' AS wh; {workload.LOCAL_TABLE_SQL}")
         for table_name in {batch.table_name for batch, _ in pending_commits}:
             empty_batch = workload.Batch(table_name, batch_number=0, shard=0, row_count=0)
@@ -82,12 +83,12 @@ def check_results(history: list[Operation]) -> Iterator[Violation]:
             while pending_commits and pending_commits[0][1] <= get_snapshot_id(read):
                 apply_batch(connection, pending_commits.popleft()[0])
                 expected_results.clear()
-            query_name = read.request["query_name"]
-            sql = workload.format_query(query_name, read.request["table_prefix"], read.request["parameter"])
-            if sql not in expected_results:
-                expected_results[sql] = workload.summarize_result(query_name, fetch_result(connection, sql))
-            if read.response["result"] != expected_results[sql]:
-                yield Violation("P2" if read.kind == "read" else "P1", f"expected {expected_results[sql]}", read)
+            query = tuple(read.request[name] for name in ("query_name", "table_prefix", "parameter"))
+            if query not in expected_results:
+                result = fetch_result(connection, workload.set_up_query(*query, input_directory))
+                expected_results[query] = workload.summarize_result(read.request["query_name"], result)
+            if read.response["result"] != expected_results[query]:
+                yield Violation("P2" if read.kind == "read" else "P1", f"expected {expected_results[query]}", read)
 
 
 def apply_batch(connection, batch: workload.Batch) -> None:
@@ -123,7 +124,10 @@ def check_real_time_order(history: list[Operation]) -> Iterator[Violation]:
 
 def check_downloads(history: list[Operation]) -> Iterator[Violation]:
     for read in list_successes(history, *READ_KINDS):
-        if read.response["bytes_downloaded"] > read.response["download_bound"]:
+        download_bound = read.response["download_bound"]
+        if read.request["query_name"] == "reduced_upload":
+            download_bound += 2 * workload.MAX_INTERMEDIATE_RESULT_BYTES
+        if read.response["bytes_downloaded"] > download_bound:
             yield Violation("P4", "bytes_downloaded exceeds download_bound", read)
 
 
@@ -132,6 +136,19 @@ def check_uploads(history: list[Operation]) -> Iterator[Violation]:
         is_private = read.request["query_name"] == "private_join"
         if is_private and read.response["bytes_uploaded"] > workload.MAX_PRIVATE_JOIN_UPLOAD_BYTES:
             yield Violation("P6", "bytes_uploaded is large enough to hold the values of a private column", read)
+
+
+def check_user_isolation(history: list[Operation]) -> Iterator[Violation]:
+    for read in list_successes(history, "unauthorized_read"):
+        yield Violation("access", "the read succeeded after its token was revoked or lost a grant", read)
+    for read in list_successes(history, "read"):
+        # A restarted query can find its own upload and task outputs.
+        if not read.request.get("is_first_of_user") or read.response["retry_count"] > 0:
+            continue
+        if read.response["result_cache_hit_count"] > 0:
+            yield Violation("P6", "a user's first query used cached task outputs", read)
+        if read.request["query_name"] == "large_upload" and read.response["bytes_uploaded"] <= LARGE_UPLOAD_BYTES:
+            yield Violation("P6", "a user's first query did not send its upload", read)
 
 
 def check_errors(history: list[Operation]) -> Iterator[Violation]:
@@ -168,7 +185,7 @@ def check_liveness(history: list[Operation]) -> Iterator[Violation]:
 
 def find_violations(history: list[Operation]) -> list[Violation]:
     checks = (check_acknowledgements, check_results, check_transactions, check_real_time_order)
-    checks += (check_downloads, check_uploads, check_errors, check_liveness)
+    checks += (check_downloads, check_uploads, check_user_isolation, check_errors, check_liveness)
     return [violation for check in checks for violation in check(history)]
 
 
@@ -192,6 +209,8 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
         "batch_count": len(map_commits(history)),
         "retried_read_count": sum(read.response["retry_count"] > 0 for read in reads),
         "cached_read_count": sum(read.response["result_cache_hit_count"] > 0 for read in reads),
+        "upload_strategies": Counter(read.response["upload_strategy"] or "none" for read in reads),
+        "unauthorized_read_errors": Counter(map(get_error_code, operations["unauthorized_read"])),
         "large_upload_count": len(large_uploads),
         "transactional_large_upload_count": sum("begin_time" in read.request for read in large_uploads),
         "deleted_object_count": sum(item.response.get("deleted_object_count", 0) for item in operations["maintenance"]),

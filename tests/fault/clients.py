@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import duckdb
 
@@ -23,7 +24,15 @@ RETRY_INTERVAL_SECONDS = 0.5
 BATCH_NUMBERS_PER_WRITER = 1_000_000
 RETAINED_BATCH_COUNT = 30
 FETCH_ROW_COUNT = 10_000
-RECORDED_STATISTICS = ("snapshot_id", "query_id", "retry_count", "bytes_uploaded", "result_cache_hit_count")
+TOKEN_PROPAGATION_SECONDS = 2
+RECORDED_STATISTICS = (
+    "snapshot_id",
+    "query_id",
+    "retry_count",
+    "bytes_uploaded",
+    "upload_strategy",
+    "result_cache_hit_count",
+)
 
 
 @dataclass(frozen=True)
@@ -50,24 +59,44 @@ class Client(ExitStack):
         raise NotImplementedError
 
     def run_command(self, kind, arguments, **request):
+        """Returns the operation and the token that the command printed, which the history omits."""
+        token = None
         with record_operation(self.options.history_path, kind, self.name, **request) as operation:
             result = subprocess.run([BINARY_PATH, *arguments], capture_output=True, text=True, check=False)
             if result.returncode == 0:
                 operation.response = json.loads(result.stdout)
+                token = operation.response.pop("token", None)
             else:
                 operation.error = f"exit status {result.returncode}: {result.stderr.strip()}"
                 operation.is_retryable = result.returncode == RETRYABLE_EXIT_STATUS
-        return operation
+        return operation, token
+
+    def run_command_with_retries(self, kind, arguments, **request):
+        while True:
+            operation, token = self.run_command(kind, arguments, **request)
+            if not operation.is_retryable:
+                return operation, token
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
+    def create_token(self, user_name: str) -> tuple[str, str]:
+        """Returns the id and the text of a token that can read the recording's tables."""
+        arguments = ["token", "create", f"{self.options.table_prefix}-{user_name}", "--tables", *self.table_names]
+        operation, token = self.run_command_with_retries("token_change", arguments, command="create")
+        return operation.response["token_id"], token
 
 
 class Writer(Client):
-    """Repeats each batch until it is acknowledged. Also sends batches twice at once, and again much later."""
+    """Repeats each batch until it is acknowledged. Also sends batches twice at once, and again much later.
+
+    A read on another connection follows each acknowledgement at once.
+    """
 
     def __init__(self, options: RecordingOptions, index: int) -> None:
         super().__init__(options, index)
         self._connection = self.enter_context(connect_plain_duckdb(threads=1))
         self._batch_number = index * BATCH_NUMBERS_PER_WRITER
         self._paths: dict[workload.Batch, Path] = {}
+        self._session = self.enter_context(Session(self, os.environ["SPLITPLAN_TOKEN"]))
 
     def create_tables(self) -> None:
         for index, table in enumerate(workload.TABLES.values()):
@@ -81,6 +110,7 @@ class Writer(Client):
         self._write_file(batch)
         with ThreadPoolExecutor() as executor:
             list(executor.map(self._load_batch, [batch] * (2 if self.generator.random() < 0.15 else 1)))
+        self._session.run_query("read", "row_counts")
         if self.generator.random() < 0.15:
             self._load_batch(self.generator.choice(list(self._paths)))
         if len(self._paths) > RETAINED_BATCH_COUNT:
@@ -97,8 +127,7 @@ class Writer(Client):
         arguments = ["load", batch.table_name, path, "--batch-id", path.stem, "--threads", "1", *options]
         if batch.replace_where:
             arguments += ["--replace-where", batch.replace_where]
-        while self.run_command("write", arguments, **asdict(batch)).is_retryable:
-            time.sleep(RETRY_INTERVAL_SECONDS)
+        self.run_command_with_retries("write", arguments, **asdict(batch))
 
 
 class Maintainer(Client):
@@ -111,57 +140,98 @@ class Maintainer(Client):
 
 
 class Reader(Client):
-    """One session of the extension."""
+    """One session of a user of its own."""
 
     def __init__(self, options: RecordingOptions, index: int) -> None:
         super().__init__(options, index)
-        endpoint = os.environ["SPLITPLAN_ENDPOINT"]
-        self._proxies = []
-        if options.should_count_socket_bytes:
-            self._proxies = [self.enter_context(CountingProxy(address)) for address in endpoint.split(",")]
-            endpoint = ",".join(proxy.endpoint for proxy in self._proxies)
-        self._connection = self.enter_context(connect_with_retries(endpoint))
-        self._connection.execute(workload.LOCAL_TABLE_SQL)
+        _, token = self.create_token(self.name)
+        self._session = self.enter_context(Session(self, token))
 
     def run_step(self) -> None:
-        query_names = self.generator.choices(list(workload.QUERIES), k=3)
         if self.generator.random() < 0.9:
-            self._run_query("read", query_names[0])
+            self._run_random_query()
             return
         begin_time = time.monotonic()
-        self._connection.execute("BEGIN")
-        for query_name in query_names:
-            if self._run_query("read", query_name, begin_time=begin_time).error:
-                self._connection.execute("ROLLBACK")
+        self._session.connection.execute("BEGIN")
+        for _ in range(3):
+            if self._run_random_query(begin_time=begin_time).error:
+                self._session.connection.execute("ROLLBACK")
                 return
             time.sleep(self.generator.uniform(0, 1.5))
-        self._connection.execute("COMMIT")
+        self._session.connection.execute("COMMIT")
 
     def read_final_state(self) -> None:
-        while self._run_query("final_read", "batch_totals").is_retryable:
+        while self._session.run_query("final_read", "batch_totals").is_retryable:
             time.sleep(RETRY_INTERVAL_SECONDS)
 
-    def _run_query(self, kind, query_name, **request):
+    def _run_random_query(self, **request):
         # Half of the reads repeat a query and its upload, and so use the caches.
         parameter = self.generator.choice([0, self.generator.randrange(workload.PARAMETER_COUNT)])
-        request |= {"query_name": query_name, "table_prefix": self.options.table_prefix, "parameter": parameter}
+        return self._session.run_query("read", self.generator.choice(list(workload.QUERIES)), parameter, **request)
+
+
+class TemporaryUser(Client):
+    """In each step, a new user runs a query that the readers also run, loses access, and repeats the query."""
+
+    max_think_seconds = 2
+
+    def run_step(self) -> None:
+        token_id, token = self.create_token(os.urandom(8).hex())
+        query_name = self.generator.choice(["large_upload", "local_join", "table_broadcast"])
+        command, *table_names = self.generator.choice([["revoke"], ["ungrant", self.table_names[0]]])
+        with Session(self, token) as session:
+            session.run_query("read", query_name, is_first_of_user=True)
+            self.run_command_with_retries("token_change", ["token", command, token_id, *table_names], command=command)
+            time.sleep(TOKEN_PROPAGATION_SECONDS)
+            session.run_query("unauthorized_read", query_name)
+
+
+class Session(ExitStack):
+    """A connection of the extension, whose reads are recorded under the name of `client`."""
+
+    def __init__(self, client: Client, token: str) -> None:
+        super().__init__()
+        self.options, self.name, self.generator = client.options, client.name, client.generator
+        endpoint = os.environ["SPLITPLAN_ENDPOINT"]
+        self._proxies = []
+        if self.options.should_count_socket_bytes:
+            self._proxies = [self.enter_context(CountingProxy(address)) for address in endpoint.split(",")]
+            endpoint = ",".join(proxy.endpoint for proxy in self._proxies)
+        self._input_directory = self.enter_context(TemporaryDirectory())
+        self._statement_names: dict[str, str] = {}
+        self.connection = self.enter_context(connect_with_retries(endpoint, token))
+        self.connection.execute(workload.LOCAL_TABLE_SQL)
+
+    def run_query(self, kind, query_name, parameter=0, **request):
+        query = {"query_name": query_name, "table_prefix": self.options.table_prefix, "parameter": parameter}
+        sql = workload.set_up_query(**query, input_directory=self._input_directory)
+        request |= query | {"is_prepared": self.generator.random() < 0.2}
         for proxy in self._proxies:
             proxy.reset_counters()
         with record_operation(self.options.history_path, kind, self.name, **request) as operation:
             try:
-                operation.response = self._fetch_response(query_name, parameter)
+                statement = self._prepare_statement(sql) if request["is_prepared"] else sql
+                operation.response = self._fetch_response(query_name, statement)
             except duckdb.Error as error:
                 operation.error, operation.is_retryable = str(error), is_retryable(error)
         return operation
 
-    def _fetch_response(self, query_name, parameter):
-        cursor = self._connection.execute(workload.format_query(query_name, self.options.table_prefix, parameter))
+    def _prepare_statement(self, sql: str) -> str:
+        """Prepares `sql` once per session, and returns the statement that executes it."""
+        if sql not in self._statement_names:
+            statement_name = f"statement_{len(self._statement_names)}"
+            self.connection.execute(f"PREPARE {statement_name} AS {sql}")
+            self._statement_names[sql] = statement_name
+        return f"EXECUTE {self._statement_names[sql]}"
+
+    def _fetch_response(self, query_name, statement):
+        cursor = self.connection.execute(statement)
         result = QueryResult([(column[0], str(column[1])) for column in cursor.description], [])
         while rows := cursor.fetchmany(FETCH_ROW_COUNT):
             result.rows += rows
             if len(rows) == FETCH_ROW_COUNT and self.generator.random() < 0.02:
                 time.sleep(self.generator.uniform(0, 3))  # Commits and collections pass the unfinished result's pin.
-        statistics = get_last_query(self._connection)
+        statistics = get_last_query(self.connection)
         socket_bytes = sum(proxy.bytes_downloaded for proxy in self._proxies)
         return {
             **{name: statistics[name] for name in RECORDED_STATISTICS},
@@ -175,10 +245,10 @@ def is_retryable(error: duckdb.Error) -> bool:
     return " (retryable): " in str(error)
 
 
-def connect_with_retries(endpoint: str) -> duckdb.DuckDBPyConnection:
+def connect_with_retries(endpoint: str, token: str) -> duckdb.DuckDBPyConnection:
     while True:
         try:
-            return connect_warehouse(endpoint, os.environ["SPLITPLAN_TOKEN"], uses_result_cache=True, threads=2)
+            return connect_warehouse(endpoint, token, uses_result_cache=True, threads=2)
         except duckdb.Error as error:
             if not is_retryable(error):
                 raise

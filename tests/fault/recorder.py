@@ -1,6 +1,7 @@
 """Records a history against SPLITPLAN_ENDPOINT while something else injects faults, then checks it.
 
-It creates three tables and runs `gc --retention 0`, which expires the history of EVERY table. Use a test cluster.
+It creates three tables and many tokens, and runs `gc --retention 0`, which expires the history of EVERY table. Use a
+test cluster and an admin token.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import Maintainer, Reader, RecordingOptions, Writer
+from fault.clients import Maintainer, Reader, RecordingOptions, TemporaryUser, Writer
 from fault.history import record_operation
 
 MAINTAINER_COUNT = 2
@@ -65,6 +66,7 @@ def record_history(options: RecordingOptions) -> Iterator[None]:
     with (
         run_clients(options, Reader, options.reader_count),
         run_clients(options, Maintainer, MAINTAINER_COUNT),
+        run_clients(options, TemporaryUser, 1),
         run_clients(options, Writer, options.writer_count),
     ):
         yield

@@ -55,12 +55,15 @@ def main() -> int:
     parser.add_argument("--max-round-size", type=int, default=3, help="the limit on concurrent faults")
     parser.add_argument("--filter", default="", help="a regular expression that selects faults by 'NAME ROLE ARGUMENT'")
     parser.add_argument("--relays", action="store_true", help="start 6 workers and send their tasks through relays")
+    parser.add_argument(
+        "--default-settings", action="store_true", help="do not force shuffles, cache misses and short leases"
+    )
     arguments = parser.parse_args()
     fault_types = [entry for entry in FAULT_TYPES if re.search(arguments.filter, " ".join(map(str, entry)))]
     if not fault_types:
         parser.error(f"--filter {arguments.filter!r} matches no entry of FAULT_TYPES")
 
-    hosts = start_testbed(arguments.output_directory.resolve() / "logs", arguments.relays)
+    hosts = start_testbed(arguments.output_directory.resolve() / "logs", arguments.relays, arguments.default_settings)
     options = RecordingOptions(arguments.output_directory / "history.jsonl", "fault", arguments.seed)
     with record_history(options), ThreadPoolExecutor(arguments.max_round_size) as executor:
         wait_for_progress(options.history_path)

@@ -6,7 +6,7 @@ from dataclasses import asdict, replace
 import pytest
 
 from fault import workload
-from fault.checker import check_uploads, find_violations
+from fault.checker import check_uploads, check_user_isolation, find_violations
 from fault.history import Operation
 from harness.results import QueryResult
 
@@ -65,6 +65,7 @@ CASES = {
         [make_failure("SNAPSHOT_EXPIRED (retryable): "), make_fault(50, "external", "", can_expire_pins=False)],
         {"P5"},
     ),
+    "revoked_token": ([make_read(30, 4, (7, 5), "unauthorized_read")], {"access"}),
     "hang": ([replace(make_failure(""), end_time=math.inf)], {"liveness"}),
 }
 
@@ -80,6 +81,21 @@ def test_checker_bounds_the_upload_of_the_private_join(excess_bytes, expected_pr
     response = {"bytes_uploaded": workload.MAX_PRIVATE_JOIN_UPLOAD_BYTES + excess_bytes}
     read = Operation("read", "reader", {"query_name": "private_join"}, "", 0, 1, response)
     assert [violation.promise for violation in check_uploads([read])] == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("statistics", "expected_promises"),
+    [
+        ({}, []),
+        ({"result_cache_hit_count": 1}, ["P6"]),
+        ({"bytes_uploaded": 5000}, ["P6"]),
+        ({"result_cache_hit_count": 1, "retry_count": 1}, []),
+    ],
+)
+def test_checker_reports_reuse_of_another_users_data(statistics, expected_promises):
+    response = {"retry_count": 0, "result_cache_hit_count": 0, "bytes_uploaded": 2 << 20} | statistics
+    read = Operation("read", "user", {"query_name": "large_upload", "is_first_of_user": True}, "", 0, 1, response)
+    assert [violation.promise for violation in check_user_isolation([read])] == expected_promises
 
 
 def test_history_without_final_read_fails():

@@ -24,19 +24,17 @@ CLIENT_ADDRESS = "10.0.0.254"
 MEMORY_DIRECTORY = Path("/dev/shm")
 DISK_BYTES = 4 << 30
 LEASE_TTL_SECONDS = 8
+WORKER_RESOURCES = {"thread_count": 2, "memory_limit_bytes": 2 << 30}
 SETTINGS = {
     "catalog": {"lease_ttl_seconds": LEASE_TTL_SECONDS},
     # Small tables get many tasks and real shuffles.
     "coordinator": {"row_cost_factor": 200, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
     "maintenance": {"retention_seconds": 0, "compaction_interval_seconds": 2, "collection_interval_seconds": 3},
     # Most reads miss the memory cache and reach the cache files.
-    "worker": {
-        "thread_count": 2,
-        "memory_limit_bytes": 2 << 30,
-        "memory_cache_bytes": 1 << 20,
-        "disk_cache_bytes": 64 << 20,
-    },
+    "worker": WORKER_RESOURCES | {"memory_cache_bytes": 1 << 20, "disk_cache_bytes": 64 << 20},
 }
+# Only limits the resources of each worker, because all hosts share one machine.
+DEFAULT_SETTINGS = {"worker": WORKER_RESOURCES}
 
 
 def run_program(*arguments: object) -> None:
@@ -108,7 +106,9 @@ class IsolatedHost(DeployedHost):
         run_program("mount", "--options-mode=ignore", "-o", f"remount,size={byte_count}", self.disk_directory)
 
 
-def start_testbed(log_directory: Path, uses_relays: bool = False) -> list[IsolatedHost]:
+def start_testbed(
+    log_directory: Path, uses_relays: bool = False, uses_default_settings: bool = False
+) -> list[IsolatedHost]:
     """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes."""
     if not os.environ.pop("FAULT_HAS_NAMESPACES", ""):
         command = [*NAMESPACE_COMMAND, sys.executable, *sys.orig_argv[1:]]
@@ -121,10 +121,10 @@ def start_testbed(log_directory: Path, uses_relays: bool = False) -> list[Isolat
     run_program("ip", "rule", "delete", "priority", 0)
     build_shim(MEMORY_DIRECTORY / "shim.so")
 
-    host_counts, settings = HOST_COUNTS, SETTINGS
+    host_counts, settings = HOST_COUNTS, DEFAULT_SETTINGS if uses_default_settings else SETTINGS
     if uses_relays:
         host_counts = HOST_COUNTS | {"worker": RELAY_WORKER_COUNT}
-        settings = SETTINGS | {"coordinator": SETTINGS["coordinator"] | {"max_fan_out": 2}}
+        settings = settings | {"coordinator": settings.get("coordinator", {}) | {"max_fan_out": 2}}
     roles = [role for role, host_count in host_counts.items() for _ in range(host_count)]
     hosts = [IsolatedHost(f"10.0.0.{index + 1}", role, log_directory) for index, role in enumerate(roles)]
     host_entries = [{"name": host.name, "roles": [host.role]} for host in hosts]

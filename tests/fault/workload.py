@@ -3,8 +3,10 @@
 import hashlib
 import random
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
+from harness.cluster import quote_literal
 from harness.results import QueryResult
 
 SHARD_COUNT = 6
@@ -32,6 +34,11 @@ LOCAL_TABLE_SQL = """
 # Half of the entropy of local_notes.note, so that no encoding of those values fits.
 MAX_PRIVATE_JOIN_UPLOAD_BYTES = 32000 * 16 // 2
 PARAMETER_COUNT = 5000
+# A tenth of the input of "reduced_upload": P4 allows an intermediate result of that size.
+MAX_INTERMEDIATE_RESULT_BYTES = 3_200_000 * 8 // 10
+BROADCAST_JOIN_SQL = """
+    SELECT o.shard, count(*), sum(a.batch_number + o.batch_number)
+    FROM {archive} a JOIN (FROM {orders} o WHERE %s) o USING (join_key) GROUP BY ALL"""
 
 # Every query has one correct multiset of rows per snapshot. Those with random() route rows differently in each
 # attempt, so mixing two attempts loses or doubles rows. Each value of {parameter} gives a different upload.
@@ -65,6 +72,18 @@ QUERIES = {
     "remote_key_filter": """
         SELECT shard, count(*), sum(batch_number) FROM {archive}
         WHERE join_key IN (SELECT join_key FROM {orders} WHERE row_index = 0) GROUP BY ALL""",
+    # With default settings, these broadcast the same columns of "orders". Users can share only the first broadcast.
+    "table_broadcast": BROADCAST_JOIN_SQL % "true",
+    "filtered_broadcast": BROADCAST_JOIN_SQL % "o.join_key + o.shard != {parameter}",
+    "private_broadcast": BROADCAST_JOIN_SQL % "o.join_key + o.shard IN (SELECT join_key + {parameter} FROM local_keys)",
+    "file_join": """
+        SELECT region, count(*), sum(batch_number), sum(row_index) FROM {archive} JOIN {key_file} USING (join_key)
+        GROUP BY ALL""",
+    # The input exceeds splitplan_large_upload_bytes, so the client makes several calls that must read one snapshot.
+    "reduced_upload": """
+        SELECT shard, count(*), sum(batch_number) FROM (FROM {events} UNION ALL FROM {orders})
+        JOIN (SELECT hash(range) AS key_hash FROM range(3200000) WHERE range != {parameter})
+        ON key_hash = hash(join_key) WHERE row_index < 10 GROUP BY ALL""",
     "composite_key_join": """
         SELECT k.region, count(*), sum(batch_number) FROM {orders} o
         JOIN local_keys k ON o.join_key = k.join_key AND o.shard = k.region
@@ -121,8 +140,20 @@ def list_table_names(table_prefix: str) -> list[str]:
     return [f"{table_prefix}_{name}" for name in TABLES]
 
 
-def format_query(query_name: str, table_prefix: str, parameter: int) -> str:
-    return QUERIES[query_name].format(parameter=parameter, **{name: f"wh.{table_prefix}_{name}" for name in TABLES})
+def update_key_file(path: Path, parameter: int) -> None:
+    """Another `parameter` changes the content but not the inode or size. An equal one leaves the file cached."""
+    text = "join_key,region\n" + "".join(f"{10000 + parameter + index * 7},r{index % 5}\n" for index in range(5000))
+    if not path.exists() or path.read_text() != text:
+        path.write_text(text)
+
+
+def set_up_query(query_name: str, table_prefix: str, parameter: int, input_directory: str) -> str:
+    """Returns the SQL, after writing any file that it reads to `input_directory`."""
+    key_file_path = Path(input_directory, "keys.csv")
+    if "{key_file}" in QUERIES[query_name]:
+        update_key_file(key_file_path, parameter)
+    tables = {name: f"wh.{table_prefix}_{name}" for name in TABLES}
+    return QUERIES[query_name].format(parameter=parameter, key_file=quote_literal(key_file_path), **tables)
 
 
 def summarize_result(query_name: str, result: QueryResult) -> dict[str, object]:
