@@ -42,7 +42,7 @@ BitPacker CreatePacker(ColumnImage& image, const ImageSection& section) {
 
 ColumnEncoder::ColumnEncoder(const duckdb::LogicalType& type) : type_(type), encoding_(ChooseEncoding(type)) {}
 
-void ColumnEncoder::AppendVector(duckdb::Vector& vector, size_t row_count) {
+void ColumnEncoder::AppendVector(duckdb::Vector& vector, size_t row_count, const BuildScheduler& scheduler) {
     row_count_ += row_count;
     if (row_count_ > kMaxColumnRowCount) {
         throw Error(ErrorCode::kLimitExceeded, "an input or a row group has more than {} rows", kMaxColumnRowCount);
@@ -53,6 +53,7 @@ void ColumnEncoder::AppendVector(duckdb::Vector& vector, size_t row_count) {
             SwitchToDictionary();
         }
     }
+    dictionary_.GrowCapacity(scheduler);
     if (encoding_ == ColumnEncoding::kDictionary) {
         AppendDictionaryCodes(vector, row_count);
     } else if (encoding_ == ColumnEncoding::kBatches) {

@@ -16,7 +16,7 @@ public:
     explicit ColumnEncoder(const duckdb::LogicalType& type);
 
     /// Appends at most kVectorSize rows. Throws LIMIT_EXCEEDED beyond kMaxColumnRowCount rows in total.
-    void AppendVector(duckdb::Vector& vector, size_t row_count);
+    void AppendVector(duckdb::Vector& vector, size_t row_count, const BuildScheduler& scheduler = {});
     [[nodiscard]] ColumnImage BuildImage(const BuildScheduler& scheduler = {}) const;
 
 private:

@@ -25,7 +25,7 @@ InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, c
     while (read_chunk(chunk)) {
         scheduler.yield_cpu();
         for (size_t index = 0; index < encoders.size(); ++index) {
-            encoders[index].AppendVector(chunk.data[index], chunk.size());
+            encoders[index].AppendVector(chunk.data[index], chunk.size(), scheduler);
         }
         row_count_ += chunk.size();
     }

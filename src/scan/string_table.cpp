@@ -3,6 +3,27 @@
 #include <utility>
 
 namespace splitplan {
+namespace {
+
+template <typename Array>
+void GrowIfAlmostFull(Array& elements, const BuildScheduler& scheduler) {
+    if (elements.size() <= elements.capacity() / 8 * 7) {
+        return;
+    }
+    Array copy;
+    copy.reserve(2 * elements.capacity());
+    VisitBlocks(elements.size(), scheduler, [&](size_t first_index, size_t count) {
+        copy.insert(copy.end(), elements.data() + first_index, elements.data() + first_index + count);
+    });
+    elements.swap(copy);
+}
+
+}  // namespace
+
+void StringTable::GrowCapacity(const BuildScheduler& scheduler) {
+    GrowIfAlmostFull(heap_, scheduler);
+    GrowIfAlmostFull(offsets_, scheduler);
+}
 
 uint32_t StringTable::AppendEntry(std::string_view bytes) {
     heap_.append(bytes);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/digest.hpp"
+#include "scan/build_scheduler.hpp"
 #include "scan/kernels.hpp"
 
 namespace splitplan {
@@ -15,6 +16,8 @@ class StringTable {
 public:
     static uint32_t HashBytes(std::string_view bytes) { return ComputeChecksum(bytes); }
 
+    /// Doubles the arrays that are almost full. Unlike their growth in AppendEntry, this yields while it copies.
+    void GrowCapacity(const BuildScheduler& scheduler);
     /// Returns the number of a new entry, which is not indexed.
     uint32_t AppendEntry(std::string_view bytes);
     /// Returns the number of the indexed entry that equals `bytes`, after adding it if necessary.
