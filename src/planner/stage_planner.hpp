@@ -19,11 +19,11 @@ struct StagePlannerOptions {
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
     /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
+    /// Optional. Returns the fraction of the rows of those segments that lie in `scan.ranges` if values are uniform.
+    std::function<double(const proto::StageScan& scan)> estimate_range_selectivity;
     /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to
     /// one equivalent output. These stages are not part of the plan.
     std::map<uint32_t, proto::Stage>* output_mergers = nullptr;
-    /// Optional. Returns the fraction of the rows of those segments that lie in `scan.ranges` if values are uniform.
-    std::function<double(const proto::StageScan& scan)> estimate_range_selectivity;
     uint32_t worker_count = 1;
     /// With more workers than this, the plan uses relays and merge stages.
     uint32_t max_fan_out = 48;

@@ -79,4 +79,16 @@ std::optional<LeafColumn> FindKeySource(duckdb::LogicalOperator& plan, duckdb::C
     return TraceColumn(plan, binding, true);
 }
 
+bool CopiesTableColumns(duckdb::LogicalOperator& plan) {
+    if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan)) {
+        return scan->key_filters.empty();
+    }
+    bool copies_columns = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION;
+    VisitExpressions(plan, [&](duckdb::Expression& expression) {
+        copies_columns &=
+            GetReferencedBinding(expression) || expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
+    });
+    return copies_columns && CopiesTableColumns(*plan.children[0]);
+}
+
 }  // namespace splitplan::staging

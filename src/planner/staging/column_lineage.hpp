@@ -24,4 +24,8 @@ std::optional<LeafColumn> FindLeafColumn(duckdb::LogicalOperator& plan, duckdb::
 /// follows the equality conditions of joins.
 std::optional<LeafColumn> FindKeySource(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding);
 
+/// Returns true if `plan` only selects and casts the columns of a scan, so that its output depends on no constant and
+/// no upload of the query.
+bool CopiesTableColumns(duckdb::LogicalOperator& plan);
+
 }  // namespace splitplan::staging

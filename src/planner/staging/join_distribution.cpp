@@ -21,6 +21,7 @@ using duckdb::LogicalOperator;
 // CPU nanoseconds per row, from journal/join-distribution.md.
 constexpr double kShuffleAndJoinCost = 180;
 constexpr double kGatherCost = 100;
+constexpr double kSharedGatherCost = 25;  ///< Of a broadcast that workers usually hold already.
 constexpr double kProbeInOneTaskCost = 80;
 constexpr double kDeduplicationCost = 100;
 constexpr double kIntegerIndexCost = 15;
@@ -39,6 +40,7 @@ struct SideEstimate {
     double width_cost = 0;
     bool fits_broadcast = false;
     bool is_distributed = false;
+    bool copies_table = false;
 };
 
 SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
@@ -48,7 +50,8 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
     return {.row_count = row_count,
             .width_cost = EstimateWidthCost(side.types),
             .fits_broadcast = row_count * EstimateRowBytes(side.types) <= max_bytes,
-            .is_distributed = IsDistributed(side)};
+            .is_distributed = IsDistributed(side),
+            .copies_table = CopiesTableColumns(side)};
 }
 
 /// Returns the selectivity of the range predicates within the segments of the only scan of `side`, or 1. It assumes
@@ -92,7 +95,7 @@ double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other
     if (!other_side.is_distributed) {
         return gather_cost + ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
     }
-    return gather_cost + (side.row_count * index_cost);
+    return (side.copies_table ? side.row_count * kSharedGatherCost : gather_cost) + (side.row_count * index_cost);
 }
 
 /// A broadcast reaches only the workers that have a task of `plan`, which in a large cluster can be a minority.

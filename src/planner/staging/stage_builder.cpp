@@ -13,6 +13,7 @@
 #include "base/error.hpp"
 #include "planner/determinism.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/staging/column_lineage.hpp"
 #include "planner/staging/join_workarounds.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
@@ -61,20 +62,6 @@ bool ReadsInput(duckdb::LogicalOperator& plan, uint32_t input_id) {
         const auto* input = dynamic_cast<LogicalInput*>(&node);
         return input != nullptr && input->input_id == input_id;
     });
-}
-
-/// Returns true if `plan` only selects and casts the columns of a scan, so that its output depends on no constant and
-/// no upload of the query.
-bool CopiesTableColumns(duckdb::LogicalOperator& plan) {
-    if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan)) {
-        return scan->key_filters.empty();
-    }
-    bool copies_columns = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION;
-    VisitExpressions(plan, [&](duckdb::Expression& expression) {
-        copies_columns &=
-            GetReferencedBinding(expression) || expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
-    });
-    return copies_columns && CopiesTableColumns(*plan.children[0]);
 }
 
 }  // namespace

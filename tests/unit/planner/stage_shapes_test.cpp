@@ -149,6 +149,8 @@ TEST_F(StageShapesTest, SideWithASelectiveRangeIsBroadcast) {
         return plan.stages().rbegin()->scan().table().name();
     };
     EXPECT_EQ(find_filtered_table(), "facts");
+    options.estimate_range_selectivity = [](const proto::StageScan&) { return 0.4; };
+    EXPECT_EQ(find_filtered_table(), "facts");  // Workers share the broadcast of the whole other table.
     options.estimate_range_selectivity = [](const proto::StageScan&) { return 0.1; };
     EXPECT_EQ(find_filtered_table(), "events");
 }
