@@ -7,7 +7,7 @@ share loads. Independent scans already do if they request a column at the same m
 moves the row groups that another scan is loading to the front of its remaining ones.
 
 ```sh
-git apply bench/experiments/shared_scans.patch && make build
+git checkout 824e0f1 && git apply bench/experiments/shared_scans.patch && make build
 python -m bench.experiments.shared_scans --worker-threads 2 --repeat-count 3
 ```
 

@@ -1,4 +1,4 @@
-"""Compares independent with shared long scans. Requires a build with shared_scans.patch."""
+"""Compares independent with shared long scans. Requires a build of 824e0f1 with shared_scans.patch."""
 
 import itertools
 import os
