@@ -52,7 +52,7 @@ bool ConnectionState::IsStatementAbandoned() {
     const auto now = std::chrono::steady_clock::now();
     const std::scoped_lock lock(mutex_);
     // The connection holds one reference to the context, and each result object another.
-    if (open_context_.use_count() != 1) {
+    if (open_context_.use_count() != (has_collector_reference_ ? 2 : 1)) {
         result_missing_since_.reset();
         return false;
     }
@@ -60,8 +60,14 @@ bool ConnectionState::IsStatementAbandoned() {
     return now - *result_missing_since_ > kGracePeriod;
 }
 
+void ConnectionState::RecordCollectorReference() {
+    const std::scoped_lock lock(mutex_);
+    has_collector_reference_ = true;
+}
+
 void ConnectionState::QueryBegin(duckdb::ClientContext& context) {
     const std::scoped_lock lock(mutex_);
+    has_collector_reference_ = false;
     result_missing_since_.reset();
 }
 

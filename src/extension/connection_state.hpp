@@ -29,6 +29,8 @@ public:
     /// Returns true if no result object exists through which the running statement could be read. On Ctrl-C, DuckDB's
     /// Python module destroys that object without interrupting the statement. Thread-safe.
     bool IsStatementAbandoned();
+    /// Records that the result collector of the running statement holds a reference to the context too.
+    void RecordCollectorReference();
 
     void QueryBegin(duckdb::ClientContext& context) override;
     bool CanRequestRebind() override;
@@ -41,6 +43,7 @@ private:
     bool can_rebind_ = false;
     mutable std::mutex mutex_;
     duckdb::weak_ptr<duckdb::ClientContext> open_context_;
+    bool has_collector_reference_ = false;
     std::optional<std::chrono::steady_clock::time_point> result_missing_since_;
     uint64_t last_query_number_ = 0;
     std::optional<QueryStatistics> last_statistics_;

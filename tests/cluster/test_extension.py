@@ -213,7 +213,8 @@ def test_result_streams_with_backpressure(large_table, client):
 
 @pytest.mark.parametrize("thread_count", [1, 4])
 @pytest.mark.parametrize("uses_signal", [False, True])
-def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_count, uses_signal):
+@pytest.mark.parametrize("method", ["execute", "sql"])
+def test_interrupt_cancels_a_running_query(cluster, large_table, client, method, thread_count, uses_signal):
     def interrupt_running_query():
         wait_until(lambda: client.execute("FROM splitplan_queries()").fetchall())
         if uses_signal:
@@ -227,10 +228,16 @@ def test_interrupt_cancels_a_running_query(cluster, large_table, client, thread_
         thread = threading.Thread(target=interrupt_running_query)
         thread.start()
         with pytest.raises((duckdb.InterruptException, RuntimeError), match=r"(?i)interrupt"):
-            connection.execute(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)")
+            getattr(connection, method)(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)").fetchall()
         thread.join()
         cluster.wait_until_idle()
         assert count_rows(connection, large_table) == 3000000
+
+
+def test_relation_is_bound_after_a_failed_query(table, client):
+    with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
+        client.sql(f"SELECT name::INTEGER FROM wh.{table}").fetchall()
+    assert client.sql(f"SELECT count(*) FROM wh.{table}").fetchall() == [(100,)]
 
 
 def test_query_restarts_after_its_connection_fails(cluster, large_table):

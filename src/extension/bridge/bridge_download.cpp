@@ -1,5 +1,6 @@
 #include "extension/bridge/bridge_download.hpp"
 
+#include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/parallel/pipeline.hpp>
 
@@ -69,6 +70,10 @@ public:
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
         // This runs for every execution, and for every bridge before any of them sends data.
         CheckUploadPolicy(current.GetClientContext(), *fragment_);
+        if (const auto* sink = meta_pipeline.GetSink().get();
+            sink != nullptr && typeid(*sink) == typeid(duckdb::PhysicalMaterializedCollector)) {
+            ConnectionState::Get(current.GetClientContext())->RecordCollectorReference();
+        }
         meta_pipeline.GetState().SetPipelineSource(current, *this);
         for (PhysicalOperator& upload : children) {
             upload.Cast<PhysicalBridgeUpload>().BuildInputPipeline(current, meta_pipeline);

@@ -39,9 +39,11 @@ public:
     /// Calls the idempotent `method`, with failover.
     template <typename Request, typename Response>
     Response Call(UnaryMethod<Request, Response> method, const Request& request, const InterruptFlag& interrupted) {
+        // After a failed statement, DuckDB leaves the flag set while it binds the next relation.
+        const bool is_flag_stale = interrupted;
         Response response;
         connection_.CallWithFailover([&](const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
-            CheckInterrupt(interrupted);
+            CheckInterrupt(interrupted && !is_flag_stale);
             response = CallUnaryMethod(channel, endpoint, method, request, kCallTimeout);
         });
         return response;
