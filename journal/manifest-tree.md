@@ -41,6 +41,10 @@ A profile with 25,000 segments (3.4 s and 253 MiB to find them all) showed no ch
 2.3 s of CPU for its ranged reads. In our process the kernel takes 28%, libc 24%, the SDK and libcurl 20%, and no function
 more than 5%.
 
+Sharing the descriptions instead of copying them later took the peak from 1.7 GiB to 1,121 MiB. Parsing each node into an arena
+took it to 1,000 MiB, and the CPU time of a collection plus a listing from 48 and 50 s to 40 and 40 s. Wall times of 17 to 50 s
+were too noisy to compare. Block checksums are about 440 MiB of what remains, and moving them would change the format.
+
 ## Checking the tests
 
 Six safety conditions were removed one at a time, and a unit test failed for each: the writer's lease in the swap, the

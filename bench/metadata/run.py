@@ -6,16 +6,18 @@ import json
 import statistics
 import subprocess
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+import duckdb
 import psutil
 
-from bench.testbed import get_cpu_seconds
-from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster
+from bench.testbed import get_cpu_seconds, get_peak_resident_mib
+from harness.cluster import BINARY_PATH, BUILD_DIRECTORY, LocalCluster, run_cluster
 
 REPEAT_COUNT = 3
 Measurements = dict[str, float]
@@ -23,16 +25,18 @@ Measurements = dict[str, float]
 
 @contextmanager
 def run_storage_services() -> Iterator[LocalCluster]:
-    """Runs a catalog and an object store. The benchmark process takes the coordinator's role."""
+    """Runs a catalog, an object store and a worker. The benchmark process takes the coordinator's role."""
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory), "--workers", 1) as cluster:
         cluster.kill_process("coordinator-0")
-        cluster.kill_process("worker-0")
         yield cluster
 
 
+def get_config_option(cluster: LocalCluster) -> str:
+    return f"--config={cluster.data_directory}/coordinator-0/config.json"
+
+
 def run_benchmark(cluster: LocalCluster, *arguments: str) -> Measurements:
-    config_path = cluster.data_directory / "coordinator-0" / "config.json"
-    command = [str(BUILD_DIRECTORY / "bench" / "metadata_benchmark"), f"--config={config_path}", *arguments]
+    command = [str(BUILD_DIRECTORY / "bench" / "metadata_benchmark"), get_config_option(cluster), *arguments]
     return dict(json.loads(subprocess.check_output(command)))
 
 
@@ -46,8 +50,33 @@ def compare_variants(variants: Mapping[str, Callable[[], Measurements]]) -> None
         print(f"{name:26}{variant_name:34}{statistics.median(values):10.2f}  ({min(values):.2f} to {max(values):.2f})")
 
 
+def measure_coordinator(cluster: LocalCluster) -> Measurements:
+    """Starts a coordinator, and queries 500 segments and then all of them."""
+    start_time = time.monotonic()
+    with subprocess.Popen([BINARY_PATH, "coordinator", get_config_option(cluster)]) as coordinator:
+        try:
+            with cluster.connect_client(threads=1) as client:
+                try:
+                    client.execute("SELECT count(*) FROM wh.facts WHERE column_2 < 500").fetchall()
+                except duckdb.Error as error:
+                    # The objects are placeholders, so the query ends at the worker's first read.
+                    if "CORRUPT_OBJECT" not in str(error):
+                        raise
+                result = {
+                    "coordinator_start_s": time.monotonic() - start_time,
+                    "coordinator_start_mib": get_peak_resident_mib(coordinator.pid),
+                }
+                start_seconds = get_cpu_seconds([coordinator.pid])
+                client.execute("SELECT count(*) FROM wh.facts").fetchall()  # Reads no column.
+                result["coordinator_scan_cpu_s"] = get_cpu_seconds([coordinator.pid]) - start_seconds
+                result["coordinator_scan_mib"] = get_peak_resident_mib(coordinator.pid)
+                return result
+        finally:
+            coordinator.terminate()
+
+
 def measure_table(cluster: LocalCluster) -> Measurements:
-    return run_benchmark(cluster, "measure") | run_benchmark(cluster, "maintain")
+    return run_benchmark(cluster, "measure") | run_benchmark(cluster, "maintain") | measure_coordinator(cluster)
 
 
 def compare_table_sizes() -> None:
