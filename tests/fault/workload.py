@@ -76,6 +76,10 @@ QUERIES = {
     "table_broadcast": BROADCAST_JOIN_SQL % "true",
     "filtered_broadcast": BROADCAST_JOIN_SQL % "o.join_key + o.shard != {parameter}",
     "private_broadcast": BROADCAST_JOIN_SQL % "o.join_key + o.shard IN (SELECT join_key + {parameter} FROM local_keys)",
+    # The statistics of most row groups decide the filter and the month.
+    "monthly_totals": """
+        SELECT date_trunc('month', created_at), count(*), sum(batch_number) FROM {archive}
+        WHERE row_index BETWEEN {parameter} AND 390000 GROUP BY ALL""",
     "file_join": """
         SELECT region, count(*), sum(batch_number), sum(row_index) FROM {archive} JOIN {key_file} USING (join_key)
         GROUP BY ALL""",
@@ -123,7 +127,9 @@ class Batch:
         return f"""
             SELECT {self.batch_number}::BIGINT AS batch_number, {self.shard} AS shard, range AS row_index,
                    (range * 7919 + {self.batch_number} * 31) % 50000 AS join_key,
-                   CASE WHEN range % 97 != 5 THEN md5('{self.batch_number}/' || range)[:20] END AS label
+                   CASE WHEN range % 97 != 5 THEN md5('{self.batch_number}/' || range)[:20] END AS label,
+                   CASE WHEN range != 1500 THEN TIMESTAMP '2026-01-01' END
+                       + to_days({self.batch_number % 90}) + to_minutes(range) AS created_at
             FROM range({self.row_count})"""
 
 
