@@ -13,6 +13,8 @@ namespace splitplan {
 namespace {
 
 constexpr size_t kMinExtentBytes = 128 << 10;
+/// Larger arrays seldom find retained pages, and under a hypervisor new huge pages can cost more than ordinary ones.
+constexpr size_t kMaxExtentBytes = 32 << 20;
 constexpr size_t kPageBytes = 4 << 10;
 constexpr size_t kRegionBytes = 16 << 20;
 /// Free extents stay resident for reuse while they total at most this size plus a fraction of the used bytes. Clearing
@@ -126,6 +128,8 @@ private:
     size_t used_bytes_ = 0;
 };
 
+bool IsPooledSize(size_t byte_count) { return byte_count >= kMinExtentBytes && byte_count <= kMaxExtentBytes; }
+
 ExtentPool& GetExtentPool() {
     static auto* const kPool = new ExtentPool();  // Never destroyed, because other threads can outlive main.
     return *kPool;
@@ -134,12 +138,12 @@ ExtentPool& GetExtentPool() {
 }  // namespace
 
 void* AllocateOnHugePages(size_t byte_count) {
-    return byte_count < kMinExtentBytes ? operator new(byte_count)
-                                        : GetExtentPool().AllocateExtent(hwy::RoundUpTo(byte_count, kPageBytes));
+    return !IsPooledSize(byte_count) ? operator new(byte_count)
+                                     : GetExtentPool().AllocateExtent(hwy::RoundUpTo(byte_count, kPageBytes));
 }
 
 void FreeOnHugePages(void* pointer, size_t byte_count) {
-    if (byte_count < kMinExtentBytes) {
+    if (!IsPooledSize(byte_count)) {
         operator delete(pointer);
     } else {
         GetExtentPool().FreeExtent({static_cast<char*>(pointer), hwy::RoundUpTo(byte_count, kPageBytes)});

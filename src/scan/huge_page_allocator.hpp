@@ -7,7 +7,7 @@
 
 namespace splitplan {
 
-/// Throws std::bad_alloc. Small sizes are passed to operator new. Thread-safe.
+/// Throws std::bad_alloc. Small and very large sizes are passed to operator new. Thread-safe.
 void* AllocateOnHugePages(size_t byte_count);
 /// `byte_count` must equal the allocated size. Thread-safe.
 void FreeOnHugePages(void* pointer, size_t byte_count);

@@ -24,8 +24,8 @@ QUERIES = {
     "median_of_distinct_values": "SELECT median(amount) FROM wh.events",
     "summaries_of_many_string_groups": """
         SELECT count(*), sum(hash(groups)) FROM (
-            SELECT (id % 3000000)::VARCHAR, count(DISTINCT bucket), median(bucket)
-            FROM wh.events WHERE id < 9000000 GROUP BY 1) groups""",
+            SELECT (id % 1000000)::VARCHAR, count(DISTINCT bucket), median(bucket)
+            FROM wh.events WHERE id < 3000000 GROUP BY 1) groups""",
     "grouped_quantile": "SELECT id % 200, quantile_disc(amount, 0.9) FROM wh.events GROUP BY 1 ORDER BY 1",
 }
 

@@ -24,19 +24,29 @@ TEST(HugePageAllocatorTest, LiveAllocationsDoNotOverlap) {
 TEST(HugePageAllocatorTest, RetainsBoundedFreedMemoryUntilItIsReleased) {
     constexpr size_t kByteCount = 256 << 20;
     ReleaseFreeHugePages();  // What earlier tests freed would count toward the retained bytes.
-    void* pointer = AllocateOnHugePages(kByteCount);
-    std::fill_n(static_cast<char*>(pointer), kByteCount, 1);
+    constexpr size_t kArrayBytes = 16 << 20;
+    std::vector<void*> pointers(kByteCount / kArrayBytes);
+    for (void*& pointer : pointers) {
+        pointer = AllocateOnHugePages(kArrayBytes);
+        std::fill_n(static_cast<char*>(pointer), kArrayBytes, 1);
+    }
     const auto count_resident_bytes = [&] {
-        std::vector<unsigned char> resident_flags(kByteCount / 4096);
-        EXPECT_EQ(mincore(pointer, kByteCount, resident_flags.data()), 0);
-        return std::ranges::count(resident_flags, 1) * 4096;
+        std::vector<unsigned char> resident_flags(kArrayBytes / 4096);
+        size_t byte_count = 0;
+        for (void* pointer : pointers) {
+            EXPECT_EQ(mincore(pointer, kArrayBytes, resident_flags.data()), 0);
+            byte_count += std::ranges::count(resident_flags, 1) * 4096;
+        }
+        return byte_count;
     };
-    FreeOnHugePages(pointer, kByteCount);
+    for (void* pointer : pointers) {
+        FreeOnHugePages(pointer, kArrayBytes);
+    }
     EXPECT_GT(count_resident_bytes(), kByteCount / 4);
     EXPECT_LT(count_resident_bytes(), kByteCount / 4 * 3);
     ReleaseFreeHugePages();
     // The kernel can merge the pages at either end with those of a neighboring allocation.
-    EXPECT_LE(count_resident_bytes(), 4 << 20);
+    EXPECT_LE(count_resident_bytes(), kByteCount / 8);
 }
 
 }  // namespace
