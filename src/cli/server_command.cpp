@@ -8,6 +8,7 @@
 #include "coordinator/coordinator.hpp"
 #include "rpc/address.hpp"
 #include "worker/worker.hpp"
+#include "worker/worker_resources.hpp"
 
 namespace splitplan {
 namespace {
@@ -35,7 +36,8 @@ void AddServerCommand(CLI::App& command, ServerFunction server_function) {
 }  // namespace
 
 void AddServerCommands(CLI::App& app) {
-    AddServerCommand(*app.add_subcommand("coordinator", "Run a coordinator in the foreground"), RunCoordinator);
+    AddServerCommand(*app.add_subcommand("coordinator", "Run a coordinator in the foreground"),
+                     [](const proto::NodeConfig& config) { RunCoordinator(config, CountAvailableCores()); });
     AddServerCommand(*app.add_subcommand("worker", "Run a worker in the foreground"), RunWorker);
 }
 

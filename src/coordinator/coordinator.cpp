@@ -19,14 +19,15 @@ constexpr std::chrono::seconds kDrainTimeout{5};
 
 }  // namespace
 
-void RunCoordinator(const proto::NodeConfig& config) {
+void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     ChannelPool channels(config.security());
     const auto object_store = CreateS3ObjectStore(config.object_store());
     Database database(config.catalog(), channels, *object_store, config.name());
     TokenRegistry tokens(config, channels);
     AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);
-    const QueryLimits limits = ReadQueryLimits(config.coordinator());
+    QueryLimits limits = ReadQueryLimits(config.coordinator());
+    limits.core_count = core_count;
     WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels, kDefaultProbeTimeout,
                            limits.planner_options.max_fan_out);
     MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {

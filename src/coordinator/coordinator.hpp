@@ -6,6 +6,6 @@
 namespace splitplan {
 
 /// Serves until a shutdown signal arrives, then drains and returns.
-void RunCoordinator(const proto::NodeConfig& config);
+void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count);
 
 }  // namespace splitplan

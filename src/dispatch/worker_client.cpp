@@ -54,13 +54,18 @@ void WorkerClient::StartCall(void (AsyncStub::*method)(grpc::ClientContext*, con
 bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
 
 SchedulerClock::duration WorkerClient::GetUnresponsiveDuration(SchedulerClock::time_point now) const {
-    return now - std::min(now, unresponsive_since_.load());
+    return now - std::min(now, GetResponseDeadline(now));
 }
 
-void WorkerClient::MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay) {
+bool WorkerClient::HasOverdueProbe(SchedulerClock::time_point now) const {
+    return now >= unresponsive_since_.load() && !has_failed_call_;
+}
+
+void WorkerClient::MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay, bool is_stall) {
     scanned_row_groups_.ClearRowGroups();  // The worker may be restarting.
     const std::scoped_lock lock(mutex_);
     unresponsive_since_ = std::min(unresponsive_since_.load(), SchedulerClock::now());
+    has_failed_call_ = has_failed_call_ || !is_stall;
     probing_relay_ = relay;
 }
 
@@ -70,6 +75,7 @@ void WorkerClient::RecordResponse(SchedulerClock::duration latency) {
     const std::scoped_lock lock(mutex_);
     const auto previous = typical_latency_.load();
     typical_latency_ = std::clamp(std::clamp(latency, previous * 2 / 3, previous * 3 / 2), kMinLatency, kMaxLatency);
+    has_failed_call_ = false;
     if (next_probe_time_.load() == kNever) {
         unresponsive_since_ = SchedulerClock::now() + GetProbeTimeout();
     } else {
@@ -119,6 +125,7 @@ void WorkerClient::StartProbe(SchedulerClock::time_point now) {
             if (!is_ok) {
                 join_time_ = SchedulerClock::now();
             }
+            has_failed_call_ = !is_ok;
             unresponsive_since_ = is_ok ? kNever : std::min(unresponsive_since_.load(), SchedulerClock::now());
             next_probe_time_ =
                 SchedulerClock::now() + (is_ok ? GetProbeInterval() : GetMinProbeInterval(probe_timeout_));
@@ -139,6 +146,12 @@ void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request) {
 
 void WorkerClient::WarmCache(proto::WarmCacheRequest request) {
     StartCall(&CallbackStub::WarmCache, std::move(request));
+}
+
+SchedulerClock::time_point WorkerClient::GetResponseDeadline(SchedulerClock::time_point now) const {
+    const auto deadline = unresponsive_since_.load();
+    const bool is_extended = deadline != kNever && now < extension_end_time_.load() && !has_failed_call_;
+    return is_extended ? deadline + kProbeTimeoutExtension : deadline;
 }
 
 SchedulerClock::duration WorkerClient::GetProbeInterval() const {

@@ -20,6 +20,8 @@ using SchedulerClock = std::chrono::steady_clock;
 inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
 /// Among hundreds of workers, some probe is always late. See journal/large-cluster-stalls.md.
 inline constexpr std::chrono::milliseconds kLargeClusterProbeTimeout{1000};
+/// Short enough that the tasks of a paused worker are still hedged before its keepalive fails them.
+inline constexpr std::chrono::seconds kProbeTimeoutExtension{4};
 
 /// One worker. A worker is unresponsive from the moment a call fails in transport or a probe is overdue until it
 /// responds. The estimate affects only placement and hedging, never a result. Thread-safe.
@@ -35,10 +37,15 @@ public:
 
     /// Returns zero for a responsive worker.
     [[nodiscard]] SchedulerClock::duration GetUnresponsiveDuration(SchedulerClock::time_point now) const;
-    [[nodiscard]] bool IsResponsive(SchedulerClock::time_point now) const { return now < unresponsive_since_.load(); }
-    /// If a `relay` made the observation, probes go through it, so that they need no new connection.
-    void MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay = nullptr);
+    [[nodiscard]] bool IsResponsive(SchedulerClock::time_point now) const { return now < GetResponseDeadline(now); }
+    /// Returns true if a probe is overdue without the extension, and no call has failed since the last response.
+    [[nodiscard]] bool HasOverdueProbe(SchedulerClock::time_point now) const;
+    /// Records a call that failed or, if `is_stall`, an overdue probe. If a `relay` made the observation, probes go
+    /// through it, so that they need no new connection.
+    void MarkUnresponsive(const std::shared_ptr<WorkerClient>& relay = nullptr, bool is_stall = false);
     void SetProbeTimeout(std::chrono::milliseconds probe_timeout);
+    /// Adds kProbeTimeoutExtension until `end_time`, also to a probe that is already overdue.
+    void ExtendProbeTimeout(SchedulerClock::time_point end_time) { extension_end_time_ = end_time; }
 
     /// Records a task result that arrived `latency` after its call started.
     void RecordResponse(SchedulerClock::duration latency);
@@ -63,6 +70,7 @@ public:
     void WarmCache(proto::WarmCacheRequest request);
 
 private:
+    [[nodiscard]] SchedulerClock::time_point GetResponseDeadline(SchedulerClock::time_point now) const;
     [[nodiscard]] SchedulerClock::duration GetProbeInterval() const;
     [[nodiscard]] SchedulerClock::duration GetProbeTimeout() const;
     /// Keeps this object alive until `on_done` returns.
@@ -77,6 +85,7 @@ private:
     std::unique_ptr<proto::WorkerService::Stub> stub_;
     ScannedRowGroups scanned_row_groups_;
     std::atomic<bool> is_cache_thrashing_ = false;
+    std::atomic<SchedulerClock::time_point> extension_end_time_;
     std::mutex mutex_;  ///< Serializes updates of the following members.
     std::atomic<std::chrono::milliseconds> probe_timeout_;
     std::weak_ptr<WorkerClient> probing_relay_;
@@ -87,6 +96,7 @@ private:
     /// Follows the latency of tasks by bounded steps. Probes of a busy worker are rarer, and have longer timeouts.
     std::atomic<SchedulerClock::duration> typical_latency_{std::chrono::milliseconds(10)};
     std::atomic<SchedulerClock::time_point> unresponsive_since_ = SchedulerClock::time_point::max();
+    std::atomic<bool> has_failed_call_ = false;  ///< Since the last response.
     /// The maximum while a probe is in flight.
     std::atomic<SchedulerClock::time_point> next_probe_time_ = SchedulerClock::time_point::min();
 };

@@ -13,20 +13,19 @@ constexpr std::string_view kDefaults = R"(defaults
     mode tcp
     option tcpka
     timeout connect 2s
-    timeout check 3s
     timeout client 24h
     timeout server 24h
     timeout client-fin 30s
 )";
 
-// `inter` is also the timeout of a check's handshake, which must allow for a saturated coordinator.
+// Without `timeout check`, `inter` is also a handshake's timeout, which must allow for a saturated coordinator.
 constexpr std::string_view kLoadBalancerTemplate = R"({}
 listen coordinators
     bind {}
     balance leastconn
     retries 3
     option redispatch 1
-    default-server inter 2s fastinter 100ms downinter 1s fall 2 rise 1 on-marked-down shutdown-sessions
+    default-server inter 4s fastinter 100ms downinter 1s fall 2 rise 1 on-marked-down shutdown-sessions
     default-server check init-addr libc,none{}
 )";
 
@@ -35,6 +34,7 @@ constexpr std::string_view kObjectStoreProxyTemplate = R"({}
 listen object_store
     mode http
     option http-server-close
+    timeout check 3s
     bind {} ssl crt "$SPLITPLAN_CERTIFICATE_FILE" ssl-min-ver TLSv1.2
     server garage {}
 )";

@@ -36,7 +36,7 @@ public:
         }
         // A slow upload holds neither an admission slot nor a pin.
         ReceiveUploads(uploads);
-        registration_.WaitForAdmission();
+        registration_.WaitForAdmission(environment_.worker_pool.ListRegisteredWorkers()->size());
 
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });

@@ -19,8 +19,15 @@ struct QueryLimits {
     uint64_t result_cache_bytes = 256ULL << 20U;
     uint32_t max_running_queries = 512;
     std::chrono::milliseconds queue_timeout = std::chrono::seconds(30);
+    /// A query counts against GetMaxRecentQueryCount for this long after its admission, so that long queries and idle
+    /// readers do not block the others.
+    std::chrono::milliseconds max_recent_query_age = std::chrono::seconds(10);
+    uint32_t core_count = 1;
     uint32_t row_cost_factor = 1;
     StagePlannerOptions planner_options;
+
+    /// Returns how many queries `core_count` cores can drive on `worker_count` workers. See journal/overload.md.
+    [[nodiscard]] size_t GetMaxRecentQueryCount(size_t worker_count) const;
 };
 
 /// Returns the defaults, overridden by the nonzero fields of `config`.

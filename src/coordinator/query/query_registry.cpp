@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMaxQueryIdLength = 64;
 constexpr size_t kMaxCancellationCount = 64;
+/// No event signals that a running query has reached `max_recent_query_age`.
+constexpr std::chrono::seconds kAdmissionPollInterval{1};
 
 bool CanAccessQuery(const proto::QueryRegistryRequest& request, const proto::QueryDescription& query) {
     return request.is_admin() || request.user() == query.user();
@@ -45,6 +47,7 @@ QueryRegistry::Registration::~Registration() {
     const std::scoped_lock lock(registry_.mutex_);
     if (entry_->is_admitted) {
         --registry_.running_count_;
+        registry_.recent_entries_.remove(&*entry_);
         registry_.shortest_run_time_ = std::min(std::chrono::steady_clock::now() - entry_->admission_time,
                                                 (registry_.shortest_run_time_ * 9 / 8) + std::chrono::milliseconds(1));
         --registry_.running_counts_by_user_[entry_->description.user()];
@@ -55,21 +58,29 @@ QueryRegistry::Registration::~Registration() {
     registry_.AdmitWaitingQueries();
 }
 
-void QueryRegistry::Registration::WaitForAdmission() {
+void QueryRegistry::Registration::WaitForAdmission(size_t worker_count) {
     const QueryLimits& limits = registry_.limits_;
     std::unique_lock lock(registry_.mutex_);
     if (registry_.waiting_entries_.size() < limits.max_running_queries) {
         entry_->description.set_state("queued");
         registry_.waiting_entries_.push_back(&*entry_);
-        registry_.AdmitWaitingQueries();
-        entry_->state_changed.wait_for(lock, limits.queue_timeout,
-                                       [&] { return entry_->is_admitted || entry_->is_cancelled; });
+        registry_.max_recent_count_ = limits.GetMaxRecentQueryCount(worker_count);
+        const auto is_wait_over = [&] { return entry_->is_admitted || entry_->is_cancelled; };
+        auto now = std::chrono::steady_clock::now();
+        const auto deadline = now + limits.queue_timeout;
+        while (!is_wait_over() && now < deadline) {
+            registry_.AdmitWaitingQueries();
+            entry_->state_changed.wait_until(lock, std::min(deadline, now + kAdmissionPollInterval), is_wait_over);
+            now = std::chrono::steady_clock::now();
+        }
     }
     ThrowIfCancelled();
     if (!entry_->is_admitted) {
         throw Error(ErrorCode::kOverloaded,
-                    "max_running_queries={} are running and {} are waiting; run the query again later",
-                    limits.max_running_queries, registry_.waiting_entries_.size());
+                    "{} queries are running and {} are waiting on a coordinator with max_running_queries={} and "
+                    "core_count={}; run the query again later",
+                    registry_.running_count_, registry_.waiting_entries_.size(), limits.max_running_queries,
+                    limits.core_count);
     }
 }
 
@@ -124,7 +135,12 @@ std::chrono::nanoseconds QueryRegistry::GetShortestRunTime() {
 
 void QueryRegistry::AdmitWaitingQueries() {
     const uint32_t max_user_count = limits_.max_running_queries - (limits_.max_running_queries / 4);
-    while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries) {
+    const auto now = std::chrono::steady_clock::now();
+    while (!recent_entries_.empty() && now - recent_entries_.front()->admission_time >= limits_.max_recent_query_age) {
+        recent_entries_.pop_front();
+    }
+    while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries &&
+           recent_entries_.size() < max_recent_count_) {
         const auto next = std::ranges::min_element(waiting_entries_, {}, [&](const Entry* entry) {
             return running_counts_by_user_[entry->description.user()];
         });
@@ -136,7 +152,8 @@ void QueryRegistry::AdmitWaitingQueries() {
         ++running_count_;
         ++running_counts_by_user_[entry.description.user()];
         entry.is_admitted = true;
-        entry.admission_time = std::chrono::steady_clock::now();
+        entry.admission_time = now;
+        recent_entries_.push_back(&entry);
         entry.state_changed.notify_one();
     }
 }

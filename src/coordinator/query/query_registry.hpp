@@ -17,7 +17,8 @@ namespace splitplan {
 void CheckQueryId(const std::string& query_id);
 
 /// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
-/// the fewest running queries, and one user holds at most three quarters of the slots. Thread-safe.
+/// the fewest running queries, and one user holds at most three quarters of the slots. Queries also wait while
+/// QueryLimits::GetMaxRecentQueryCount recent ones run. Thread-safe.
 class QueryRegistry {
     struct Entry {
         proto::QueryDescription description;
@@ -40,7 +41,7 @@ public:
         ~Registration();
 
         /// Throws OVERLOADED or CANCELLED.
-        void WaitForAdmission();
+        void WaitForAdmission(size_t worker_count);
         /// Throws CANCELLED once the query has been cancelled.
         void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
         [[nodiscard]] bool IsCancelled() const;
@@ -68,6 +69,8 @@ private:
     std::mutex mutex_;
     std::list<Entry> entries_;
     std::list<Entry*> waiting_entries_;  ///< Oldest first.
+    std::list<Entry*> recent_entries_;   ///< Running for less than `max_recent_query_age`, oldest first.
+    size_t max_recent_count_ = 0;
     std::map<std::string, uint32_t> running_counts_by_user_;
     uint32_t running_count_ = 0;
     std::chrono::nanoseconds shortest_run_time_{0};  ///< Grows by a bounded step with each slower query.

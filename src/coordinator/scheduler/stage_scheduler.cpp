@@ -76,6 +76,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
             next_check_time = now + GetCheckInterval(now - start_time_, query_.plan.uses_relays());
             progress_ = GetProgress();
             listener_.ReportProgress(progress_);
+            worker_pool_.ExtendProbeTimeoutsIfOverloaded(SchedulerClock::now());
             graph_.DiscardLostOutput([&](const StageState& stage, const AttemptPart& part) {
                 return IsOutputUnreachable(stage, part, now);
             });
@@ -239,7 +240,7 @@ void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
         return;  // An earlier outcome of the same batch abandoned the attempt.
     }
     if (result.worker_state() != proto::TaskResult::RESPONSIVE && !outcome.is_call_failure) {
-        part->worker->MarkUnresponsive(part->relay);
+        part->worker->MarkUnresponsive(part->relay, result.worker_state() == proto::TaskResult::STALLED);
     }
     if (!result.error().empty()) {
         HandleFailure(stage, task, *part, outcome);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::chrono::seconds kHedgeInterval{1};
 constexpr int kHedgeBurstCount = 16;
+constexpr ptrdiff_t kMaxOverdueProbeCount = 8;
+constexpr std::chrono::seconds kTimeoutExtensionPeriod{10};
 
 bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
     return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
@@ -42,7 +44,8 @@ WorkerList SelectUsableWorkers(const WorkerList& workers) {
     for (const auto& worker : workers) {
         if (worker->IsResponsive(now)) {
             responsive_workers.push_back(worker);
-        } else {
+        }
+        if (!worker->IsResponsive(now) || worker->HasOverdueProbe(now)) {
             worker->StartProbe(now);
         }
     }
@@ -79,6 +82,18 @@ std::shared_ptr<const WorkerGrid> WorkerPool::GetGrid(const std::shared_ptr<cons
         grid_ = std::make_shared<WorkerGrid>(*workers);
     }
     return grid_;
+}
+
+void WorkerPool::ExtendProbeTimeoutsIfOverloaded(SchedulerClock::time_point now) {
+    const auto workers = ListRegisteredWorkers();
+    const auto has_overdue_probe = [&](const auto& worker) { return worker->HasOverdueProbe(now); };
+    if (workers->size() <= max_fan_out_ ||
+        std::ranges::count_if(*workers, has_overdue_probe) <= kMaxOverdueProbeCount) {
+        return;
+    }
+    for (const auto& worker : *workers) {
+        worker->ExtendProbeTimeout(now + kTimeoutExtensionPeriod);
+    }
 }
 
 bool WorkerPool::TryReserveHedge(SchedulerClock::time_point now) {

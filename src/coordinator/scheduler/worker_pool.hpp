@@ -7,7 +7,7 @@ namespace splitplan {
 
 uint32_t CountThreads(const WorkerList& workers);
 std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
-/// Returns the responsive workers, or all of them if none is responsive. Probes the others.
+/// Returns the responsive workers, or all of them if none is responsive. Probes those that failed or are overdue.
 WorkerList SelectUsableWorkers(const WorkerList& workers);
 
 /// Maintains one WorkerClient per registered worker. Thread-safe.
@@ -22,6 +22,9 @@ public:
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
     std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
+    /// Extends every probe timeout for a while if a cluster with relays has many overdue probes. The delay is then the
+    /// coordinator's or the whole cluster's, and hedges would increase it. See journal/overload.md.
+    void ExtendProbeTimeoutsIfOverloaded(SchedulerClock::time_point now);
     /// Limits the rate at which all queries together hedge tasks of responsive workers.
     bool TryReserveHedge(SchedulerClock::time_point now);
     [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }

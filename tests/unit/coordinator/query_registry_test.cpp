@@ -9,6 +9,8 @@
 namespace splitplan {
 namespace {
 
+constexpr size_t kWorkerCount = 1000;
+
 std::unique_ptr<QueryRegistry::Registration> RegisterQuery(QueryRegistry& registry, const std::string& user,
                                                            const std::string& query_id) {
     proto::QueryDescription description;
@@ -28,18 +30,49 @@ proto::QueryRegistryRequest MakeRequest(const std::string& user, const std::stri
 TEST(QueryRegistryTest, RefusesAQueryAfterTheQueueTimeout) {
     QueryRegistry registry({.max_running_queries = 1, .queue_timeout = std::chrono::milliseconds(1)});
     auto running = RegisterQuery(registry, "ana", "1");
-    running->WaitForAdmission();
-    EXPECT_THAT([&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(); },
+    running->WaitForAdmission(kWorkerCount);
+    EXPECT_THAT([&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(kWorkerCount); },
                 ThrowsErrorCode(ErrorCode::kOverloaded));
     running.reset();
-    EXPECT_NO_THROW(RegisterQuery(registry, "ana", "3")->WaitForAdmission());
+    EXPECT_NO_THROW(RegisterQuery(registry, "ana", "3")->WaitForAdmission(kWorkerCount));
+}
+
+TEST(QueryRegistryTest, RecentQueryLimitFollowsCoresAndWorkers) {
+    EXPECT_EQ(QueryLimits{}.GetMaxRecentQueryCount(48), QueryLimits{}.max_running_queries);
+    EXPECT_EQ(QueryLimits{}.GetMaxRecentQueryCount(100), 100);
+    EXPECT_EQ(QueryLimits{}.GetMaxRecentQueryCount(5000), 12);
+    EXPECT_EQ(QueryLimits{.core_count = 8}.GetMaxRecentQueryCount(1000), 80);
+}
+
+std::list<std::unique_ptr<QueryRegistry::Registration>> StartMaxRecentQueries(QueryRegistry& registry) {
+    std::list<std::unique_ptr<QueryRegistry::Registration>> queries;
+    while (queries.size() < QueryLimits{}.GetMaxRecentQueryCount(kWorkerCount)) {
+        queries.emplace_back(RegisterQuery(registry, "ana", "1"))->WaitForAdmission(kWorkerCount);
+    }
+    return queries;
+}
+
+TEST(QueryRegistryTest, LimitsRecentQueriesOnALargeCluster) {
+    QueryRegistry registry(
+        {.queue_timeout = std::chrono::milliseconds(1), .max_recent_query_age = std::chrono::hours(1)});
+    auto queries = StartMaxRecentQueries(registry);
+    const auto run_query = [&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(kWorkerCount); };
+    EXPECT_THAT(run_query, ThrowsErrorCode(ErrorCode::kOverloaded));
+    queries.pop_back();
+    EXPECT_NO_THROW(run_query());
+}
+
+TEST(QueryRegistryTest, LongQueriesDoNotBlockAdmissionOnALargeCluster) {
+    QueryRegistry registry({.max_recent_query_age = std::chrono::milliseconds(100)});
+    const auto queries = StartMaxRecentQueries(registry);
+    EXPECT_NO_THROW(RegisterQuery(registry, "ana", "2")->WaitForAdmission(kWorkerCount));
 }
 
 TEST(QueryRegistryTest, OneUserCannotTakeEverySlot) {
     QueryRegistry registry({.max_running_queries = 4, .queue_timeout = std::chrono::milliseconds(1)});
     std::list<std::unique_ptr<QueryRegistry::Registration>> queries;
     const auto start_query = [&](const char* user) {
-        queries.emplace_back(RegisterQuery(registry, user, "1"))->WaitForAdmission();
+        queries.emplace_back(RegisterQuery(registry, user, "1"))->WaitForAdmission(kWorkerCount);
     };
     std::ranges::for_each(std::array{"ana", "ana", "ana"}, start_query);
     EXPECT_THAT([&] { start_query("ana"); }, ThrowsErrorCode(ErrorCode::kOverloaded));
@@ -52,7 +85,8 @@ TEST(QueryRegistryTest, AdmitsTheUserWithTheFewestRunningQueries) {
     std::vector<std::future<void>> admissions;
     for (const char* user : {"ana", "ana", "ana", "ben"}) {
         queries.push_back(RegisterQuery(registry, user, std::to_string(queries.size())));
-        admissions.push_back(std::async(std::launch::async, [&query = *queries.back()] { query.WaitForAdmission(); }));
+        admissions.push_back(
+            std::async(std::launch::async, [&query = *queries.back()] { query.WaitForAdmission(kWorkerCount); }));
         while (registry.ListQueries(MakeRequest("admin")).back().state() != "queued") {
             std::this_thread::yield();
         }
@@ -71,8 +105,8 @@ TEST(QueryRegistryTest, OnlyTheOwnerOrAnAdminSeesAndCancelsAQuery) {
     EXPECT_FALSE(registry.CancelQuery(MakeRequest("ben", "1")));
     EXPECT_THAT(registry.ListQueries(MakeRequest("ana")), testing::SizeIs(1));
     EXPECT_TRUE(registry.CancelQuery(MakeRequest("admin", "1")));
-    EXPECT_THAT([&] { query->WaitForAdmission(); }, ThrowsErrorCode(ErrorCode::kCancelled));
-    EXPECT_THAT([&] { RegisterQuery(registry, "ana", "1")->WaitForAdmission(); },
+    EXPECT_THAT([&] { query->WaitForAdmission(kWorkerCount); }, ThrowsErrorCode(ErrorCode::kCancelled));
+    EXPECT_THAT([&] { RegisterQuery(registry, "ana", "1")->WaitForAdmission(kWorkerCount); },
                 ThrowsErrorCode(ErrorCode::kCancelled));
 }
 
