@@ -51,3 +51,10 @@ query (9.1 to 10.2 MB instead of 8.4 to 9.0), which defeats the upload cache. Th
 
 Side effect: an input with many duplicates can compress below the 16 MiB at which the client deduplicates it. 27 million
 route ids take 0.7 MB, and two workers spend 1.1 s of CPU on them once.
+
+## Cheaper exchanges
+
+The encoder transposed all byte planes before it found the constant ones, and sent a status or category as plain strings. It now
+finds constant planes in one pass, and gives up to 255 inline strings one-byte codes. In alternating runs, q09 with a forced shuffle
+took 360 and 356 ms of task CPU time before, and 297 and 351 ms after (medians of nine, on a loaded machine). That is within the
+noise, and the two changes were not timed apart. By calculation, a shuffled claim takes 8 bytes instead of 14.5.

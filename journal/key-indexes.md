@@ -63,3 +63,28 @@ took a median of 124 and 130 ms and at most 277 ms, against 47 ms alone.
 - **Keeping every decoded input until the budget is full.** Each new upload then touches new memory: 34% of the workers'
   samples cleared pages. Keeping only the last three large inputs that were decoded once brought that to 9%. An input
   that is needed again is decoded a second time and then stays.
+
+## Second round: reusing pages, and yielding
+
+In a cluster, the kernel took 38% of the workers' samples for q08, mostly to clear pages. The indexes were on 4 KiB pages that
+malloc unmapped after each use. The huge-page pool compared its *mapped* bytes with its limit, so once it had shrunk, it released
+every extent that was freed. It now counts resident and released extents apart, and holds the indexes too.
+
+With a new upload for each run, q08's task CPU time on two workers fell from 679 (647 to 836) and 581 (495 to 687) to 319 (251 to
+458) ms. A later pair on a quieter machine gave 384 (298 to 492) and 308 (220 to 596) ms, so the gain is between a fifth and a
+half.
+
+Larger indexes exceed the retained memory, and I repeated the failure above: clearing new huge pages was 30% of the profile for
+5 million strings. Cells are the CPU seconds of the client and four workers for an inner join, as medians of five runs.
+
+| Integer keys | Before | All arrays pooled | Also retaining half of the used bytes | Only arrays up to 32 MiB pooled (chosen) |
+|---|---|---|---|---|
+| 5 million | 3.6 | 5.3 | 5.2 | 4.0 |
+| 20 million | 10.9 | 13.7 | 14.0 | 12.5 |
+
+The remaining 14% is unexplained. The scalar partitioning below is the likely cause.
+
+The sort, the second bit packing, array fills and the growth of a string heap had no yield point. The sort now partitions
+without branches, yielding every 32,768 values, down to pieces of 2 MiB for the vectorized sort. For 5 million keys, the
+longest CPU time between two yields is 6 to 7 ms for integers (18 ms once in six builds) and 23 to 36 ms for strings, where
+freeing the old heap is the probable cause.

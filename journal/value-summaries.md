@@ -29,7 +29,7 @@ Task CPU milliseconds, median and range of 9 runs on an oversubscribed machine. 
 
 The array took the histogram from 8.7% to 2.3% of the second profile.
 
-## Memory
+## Memory in the first version
 
 A summary cannot spill, and the plans that it replaces could. Three rules bound it:
 
@@ -44,3 +44,32 @@ say nothing about a string column, so its 72 groups are estimated at millions.
 That choice has a price. Five aggregates of 4 million rows, grouped by a string, took 13.2 s of CPU time with summaries
 against 3.0 s with rows for 189,000 groups, and 24.1 against 9.3 s for a million groups (one run each). A distinct count
 in the segment statistics would let the planner avoid these cases.
+
+## Many groups
+
+Two distinct counts, two medians and a sum of 4 million rows, grouped by a string. Cells are task CPU seconds: medians of one to three
+runs at a load average of 100 to 200, where cache misses are unusually slow. Every answer equaled plain DuckDB's.
+
+| | 50 groups | 200,000 groups | 1 million groups |
+|---|---|---|---|
+| Plain DuckDB, range over all runs | 1.3 to 2.3 | 13 to 22 | 17 to 25 |
+| Shuffling rows | 3.0 | 7.1, 5.9 | 12.1, 9.5 |
+| First summaries | 2.2 | 26.1 | 32.5 |
+| Inline states, lists for small histograms, and a reused bitmap | 2.9 | 14.0 | 14.7 |
+| Also prefetching states and their buffers | 2.2 | 9.7 | 7.9 |
+
+The first states took two or more allocations each, and cleared up to 512 bytes of bitmap per value. With 20 values per group,
+summaries still lose to rows by 1.4 to 1.7 times, because each buffer outgrows its inline space and misses the cache.
+
+## Spilling
+
+| Option | Assessment |
+|---|---|
+| Pass new groups to DuckDB's operator, as [other aggregates](hash-aggregate.md) do | The groups that remain keep growing, and DuckDB cannot spill our states. |
+| Buffer the input in a `ColumnDataCollection` | It pins chunks of 2,048 rows, and one row can hold 16 MB. |
+| Fail at the limit, and repeat the task with partitioned input (chosen) | It costs nothing while the summaries fit, and tasks already repeat once with DuckDB's out-of-core operators. |
+
+Partitions are encoded batches in DuckDB's buffer pool. One that does not fit is divided by four more hash bits.
+
+I first refused summaries for grouping sets, which the group table did not support. A `ROLLUP` with a distinct count over
+12 million rows then took 4.9 s of task time, against 0.9 s now that each row is repeated per set with the set's index as a key.
