@@ -11,11 +11,15 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
+from bench.freight.workload import list_queries
 from harness.cluster import BUILD_DIRECTORY, connect_warehouse, get_last_query, quote_literal, run_cluster
 from harness.proxy import CountingProxy
 from harness.results import QueryResult, assert_results_equal, fetch_result
 
 QUERIES = {
+    "q08": next(query for query in list_queries() if query.name == "q08").template.replace(
+        "'daily_plan.csv'", "daily_plan"
+    ),
     "totals by vehicle": """
         SELECT p.vehicle, sum(s.charge_usd) AS total FROM wh.shipments s JOIN daily_plan p USING (route_id)
         WHERE s.shipped_at >= DATE '2026-10-01' GROUP BY ALL ORDER BY total DESC, p.vehicle LIMIT 10""",
@@ -38,14 +42,14 @@ def run_client(endpoint: str, token: str, thread_count: int, setup_sql: str, sql
     """Runs in a new process, which sends every upload again. Returns the result and its measurements."""
     with connect_warehouse(endpoint, token, threads=thread_count) as connection:
         connection.execute(setup_sql)
-        start_time = time.monotonic()
+        start_time, start_cpu_seconds = time.monotonic(), time.process_time()
         result = fetch_result(connection, sql)
-        seconds = time.monotonic() - start_time
+        seconds, cpu_seconds = time.monotonic() - start_time, time.process_time() - start_cpu_seconds
         statistics = get_last_query(connection)
     # Unlike getrusage, this excludes the parent process's peak.
     (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
     return result, (
-        f"{statistics['upload_strategy']:18} seconds={seconds:.1f} client_cpu_seconds={time.process_time():.1f} "
+        f"{statistics['upload_strategy']:18} seconds={seconds:.2f} client_cpu_seconds={cpu_seconds:.2f} "
         f"client_peak_mib={int(peak_kib) // 1024} worker_cpu_ms={statistics['cpu_microseconds'] // 1000}"
     )
 
