@@ -70,6 +70,25 @@ of `python -m bench.large_input --seed 1 --uplink-mbit 10000 --repeat-count 1`:
   nearly unique keys with wide other columns.
 - Local plans read the encoded batches and use them as the probe side. This was not measured by itself.
 
-With 16 threads the first parse peaks at 1,350 MiB for the totals and 2,178 MiB for every column, which misses the
-2 GiB target. Flushing DuckDB's allocator after the parse did not help (2,332 MiB). The next step would be to compress
-the buffered rows, which take 864 MB there.
+With 16 threads the first parse then peaked at 1,350 MiB for the totals and 2,178 MiB for every column, which missed the
+2 GiB target. Flushing DuckDB's allocator after the parse did not help (2,332 MiB).
+
+### Compressed rows and a bound on threads
+
+Peak MiB for every column, one run each on a loaded machine:
+
+| State | First parse, 4 threads | Cached, 4 threads | First parse, many threads | Cached, many threads |
+|---|---|---|---|---|
+| Before (16 threads) | 1,714 | 1,527 | 2,178 | 1,682 |
+| Compressed rows, from at most 16 threads (of 64) | 1,341 | 1,088 | 1,840 | 1,179 |
+| Also at most 8 parsing threads (of 64) | 1,342 | 1,082 | 1,645 | 1,293 |
+
+- The buffered rows took 864 MB. They are now blocks of the batch format without zstd, which omits constant bytes, and
+  DuckDB's buffer pool can still spill them. The columns for 4 threads show this change alone. It has no measurable cost:
+  q08 on the cached file takes 0.53 to 0.92 s of CPU time instead of 0.71 to 1.01 s, and 163 MiB instead of 248.
+- Most of what further threads add is DuckDB's. Its reader frees its 32 MB buffers in file order, so one descheduled
+  thread retains all later ones. Plain DuckDB aggregating the file peaks at 254 MiB with 4 threads and 877 MiB with 16.
+  Only queries with a remote table are bounded. Their first parse is slower on more than 8 idle cores; we did not
+  measure by how much.
+- A smaller `buffer_size` was rejected without measuring, because the cache must not change the reader's behavior. Making
+  fast threads wait for the slowest could deadlock, because DuckDB can suspend that thread's task.

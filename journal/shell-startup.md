@@ -22,7 +22,7 @@ bound is 5%. Mean CPU time of 20 runs on a loaded machine:
   linked against the modules' archives, it still needed DuckDB and gRPC. It lists five objects instead.
 - **Bind the statement, and load the extension if that fails.** A remote query would sniff its files twice and consume a
   pipe, and `SHOW TABLES` binds without an error. Rejected.
-- **Parse the statement (chosen).** A second extension, which links only DuckDB, loads the main one unless the text is one
+- **Parse the statement (chosen at first).** A second extension, which links only DuckDB, loads the main one unless the text is one
   query whose tables are all regular files or globs. If that query then fails to bind, the shell is started again with the
   warehouse, which covers a CTE that shadows a remote table, our settings, and the hints for CSV files. `SELECT 1` still
   connects, because it is the conventional test of credentials.
@@ -33,8 +33,35 @@ bound is 5%. Mean CPU time of 20 runs on a loaded machine:
 | Entry point and parsing | 1.08 (1.01 to 1.11); in another series of 100 pairs, 7 ms more than 129 |
 | With the [dialect hint](client-cpu.md) | 0.92 (0.85 to 0.97) |
 
-The last step is an unrelated saving that applies only to unquoted CSV files. Other small inputs keep the 7 ms, which is
-at or just over the bound. Scripts and several statements still load the extension.
+The last step is an unrelated saving that applies only to unquoted CSV files. Other small inputs kept the 7 ms, which is
+at or just over the bound, and scripts still loaded the extension.
+
+## Scripts
+
+A shell cannot be started again after a script's first statement has run, and classifying every kind of statement would
+repeat the binder. The small extension now attaches the warehouse inside the running shell, through a second connection,
+and has DuckDB plan the statement again. That is the option rejected above, with an answer to each objection:
+
+| Objection | Answer |
+|---|---|
+| A remote query sniffs its files twice | A script that names `wh` attaches at its start. Without the prefix, a count took 195 ms of CPU time against 196 ms with it. |
+| The first attempt consumes a pipe | A file system hook ends the attempt before it opens one |
+| `SHOW TABLES` binds without an error | A plan that scans `duckdb_*` or `pragma_*` attaches too |
+
+We assumed that only catalog errors could be cured by attaching. That broke `AT (VERSION => n)` on a table without the
+prefix, which is a binder error.
+
+Little of the remaining 7 ms could be removed, but DuckDB spends 11% of a small query's process time destroying its
+instance. The extension skips that unless there is a database file, a spill directory, a log or an attached warehouse.
+
+| Grouping a 360 KB Parquet file, 20 to 40 alternating pairs on a loaded machine | CPU time relative to DuckDB |
+|---|---|
+| Before | 1.05 |
+| Without destroying the instance | 0.97 |
+
+Separately, the extension loaded the AWS SDK without calling it: the linker satisfied the shared libraries' references to
+libstdc++ with an object of our S3 client. With `--as-needed` and libstdc++ first it loads 100 libraries instead of 127,
+and `sql -c "SELECT 1"` fell from 178 to 148 ms of CPU time.
 
 ## Measuring 5%
 
