@@ -24,7 +24,8 @@ CLUSTER_OPTIONS = ("--worker-memory", "--worker-cache-memory", "--settings")
 # A coordinator has a second worker cache the columns that occur in 12 queries, sampled 250 ms apart.
 WARM_UP_RUN_COUNT = 13
 WARM_UP_INTERVAL_SECONDS = 0.25
-MAX_IDLE_CPU_SHARE = 0.3
+MAX_IDLE_CPU_SHARE = 0.2
+MAX_IDLE_CPU_SHARE_PER_WORKER = 0.05
 
 
 @dataclass
@@ -97,10 +98,12 @@ def warm_cluster(cluster: LocalCluster, dataset: FreightDataset) -> None:
 
 
 def wait_for_idle_cluster(cluster: LocalCluster) -> None:
+    max_cpu_share = MAX_IDLE_CPU_SHARE + MAX_IDLE_CPU_SHARE_PER_WORKER * len(cluster.list_pids("worker"))
+
     def is_cluster_idle() -> bool:
         start_cpu_seconds = get_cpu_seconds(cluster.list_pids())
         time.sleep(1)
-        return get_cpu_seconds(cluster.list_pids()) - start_cpu_seconds < MAX_IDLE_CPU_SHARE
+        return get_cpu_seconds(cluster.list_pids()) - start_cpu_seconds < max_cpu_share
 
     wait_until(is_cluster_idle, timeout_seconds=600)
 
