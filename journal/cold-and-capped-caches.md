@@ -1,6 +1,6 @@
 # Cold and capped worker caches
 
-All figures: 100 million shipments, 2 workers of 2 threads, on a 32-core virtual machine with a load average of 50 to 200
+Unless stated otherwise: 100 million shipments, 2 workers of 2 threads, on a 32-core virtual machine with a load average of 50 to 200
 from other jobs. Bytes are reliable; latencies from different runs are barely comparable.
 
 ## Capped caches
@@ -8,7 +8,7 @@ from other jobs. Bytes are reliable; latencies from different runs are barely co
 With memory and disk each capped at a quarter of the Parquet size, both together hold 1.65 GB. We estimate the traffic's
 columns at 1.69 GB, so every duplicate or needless eviction becomes a download.
 
-`python -m bench.capped_caches --worker-threads 2 --session-count 48 --request-count 600 --round-count 1`, with 150
+An early version of `bench.capped_caches`, with 48 sessions, 600 requests and 150
 queries in flight, one run each. It counts errors (there were none) but does not check answers.
 
 | Variant | Store reads, GB | Worker CPU per query, ms | Queries per second | Short p99, s |
@@ -32,6 +32,29 @@ The two ablations of C ran at a load average up to twice that of C, so their lat
 - **The exclusive disk cache was a wrong guess.** It demoted a column on disk when it entered memory, and gave it the
   highest rank when it left. That multiplied downloads by 3.5. The likely cause is that the columns which leave memory
   are the rarely used ones. The disk policy sees only memory misses, so it already drops copies of hot columns.
+
+## Needing fewer bytes
+
+A later profile of capped workers was flat again: the kernel 26%, DuckDB with zstd 19%, libc 12%. No function of a miss
+was worth tuning, but 1,200 queries downloaded 8.7 GB, five times the columns that they read. Two changes reduce the
+working set instead.
+
+- **Balancing keeps second copies.** A row group moves to its second choice whenever the first is busier, so with two
+  workers most hot columns were cached twice. Workers now report sustained downloads into a full disk cache, and
+  coordinators then stop balancing. A miss rate was the simpler signal, but it also rises after a worker fails and when
+  columns are served from disk, where balancing helps. A full cache alone is the normal state of any old worker.
+- **Timestamps were loaded for nothing.** Most row groups lie wholly inside a query's date range and inside one month.
+  Parquet's statistics now decide such filters and group keys. Manifests could not, as they have no NULL counts. The
+  statistics are encoded as one more column, so they get the disk cache, shared loads and second copies without new code.
+
+| 2 workers of 3 threads, 64 sessions, 1,200 requests, one unchecked run each | Store reads, GB | Worker CPU per query, ms |
+|---|---|---|
+| Capped, before | 8.7 | 146 |
+| Capped, with both changes and a new balancing rule | 2.2 | 84 |
+| Uncapped, before | 0.2 | 65 |
+
+The changes were not measured separately. [docs/benchmarks.md](../docs/benchmarks.md#cold-and-capped-caches) has three
+checked rounds on an idle machine. A cap of a quarter for memory and disk together has not been measured.
 
 ## Cold workers
 

@@ -13,9 +13,9 @@ row groups of its task.
 
 A broadcast input is keyed by its lineage, not by its checksum: its bytes depend on task boundaries.
 
-## Results
+## First results
 
-[docs/result-cache.md](../docs/result-cache.md) has the table. First runs cost no more task CPU than with the cache off
+First runs cost no more task CPU than with the cache off
 (69 against 76 ms, and 58 against 64 ms). After a commit, task CPU falls 8.7 to 9.6 times, but latency only 1.4 to 2.1
 times, on a heavily loaded machine. A repeat without any scan still takes 38 to 45 ms there, for planning on both sides,
 the pin and the merge task. The new segment's task, with its read from the object store, adds 33 ms.
@@ -30,3 +30,38 @@ We expected one thread per worker to lengthen the first run and raise the ratio.
   the clock although DuckDB labels them consistent.
 - A test of nondeterministic broadcasts saw hits. The table was small enough to be gathered, so its scan did not read the
   broadcast and was rightly cached. The test now uses a cross join.
+
+## Profiling the repeat
+
+On 40 machines with 7.68 billion rows, a repeat took 201 to 350 ms and a first run 291 to 456 ms (answers not checked). We
+reproduced that with 40 worker processes, 20 million rows in 5,000 segments and `row_cost_factor` 25.
+
+We expected the 160 cached outputs to be the cost. They were the smallest of three:
+
+1. **Copies of segment descriptions.** Pruning copied each one, with three allocations per column, and building the query
+   copied it again. With their destruction, that was about half of the coordinator's profile. Lists now refer to the tree's nodes.
+2. **A needless shuffle.** The estimate for `date_trunc('month', ...)` counted every microsecond as a group, so about 300
+   groups went through one partition per thread. Each task's output became many tiny units, and a repeat ran 125 tasks.
+3. **One output per task.** A worker now merges them after the query ends.
+
+| Version, medians of 5 | First run, ms | After a commit, ms | Without a commit: ms | Coordinator CPU, ms | Tasks | Task CPU, ms |
+|---|---|---|---|---|---|---|
+| Before | 397 | 340 | 287 | 239 | 125 | 194 |
+| 1 and 2, with a hash table for the lookup | 161 | 98 | 48 | 27 | 1 | 4.5 |
+| Also 3, and column ranges found by index instead of by search | 151 | 68 | 32 | 12.5 | 1 | 2.8 |
+
+The load average was 140 to 270 and these answers were not checked. The changes within a row were not timed separately;
+the search for column ranges was 22% of the coordinator's profile in the second row. The first two changes speed up first
+runs too, so the ratio rose only from 1.2 to 2.2.
+
+| How to merge | Outcome |
+|---|---|
+| As a stage of the first run | Not built. It adds a hop to queries that are never repeated. |
+| At the first hit | Not built. The first repeat would gain nothing. |
+| Into one output | Not built. Every compaction of recent segments would invalidate all of it. |
+| In the background, by the logarithm of segment age | Chosen. It needs no knowledge of the compaction policy. |
+
+**What remains.** On an idle machine a repeat takes 7 ms without a commit and 16 ms after one, of which tasks are 2.3 ms.
+We did not profile the difference; it includes reading the new segments from the object store, which pushing them to
+workers at commit time would hide. The coordinator's work is still linear in the segments. Comparing the trees of two
+snapshots would remove that, but planning needs the row counts and ranges of all matching segments too.
