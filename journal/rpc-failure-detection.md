@@ -27,7 +27,7 @@ before and 6.7, 6.0 and 7.3 s after, timed alternately.
 
 A false verdict now restarts queries, so a check's handshake gets 2 s instead of 1 s. Shorter client pings were the
 alternative, but they also cross the slow link. A killed coordinator was already noticed at once: its queries are slow
-because they upload and queue again.
+because they upload and queue again. The 2 s proved too short under [overload](overload.md), and became 4 s.
 
 ## A crash at exit
 
