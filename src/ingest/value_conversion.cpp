@@ -95,7 +95,11 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
     } else if (!format.empty()) {
         const std::string timestamp = std::format("try_strptime({}, {})", input, QuoteSqlString(format));
         conversion.cast_sql = BuildTryCast(timestamp, type);
-        conversion.is_exact_sql = std::format("{} = {}", output, timestamp);
+        // %Y reads "26" as the year 26, so a year below 100 must be written with four digits.
+        conversion.is_exact_sql =
+            std::format("{0} = {1} AND (year({0}) >= 100 OR contains({2}, printf('%04d', year({0})))) IS NOT FALSE",
+                        output, timestamp, input);
+        conversion.remedy += "; a two-digit year is %y";
     }
     return conversion;
 }

@@ -130,6 +130,13 @@ TEST_F(InputTest, OptionsDescribeASpreadsheetExport) {
               "2024-02-01|1234.5|café;2024-02-02|NULL|b;");
 }
 
+TEST_F(InputTest, TwoDigitYearIsNotReadAsAFullYear) {
+    csv_options.date_format = "%d/%m/%Y";
+    EXPECT_EQ(LoadCsv("day\n13/02/2026\n"), "2026-02-13;");
+    EXPECT_NO_THROW(LoadCsv("day\n01/01/0001\n"));
+    EXPECT_THAT([&] { LoadCsv("day\n13/02/26\n"); }, FailsWith(ErrorCode::kInvalidInput, "13/02/26", "%y"));
+}
+
 TEST_F(InputTest, NamesAreNeverInterpreted) {
     WriteTextFile("it's 1.csv", "other\n5\n");
     LoadPaths({WriteTextFile("it's [1].csv", "\"a\"\"b\",it's,file_path,select\n1,2,3,4\n")});
