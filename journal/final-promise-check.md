@@ -115,3 +115,37 @@ which was not a planned fault, and `std::filesystem` threw when a rewrite create
 The repeat filled one worker's disk on purpose. That worker answered 50 rewrites with `UNAVAILABLE`, and no operation failed.
 Its freight traffic had no error either, but two of three client hosts completed nothing for 40 to 50 s during the faults,
 while the recorder's slowest read took 13 s. We did not find the cause, and did not check that traffic's answers.
+
+## Second check, after 824e0f1
+
+Another model compared the list with the design and the documentation. P1 to P6 were complete, but every recorded session
+used the root token and local tables. No history could show reuse between users, a stale grant or a stale file cache, and the
+runner's settings allowed only tiny broadcasts.
+
+| Promise or fast path | Added to the recorder | With the mechanism broken, in 60 s |
+|---|---|---|
+| Users share only broadcasts of whole columns | A user per session; whole, filtered and private broadcasts of the same columns | Keyed by table alone: 79 violations of P2 |
+| Uploads and cached outputs belong to one user | A new user's first query must miss both | The result cache's key without the user: 3 of P6 |
+| A token change applies within 2 s, also to cached results | That user repeats the query after losing access | A token cache that is never cleared: 10 |
+| Shared catalog reads and queued commits keep P3 | A read after each acknowledgement | A head reused for 250 ms: 164 of P3, half from those reads. For 50 ms: **none** |
+| The file cache never changes a result | A CSV file rewritten with the same size and inode | Not tried |
+| The calls for a large input read one snapshot | 25 MB of keys, which take `local_join`; the other strategies are not recorded | Not tried |
+| Each execution of a prepared statement is fresh | A fifth of the reads | Not tried |
+| Row group statistics decide filters and months | A timestamp column and `monthly_totals` | Not tried |
+
+The history cannot show staleness that is shorter than the exit of `splitplan load` or the gap between two reads.
+
+| Run on one machine | Faults | Reads | Batches | Violations |
+|---|---|---|---|---|
+| Runner, seed 5, `--default-settings` | 10 | 300 | 59 | 0 |
+| Runner, seed 7, `--relays` | 45 | 944 | 155 | 0 |
+| Recorder, 40 workers, 3 coordinators, default settings | 6 | 1,752 | 454 | 0 |
+| Recorder, 6 workers, 3 coordinators, `row_cost_factor` 2,000 | 6 | 1,253 | 246 | 0 |
+
+Cached outputs are merged only above 48 tasks. The 40-worker run had no merge, and the last run 267.
+
+The first run reported three wrong reads, which were the checker's defect: it memoized expected results by SQL text, which
+does not change when the CSV file does.
+
+One limit of P4 was undocumented. A query that sends nothing downloaded 85 bytes of keepalive replies per 15 s without TLS.
+With TLS framing, that would reach 64 KiB after about 80 minutes.

@@ -34,3 +34,30 @@ pyarrow 25. pyarrow also counted 10 million rows in the objects that `splitplan 
 
 Over both passes, the 18 ratios for 2 GB have a median of 0.97 and range from 0.79 to 1.30. Resolving 5% needs an idle
 machine.
+
+## Second check, on another schema
+
+Another model that wrote none of the product repeated the check at 1c47a51, with an empty home directory and environment.
+It loaded 9 million electricity meter readings and 200,000 meters, and joined them to a 2.07 GB CSV file of 17.5 million
+customer contacts. It used the archive, the installed prefix and the wheel, profiles and a secret, the shell on a
+pseudo-terminal, pandas, Polars, Arrow, SQLAlchemy and a plot.
+
+14 queries, 8 of them on the large file, gave plain DuckDB's values and types, apart from the summation order of doubles. 39
+variants of one small file each went through a query, `load --create` and an append.
+
+| Problem | Resolution |
+|---|---|
+| Ctrl-C in a Python process that continues, such as a notebook, left the remote query running until the next statement | Cancelled after 3 s, within [limits](../docs/python.md#connect) |
+| For `01/01/26`, `load` suggested `--date-format '%d/%m/%Y'`, and with it stored the year 26 | Refused; the error names `%y` |
+| Two concatenated files loaded with the second header as a row, and every column as `VARCHAR` | Refused |
+| `load wh.rates --create` created a second table beside `rates` | Refused. Other commands still report only `TABLE_NOT_FOUND`. |
+| The errors for a workbook and for UTF-16 named no cause, or a wrong one | They name it |
+| An endpoint with `http://` asked for DuckDB's `httpfs` extension; a missing endpoint did not mention profiles | Both have a specific error |
+| The progress bar showed 20% after 25 s of a query that takes about 29 s | A large local input has more weight; not tried again |
+| `make package` built all unit tests, and failed after 12 minutes because one did not compile | It builds only the product |
+| `splitplan pins` listed a pin after Ctrl-C, which looked like a leak | Documented: an idle coordinator pins the latest snapshot |
+| The progress bar stays at 0% until a remote task ends | Unchanged |
+| Selecting a nearly unique text column for 1,674 rows took 20.7 s, and 5.9 s in plain DuckDB, on a loaded machine. In another run, the client used 4.1 s of CPU time, and DuckDB 11.4 s. | Unchanged |
+
+The year defect appeared only when the suggested option was applied. A check of error messages should follow each remedy and
+compare the loaded rows.
