@@ -6,6 +6,8 @@
 namespace splitplan {
 namespace {
 
+/// More partitions, unless memory requires them, cost more in small batches and fetches than they gain in parallelism.
+constexpr uint32_t kMaxFlatShuffleParallelism = 96;
 /// Without the second hop, the consumer of a shuffle has at most one task per column.
 constexpr uint64_t kMaxSingleHopRowsPerPartition = 1'000'000;
 // Each partition costs a call to every group, so their number follows the estimated rows. The minima allow for an
@@ -30,7 +32,7 @@ uint32_t ChooseShuffleParallelism(const proto::StagePlan& plan) {
 std::vector<uint32_t> ChooseHopPartitionCounts(const ExecutableQuery& query, const WorkerGrid* grid,
                                                uint32_t cluster_thread_count) {
     if (grid == nullptr) {
-        return ChoosePartitionCounts(query, cluster_thread_count);
+        return ChoosePartitionCounts(query, std::min(cluster_thread_count, kMaxFlatShuffleParallelism));
     }
     auto partition_counts =
         ChoosePartitionCounts(query, std::min(cluster_thread_count, ChooseShuffleParallelism(query.plan)));

@@ -49,6 +49,12 @@ public:
     ExecutableQuery query;
 };
 
+TEST_F(WorkerGridTest, FlatShuffleHasMoreThan96PartitionsOnlyIfMemoryRequiresThem) {
+    grid.reset();
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/100'000'000)[0], 96);
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/1'000'000'000)[0], 250);
+}
+
 TEST_F(WorkerGridTest, QueryKeepsItsRelayUntilThatIsUnresponsive) {
     const QueryRoutes routes(query, grid);
     const auto relay = routes.SelectRelay(workers[0]);
