@@ -59,6 +59,10 @@ instance. The extension skips that unless there is a database file, a spill dire
 | Before | 1.05 |
 | Without destroying the instance | 0.97 |
 
+We first judged that by CPU time alone. After a large query it made the wall time *worse*, probably because the kernel frees
+on one thread what DuckDB's threads free in parallel: 1.11 times DuckDB's for 2 GB, and 1.07 for 300 MB. Skipping only
+below 128 MiB of peak memory brought the latter to 0.98, in 26 pairs on an idle machine.
+
 Separately, the extension loaded the AWS SDK without calling it: the linker satisfied the shared libraries' references to
 libstdc++ with an object of our S3 client. With `--as-needed` and libstdc++ first it loads 100 libraries instead of 127,
 and `sql -c "SELECT 1"` fell from 178 to 148 ms of CPU time.

@@ -17,6 +17,8 @@
 #include <duckdb/planner/extension_callback.hpp>
 #include <duckdb/planner/planner.hpp>
 
+#include <sys/resource.h>
+
 #include <filesystem>
 #include <utility>
 
@@ -148,6 +150,14 @@ private:
     std::string search_path_;
 };
 
+/// After a large query, an exit without destroying the instance is slower. See journal/shell-startup.md.
+bool HasUsedMuchMemory() {
+    constexpr int64_t kMaxResidentKib = 128 << 10;
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss > kMaxResidentKib;
+}
+
 /// Destroying a DuckDB instance takes a tenth of a short script's time. This skips it if it would only free memory.
 class FastExit final : public duckdb::ExtensionCallback {
 public:
@@ -156,7 +166,7 @@ public:
             return database->IsSystem() || database->GetCatalog().InMemory();
         };
         std::error_code ignored_error;
-        if (!context.registered_state->Get<DeferredWarehouse>(kExtensionName) ||
+        if (HasUsedMuchMemory() || !context.registered_state->Get<DeferredWarehouse>(kExtensionName) ||
             !std::ranges::all_of(duckdb::DatabaseManager::Get(context).GetDatabases(), is_in_memory) ||
             std::filesystem::exists(context.db->config.options.temporary_directory, ignored_error) ||
             context.db->GetLogManager().GetConfig().enabled) {
