@@ -11,7 +11,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path")
     output_path = parser.parse_args().output_path
-    summaries = [json.loads(line) for line in sys.stdin if line.startswith("{")]
+    summaries = [json.loads(line) for line in sys.stdin if line.startswith('{"system"')]
     figure = Figure(figsize=(7, 4), layout="constrained")
     axes = figure.add_subplot(yscale="log", xlabel="Arrivals per second", ylabel="Short-query p99 (ms)")
     for system in sorted({summary["system"] for summary in summaries}):
