@@ -43,7 +43,7 @@ earlier CPU times per query are about 5% too low at peak, and more at low load. 
 | A busy worker checks each call for cancellation less often | At most 0.5%, likewise |
 
 On an idle machine, `25efff4` ran 186 queries per second (184 to 201) against 151 (140 to 152) for `824e0f1`, alternating.
-That includes other work, above all [sharing table broadcasts between users](key-indexes.md), which took q09's tasks from
+That includes other work, above all [sharing table broadcasts between users](shared-broadcasts.md), which took q09's tasks from
 about 500 ms to between 100 and 180. A short query alone shows no gain.
 
 ## What failed
