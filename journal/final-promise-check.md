@@ -108,13 +108,17 @@ upload again. The search would not find compressed text.
 
 ## On separate machines
 
-`docs/guarantees.md` has both runs. The first found 11 violations of P5, all with one cause. The workers' disks had filled,
+The first run, on 40 workers with 778 reads, found 11 violations of P5, all with one cause. The workers' disks had filled,
 which was not a planned fault, and `std::filesystem` threw when a rewrite created its directory. That became `INTERNAL`, so
 5 writes and 6 compactions failed without a retry. Directory creation now uses the same error codes as other system calls.
 
-The repeat filled one worker's disk on purpose. That worker answered 50 rewrites with `UNAVAILABLE`, and no operation failed.
+The repeat, on 4 workers with 1,347 reads, filled one worker's disk on purpose. That worker answered 50 rewrites with `UNAVAILABLE`, and no operation failed.
 Its freight traffic had no error either, but two of three client hosts completed nothing for 40 to 50 s during the faults,
 while the recorder's slowest read took 13 s. We did not find the cause, and did not check that traffic's answers.
+
+The third run (`docs/guarantees.md`) used the extended recorder and found no violation. Every client host completed queries
+in every 10 s of the faults. Three source changes followed it: the limit on shuffle partitions, the refusal of two-digit years
+in `load`, and the shell's exit after a large query.
 
 ## Second check, after 824e0f1
 

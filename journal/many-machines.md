@@ -75,4 +75,49 @@ profile showed Parquet decoding, so the caches were still loading or evicting. T
 CPU times on 10 workers predict 54. The run should be repeated with larger disks before any tuning.
 
 The full disks did expose a defect: a rewrite that could not create its directory failed as `INTERNAL`
-(`final-promise-check.md`). We did not run 10 workers of this size, nor 40 of one core, so both scaling ratios are unknown.
+(`final-promise-check.md`). The five-minute queries took 230, 344 and 373 s, with right answers. The short p99 was 5.8
+times the unloaded one, and rose 4.5 times after a worker was killed.
+
+## 10 workers of 8 cores, second series
+
+One round each, 1.92 billion rows, 150 in flight. Other commits landed between the rows, so no gain is isolated. Only the last
+row's answers were checked.
+
+| Change | Queries/s | Short p50 and p99, s | Workers busy |
+|---|---|---|---|
+| `922ebe8` | 72 | 1.01 and 1.69 | 40 to 82% |
+| [Shares inversely proportional to the backlog](split-placement.md#a-higher-gain) | 87 | 1.00 and 1.69 | 67 to 88% |
+| Backlog averaged over 0.25 s, [delay factor 30](traffic-scheduling.md#on-many-machines), 10 slots on 8 cores | 118 | 0.46 and 2.0, in 19 s right after the warm-up; 0.85 in the last 10 s | 74 to 87% |
+| `dbb2f81` with delay factor 30 on other machines: cheaper scans and joins, 8 slots | 146 | 0.31 and 0.60 | |
+
+We expected 10 slots to fill the last 15%. They did not: with 10 to 20 runnable threads, the kernel of these machines often
+left some cores idle.
+
+## 905 workers of one core, 4.5 billion rows
+
+The mass start and the cold start no longer collapsed, on default settings. Retries fell from 30% of short queries to 1.7%,
+and killing 5% of the workers no longer showed in the p99. Throughput was 54% of the 40-worker baseline. Workers used a third
+of their core, and a third of the short queries still had a cache miss after three minutes. A query waits for the
+slowest of its 200 to 700 tasks, and that worker differed from query to query. Narrower shuffles and stable relays
+(`large-cluster-stalls.md`) were committed minutes too late for this run.
+
+1,500 queries in flight had passed on 200 machines, and we expected the same here. It collapsed (`overload.md`).
+
+## 40 workers of 8 cores, 7.7 billion rows
+
+Throughput was first 86 queries per second, 59% of 10 workers'. Nine queries cost 3.5 to 5.5 times as much CPU time on four
+times the data, but q09, which shuffles about 300 million rows, cost 11 times as much: 85 s, or a third of all task time. It had
+one partition per thread of the cluster, so its batches shrank to 1,600 rows and its fetches grew with the square of the worker
+count. With at most 96 partitions it cost 43 s, and throughput was 104 per second, on caches that were also warmer. We tried
+no other value. Nearly alone on the cluster, q09 took 1.7 s with 320 partitions; we did not time that with 96, where it may be slower.
+
+Task time alone now bounds the ratio at 80%: 1,780 ms per query against four times 357. This run's machines also lost much
+time to other tenants.
+
+Three weaknesses showed and are not fixed:
+
+- The five-minute queries and the recorder lowered throughput from 86 to 62. The profile gives DuckDB's operators, which those
+  queries use, over a fifth of the samples. Background queries get one slice in 20, but a slice ends only at a yield point.
+- Three workers killed at once failed 116 queries as `WORKERS_CRASHED`. Their tasks were retried on another of the three, and the
+  rule against queries that crash workers cannot tell that from two crashes in turn.
+- A coordinator that is paused, or cannot reach the catalog, holds its queries for about the length of the fault.

@@ -77,3 +77,16 @@ the cores instead of 5%, probably because their slices run past 2 ms between yie
 
 The fairness rule changed too. A user is delayed only with more active queries than there are active users, so the
 busiest of 400 sessions is not, while a flood from one of two users is.
+
+## On many machines
+
+A short query waits for the longest of its workers' queues. On 10 machines, one round each, with other changes between them:
+
+| R | Queries/s | Short p99, s | Over the unloaded 0.36 s | q10's p99, s |
+|---|---|---|---|---|
+| 6 | 87 | 1.69 | 4.7x | 7.8 |
+| 30, with one worker down | 97 | 0.82 | 2.3x | 9.3 |
+
+No value that we tried meets both targets: 6 keeps the long p99 below the peer's on one machine, and 30 keeps the short p99
+within three times the unloaded one on many. The short p99 is the number that matters, so `splitplan deploy` sets 30. A local
+cluster keeps 6.
