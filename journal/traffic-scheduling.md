@@ -89,4 +89,4 @@ A short query waits for the longest of its workers' queues. On 10 machines, one 
 
 No value that we tried meets both targets: 6 keeps the long p99 below the peer's on one machine, and 30 keeps the short p99
 within three times the unloaded one on many. The short p99 is the number that matters, so `splitplan deploy` sets 30. A local
-cluster keeps 6.
+cluster keeps 6. One machine has since become faster, and its long p99 is half the peer's, so a higher value deserves another run there.
