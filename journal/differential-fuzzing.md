@@ -34,7 +34,7 @@ local expression can still raise an error that plain DuckDB avoids in this way.
 
 **Plain DuckDB is not a perfect oracle.** Besides `duckdb-join-defects.md`, version 1.4.3 returns duplicate groups for a
 `GROUP BY` over a `ROLLUP` with several threads, and its join operators disagree about `> ALL` on structs that contain
-NULL. The cluster uses those operators, so the second defect applies to it too. We considered removing these forms from the
+NULL. The cluster now avoids the second defect. We considered removing these forms from the
 generator, which would also have stopped testing their stable cases. Instead, after a mismatch, the fuzzer sets the query
 aside only if plain DuckDB changes its own result with two threads and nested loop joins. The exception is ASOF joins,
 whose NULL left keys the generator omits; a unit test checks those against a subquery.

@@ -1,4 +1,4 @@
-# Two joins that DuckDB 1.4.3 computes wrongly
+# Joins that DuckDB 1.4.3 computes wrongly
 
 ## Problem
 
@@ -24,6 +24,13 @@ nothing; only the first condition is always checked.
 
 For these queries the cluster returns the rows that SQL defines, and plain DuckDB 1.4.3 may not. Remove the file once
 the tests pass without it on a newer DuckDB.
+
+## Quantified comparisons of nested values
+
+`x > ALL (subquery)` on structs or lists with NULLs was first left to DuckDB, because its two operators disagreed. Comparing
+each with the scalar comparison over a cross product, for 96 combinations of type, operator and subquery, showed that the
+merge join was always right. The nested loop join, which DuckDB uses for `<>` and for fewer than 5 estimated rows, was wrong for
+up to 353 of 399 rows. Such a mark join now compares the operands' sort keys, which are blobs in the same order.
 
 ## Seen, and not worked around
 

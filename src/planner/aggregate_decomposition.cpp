@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
 #include "planner/determinism.hpp"
+#include "planner/moments.hpp"
 #include "planner/value_summaries.hpp"
 
 namespace splitplan {
@@ -29,6 +30,7 @@ enum class MergeRule : uint8_t {
     kFirst,
     kArgMin,
     kArgMax,
+    kMoments,
     kVariance,
     kList
 };
@@ -63,6 +65,8 @@ MergeRule GetMergeRule(const duckdb::BoundAggregateExpression& aggregate) {
                                                                            {"max_by", kArgMax},
                                                                            {"arg_max_null", kArgMax},
                                                                            {"list", kList},
+                                                                           {kCollectMomentsName, kMoments},
+                                                                           {kMergeMomentsName, kSameFunction},
                                                                            {"var_pop", kVariance},
                                                                            {"var_samp", kVariance},
                                                                            {"variance", kVariance},
@@ -99,7 +103,7 @@ bool IsDecomposable(const duckdb::Expression& expression) {
     if (!IsDecomposableOverDisjointValues(expression)) {
         return false;
     }
-    // Partial lists are as large as their input. Their rule exists to decompose the merge step of a variance again.
+    // Partial lists are as large as their input, unless they have DISTINCT.
     const auto& aggregate = expression.Cast<duckdb::BoundAggregateExpression>();
     return !aggregate.IsDistinct() && GetMergeRule(aggregate) != MergeRule::kList;
 }
@@ -117,6 +121,9 @@ std::string GetMergeFunctionName(const duckdb::Expression& expression) {
     const MergeRule rule = GetMergeRule(aggregate);
     if (rule == MergeRule::kSum || rule == MergeRule::kCount) {
         return "sum";
+    }
+    if (rule == MergeRule::kMoments) {
+        return kMergeMomentsName;
     }
     return rule == MergeRule::kSameFunction ? aggregate.function.name : "";
 }
@@ -154,6 +161,8 @@ ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {
             return DecomposeArgumentOfExtremum(source, "min");
         case MergeRule::kArgMax:
             return DecomposeArgumentOfExtremum(source, "max");
+        case MergeRule::kMoments:
+            return MergeMoments(source);
         case MergeRule::kVariance:
             return DecomposeVariance(source);
         case MergeRule::kList:
@@ -236,27 +245,17 @@ ExpressionPointer AggregateDecomposer::DecomposeList(const Aggregate& source) {
     return BindScalarCall(context_, "flatten", MakeExpressionList(std::move(lists)));
 }
 
-ExpressionPointer AggregateDecomposer::DecomposeVariance(const Aggregate& source) {
-    ExpressionList moments;
-    for (const char* partial_name : {"count", "avg", "var_pop"}) {
-        moments.push_back(
-            BoundCastExpression::AddCastToType(context_, AddPartial(source, partial_name), LogicalTypeId::DOUBLE));
-    }
-    auto has_rows = MakeIsPositive(AddPartial(source, "count"));
-    auto moment_list = AddMerge("list", MakeExpressionList(BindScalarCall(context_, "array_value", std::move(moments))),
-                                std::move(has_rows));
-    auto squared_deviation = BindScalarCall(context_, kMergeMomentsName, MakeExpressionList(std::move(moment_list)));
+ExpressionPointer AggregateDecomposer::MergeMoments(const Aggregate& source) {
+    return AddMerge(kMergeMomentsName, MakeExpressionList(AddPartial(source, kCollectMomentsName)));
+}
 
+ExpressionPointer AggregateDecomposer::DecomposeVariance(const Aggregate& source) {
     const auto& name = source.function.name;
-    auto divisor = DecomposeCount(source);
-    if (!name.ends_with("_pop")) {
-        divisor = BindScalarCall(context_, "-", MakeExpressionList(std::move(divisor), MakeConstant(Value::BIGINT(1))));
-    }
-    auto result = BindScalarCall(context_, "/", MakeExpressionList(std::move(squared_deviation), divisor->Copy()));
-    if (name.starts_with("stddev")) {
-        result = BindScalarCall(context_, "sqrt", MakeExpressionList(std::move(result)));
-    }
-    return MakeValueOrNull(MakeIsPositive(std::move(divisor)), std::move(result));
+    auto is_sample = MakeConstant(Value::BOOLEAN(!name.ends_with("_pop")));
+    auto variance =
+        BindScalarCall(context_, kFinalizeVarianceName, MakeExpressionList(MergeMoments(source), std::move(is_sample)));
+    return name.starts_with("stddev") ? BindScalarCall(context_, "sqrt", MakeExpressionList(std::move(variance)))
+                                      : std::move(variance);
 }
 
 }  // namespace splitplan

@@ -47,6 +47,7 @@ private:
     ExpressionPointer DecomposeFirst(const Aggregate& source);
     ExpressionPointer DecomposeArgumentOfExtremum(const Aggregate& source, const std::string& extremum_name);
     ExpressionPointer DecomposeList(const Aggregate& source);
+    ExpressionPointer MergeMoments(const Aggregate& source);
     ExpressionPointer DecomposeVariance(const Aggregate& source);
     ExpressionPointer BuildResult(const Aggregate& source);
 

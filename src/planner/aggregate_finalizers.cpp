@@ -26,30 +26,6 @@ void FinalizeAverage(duckdb::DataChunk& arguments, duckdb::ExpressionState& stat
         });
 }
 
-/// Uses the pairwise update of Chan, Golub and LeVeque, which does not subtract large squares.
-void MergeMoments(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
-    auto& lists = arguments.data[0];
-    lists.Flatten(arguments.size());
-    auto& triples = duckdb::ListVector::GetEntry(lists);
-    triples.Flatten(duckdb::ListVector::GetListSize(lists));
-    const auto* moments = duckdb::FlatVector::GetData<double>(duckdb::ArrayVector::GetEntry(triples));
-    duckdb::UnaryExecutor::Execute<duckdb::list_entry_t, double>(
-        lists, result, arguments.size(), [&](duckdb::list_entry_t list) {
-            double count = 0;
-            double mean = 0;
-            double squared_deviation = 0;
-            for (auto index = list.offset; index < list.offset + list.length; ++index) {
-                const double* partial = moments + (3 * index);
-                const double weight = partial[0] / (count + partial[0]);
-                const double delta = partial[1] - mean;
-                squared_deviation += (partial[2] * partial[0]) + (count * weight * delta * delta);
-                mean += delta * weight;
-                count += partial[0];
-            }
-            return squared_deviation;
-        });
-}
-
 }  // namespace
 
 void RegisterAggregateFinalizers(duckdb::DatabaseInstance& database) {
@@ -57,9 +33,6 @@ void RegisterAggregateFinalizers(duckdb::DatabaseInstance& database) {
     loader.RegisterFunction(duckdb::ScalarFunction(kFinalizeAverageName,
                                                    {LogicalTypeId::ANY, LogicalTypeId::BIGINT, LogicalTypeId::BOOLEAN},
                                                    LogicalTypeId::DOUBLE, FinalizeAverage));
-    const auto moments_type = duckdb::LogicalType::LIST(duckdb::LogicalType::ARRAY(LogicalTypeId::DOUBLE, 3));
-    loader.RegisterFunction(
-        duckdb::ScalarFunction(kMergeMomentsName, {moments_type}, LogicalTypeId::DOUBLE, MergeMoments));
 }
 
 }  // namespace splitplan

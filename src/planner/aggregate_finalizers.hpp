@@ -9,9 +9,6 @@ namespace splitplan {
 /// double precision for 16-bit arguments, and in extended precision for wider ones.
 inline constexpr const char* kFinalizeAverageName = "__splitplan_finalize_avg";
 
-/// (list of [count, mean, population variance]) -> DOUBLE. Returns the sum of squared deviations from the overall mean.
-inline constexpr const char* kMergeMomentsName = "__splitplan_merge_moments";
-
 void RegisterAggregateFinalizers(duckdb::DatabaseInstance& database);
 
 }  // namespace splitplan

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
+#include "planner/moments.hpp"
 #include "planner/value_summaries.hpp"
 
 namespace splitplan {
@@ -121,6 +122,7 @@ duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& su
 void RegisterPlanLeaves(duckdb::DatabaseInstance& database) {
     duckdb::DBConfig::GetConfig(database).operator_extensions.push_back(duckdb::make_uniq<LeafExtension>());
     RegisterAggregateFinalizers(database);
+    RegisterMomentFunctions(database);
     RegisterSummaryFunctions(database);
 }
 

@@ -86,6 +86,13 @@ def test_query_equals_plain_duckdb(hybrid, reference, flags, sql):
         assert get_last_query(hybrid)["bytes_downloaded"] <= compute_download_bound(result)
 
 
+def test_infinite_variance_fails(hybrid):
+    with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
+        hybrid.execute("""
+            SELECT var_pop(x) FROM (SELECT event_id * 1e200 AS x FROM wh.events WHERE event_id = 1
+                                    UNION ALL SELECT site_id FROM wh.sites WHERE site_id = 1)""")
+
+
 def test_private_values_do_not_affect_the_bytes_on_the_socket(cluster, plan_path):
     def count_uploaded_bytes(select_list):
         with CountingProxy(cluster.endpoint) as proxy, connect_warehouse(proxy.endpoint, cluster.token) as connection:

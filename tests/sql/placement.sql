@@ -208,3 +208,10 @@ WITH RECURSIVE up(site_id, h) AS (
 FROM up;
 -- timestamptz_in_timestamp_subquery
 SELECT event_id FROM wh.events WHERE occurred_at IN (SELECT day + INTERVAL 66 DAY FROM plan);
+-- fill_along_a_local_column
+SELECT t.site_id, fill(nullif(e.event_id % 9, 3)::DOUBLE) OVER (ORDER BY t.distance)
+FROM wh.events e JOIN (SELECT site_id, site_id * site_id AS distance FROM tags) t ON e.event_id = t.site_id;
+-- variance_of_equal_values
+SELECT site_id, stddev(0.1 + amount::DOUBLE * 0) = 0, var_pop(1e308 + amount::DOUBLE) FROM wh.events GROUP BY 1;
+-- variance_of_one_infinite_value
+SELECT event_id, var_pop(amount::DOUBLE / 0), var_samp(amount::DOUBLE / 0) FROM wh.events WHERE event_id < 5 GROUP BY 1;

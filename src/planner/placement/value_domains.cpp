@@ -44,9 +44,9 @@ ColumnExposure GetOperandExposure(const Expression& parent, const Expression& ch
         if (std::ranges::any_of(window.partitions, [&](const auto& key) { return key.get() == &child; })) {
             return kGrouped;
         }
-        // The boundary expressions of a RANGE frame read the sort key themselves.
+        // The boundary expressions of a RANGE frame read the sort key themselves, but fill interpolates along it.
         if (std::ranges::any_of(window.orders, [&](const auto& order) { return order.expression.get() == &child; })) {
-            return kRanked;
+            return window.type == ExpressionType::WINDOW_FILL ? kComputed : kRanked;
         }
     }
     return kComputed;

@@ -35,14 +35,32 @@ void ExtendAsofNullCheck(duckdb::LogicalComparisonJoin& join) {
     join.conditions.insert(join.conditions.begin(), std::move(null_check));
 }
 
+/// A nested loop mark join is wrong for nested values that contain NULL, so this compares their sort keys.
+void CompareSortKeys(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& join) {
+    duckdb::idx_t range_count = 0;
+    if (join.join_type != duckdb::JoinType::MARK || join.HasEquality(range_count)) {
+        return;
+    }
+    for (auto& condition : join.conditions) {
+        for (auto* operand : {&condition.left, &condition.right}) {
+            if ((*operand)->return_type.IsNested()) {
+                auto sort_key = BindScalarCall(context, "create_sort_key",
+                                               MakeExpressionList((*operand)->Copy(), MakeConstant("ASC NULLS LAST")));
+                *operand = MakeValueOrNull(MakeIsNotNull(std::move(*operand)), std::move(sort_key));
+            }
+        }
+    }
+}
+
 }  // namespace
 
-void ApplyJoinWorkarounds(duckdb::LogicalOperator& plan) {
-    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+void ApplyJoinWorkarounds(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
             const auto rewrite_join =
                 node.type == duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ? ExtendAsofNullCheck : AvoidRightSemiJoin;
             rewrite_join(*join);
+            CompareSortKeys(context, *join);
         }
     });
 }

@@ -1,4 +1,4 @@
-// Avoids two cases in which a join of DuckDB 1.4.3 returns wrong rows. See journal/duckdb-join-defects.md.
+// Avoids the cases in which a join of DuckDB 1.4.3 returns wrong rows. See journal/duckdb-join-defects.md.
 #pragma once
 
 #include <duckdb/planner/logical_operator.hpp>
@@ -6,6 +6,6 @@
 namespace splitplan::staging {
 
 /// Replaces the affected joins of `plan` by equivalent ones with the same output columns.
-void ApplyJoinWorkarounds(duckdb::LogicalOperator& plan);
+void ApplyJoinWorkarounds(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
 }  // namespace splitplan::staging

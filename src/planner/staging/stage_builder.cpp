@@ -206,7 +206,7 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
     }
     auto& stage = *stage_plan_.add_stages();
     stage.set_stage_id(stage_plan_.stages_size() - 1);
-    ApplyJoinWorkarounds(plan);
+    ApplyJoinWorkarounds(context_, plan);
     stage.set_plan(SerializePlan(plan));
     stage.set_is_deterministic(IsDeterministic(plan));
     stage.set_estimated_row_count(RoundRowCount(row_count));

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "planner/aggregate_finalizers.hpp"
+#include "planner/moments.hpp"
 #include "planner/validation/compression_functions.hpp"
 #include "planner/value_summaries.hpp"
 
@@ -64,7 +65,8 @@ constexpr std::string_view kScalarFunctionNames =
     "weekofyear xor year yearweek | || ~ ~~ ~~* ~~~ ";
 
 std::unordered_set<std::string_view> CollectFunctionNames() {
-    std::unordered_set<std::string_view> names = {kFinalizeAverageName, kMergeMomentsName};
+    std::unordered_set<std::string_view> names = {kFinalizeAverageName, kCollectMomentsName, kMergeMomentsName,
+                                                  kFinalizeVarianceName};
     for (const auto list : {kAggregateFunctionNames, kScalarFunctionNames}) {
         for (const auto name : std::views::split(list, ' ')) {
             names.emplace(name.begin(), name.end());

@@ -71,6 +71,26 @@ TEST_F(StagedResultsTest, AsofJoinNeverMatchesNull) {
     expect_nearest_values();
 }
 
+TEST_F(StagedResultsTest, QuantifiedComparisonOfNestedValuesWithNulls) {
+    for (const std::string value :
+         {"{x: nullif(id % 3, 0), y: nullif(id % 5, 0)}", "[nullif(id % 3, 0), 1][:id % 4]"}) {
+        for (const std::string comparison : {"<", "<=", ">", ">=", "<>"}) {
+            // DuckDB uses a nested loop for fewer than 5 rows.
+            const auto tables = std::format(
+                "WITH a AS (SELECT id, if(id % 11 = 0, NULL, {0}) s FROM facts), "
+                "b AS (SELECT {0} s FROM (VALUES (1), (5), (6)) t(id)) ",
+                value);
+            ExpectCorrectResult(
+                tables + std::format("SELECT id, s {} ANY (FROM b) FROM a", comparison),
+                tables + std::format("SELECT id, bool_or(a.s {} b.s) FROM a, b GROUP BY id", comparison));
+        }
+    }
+}
+
+TEST_F(StagedResultsTest, VarianceOfEqualValuesIsZero) {
+    ExpectCorrectResult("SELECT k, stddev(0.1 + id::DOUBLE * 0) = 0 FROM facts GROUP BY k");
+}
+
 TEST_F(StagedResultsTest, AsofAndCrossJoins) {
     ExpectCorrectForTablePairs({
         "SELECT a.id, b.id FROM {0} a ASOF JOIN {1} b ON a.id >= b.id + 3 AND a.g = b.g",
