@@ -1,14 +1,21 @@
 """Measures throughput and retries through one slow coordinator that sees hundreds of workers. See journal/overload.md.
 
-Each worker process is registered under many names. The coordinator has one core, and is paused periodically.
+The deployment has TLS and HAProxy. Each worker process is registered under many names, each with its own connections.
+The coordinator shares one core with busy processes.
 """
 
 import argparse
 import json
 import os
+import re
+import subprocess
+import sys
+import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import duckdb
@@ -16,79 +23,109 @@ import psutil
 
 from bench.testbed import restrict_cores
 from harness.catalog import run_etcdctl
-from harness.cluster import LocalCluster, run_cluster
+from harness.deployment import DeployedHost, run_deployment
 from harness.metrics import fetch_metrics
 
-NAME_COUNT = 860
 SEGMENT_ROW_COUNT = 1000
 # Enough segments to use most relays. With a task for every name, the workers exhaust the threads of one machine.
 ROW_COUNT = 64 * SEGMENT_ROW_COUNT
 
 
-def register_worker_names(cluster: LocalCluster, process_count: int) -> None:
-    for index in range(process_count, NAME_COUNT):
-        config_path = cluster.data_directory / f"worker-{index % process_count}" / "config.json"
-        name, address = f"alias-{index}", json.loads(config_path.read_text())["internal_address"]
+def register_worker_names(catalog_host: DeployedHost, worker_hosts: list[DeployedHost], name_count: int) -> None:
+    (member_name,) = (process["name"] for process in catalog_host.processes if process["role"] == "catalog")
+    for index in range(len(worker_hosts), name_count):
+        zero_count, host_index = divmod(index, len(worker_hosts))
+        (config_path,) = worker_hosts[host_index].data_directory.glob("worker-*/config.json")
+        config = json.loads(config_path.read_text())
+        # Leading zeros in the port make a distinct address, and so a distinct channel, for the same socket.
+        name, address = f"alias-{index}", config["internal_address"].replace(":", ":" + "0" * zero_count)
         node_record = f"\x0a{len(name):c}{name}\x12{len(address):c}{address}"  # NodeRecord in protobuf's wire format.
-        assert run_etcdctl(cluster, "catalog-0", "put", f"workers/{name}", node_record) == "OK"
+        tls_arguments = [
+            f"--{option}={config['security'][field]}"
+            for option, field in (("cacert", "ca_file"), ("cert", "certificate_file"), ("key", "private_key_file"))
+        ]
+        assert run_etcdctl(catalog_host, member_name, *tls_arguments, "put", f"workers/{name}", node_record) == "OK"
 
 
-def run_queries(connection: duckdb.DuckDBPyConnection, query_count: int) -> Counter[str]:
+@contextmanager
+def run_busy_processes(core: int, process_count: int) -> Iterator[None]:
+    command = [sys.executable, "-c", "while True: pass"]
+    with restrict_cores({core}):
+        # Linux's autogroup scheduling divides a core equally among sessions, whatever their thread counts.
+        processes = [subprocess.Popen(command, start_new_session=True) for _ in range(process_count)]
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def run_queries(connection: duckdb.DuckDBPyConnection, end_time: float) -> Counter[str]:
     counts: Counter[str] = Counter()
-    for _ in range(query_count):
+    while time.monotonic() < end_time:
         try:
             rows = connection.execute("SELECT sum(n) FROM wh.numbers").fetchall()
-        except duckdb.Error:
-            counts["failed"] += 1
+        except duckdb.Error as error:
+            counts["failed_" + re.findall("[A-Z_]{6,}", str(error))[0]] += 1
         else:
             assert rows == [(ROW_COUNT * (ROW_COUNT - 1) // 2,)]
-            counts["finished"] += 1
+            counts["finished" if time.monotonic() < end_time else "finished_after_phase"] += 1
     return counts
 
 
-def measure_load(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    (description,) = (process for process in cluster.processes if process["role"] == "coordinator")
-    coordinator = psutil.Process(description["pid"])
-    with cluster.connect_client(threads=1) as connection, ThreadPoolExecutor(arguments.session_count) as executor:
-        run_queries(connection, 5)
-        start_time = time.monotonic()
-        sessions = [
-            executor.submit(run_queries, connection.cursor(), arguments.queries_per_session)
-            for _ in range(arguments.session_count)
-        ]
-        while not all(session.done() for session in sessions):
-            coordinator.suspend()
-            time.sleep(arguments.pause_seconds)
-            coordinator.resume()
-            time.sleep(arguments.run_seconds)
-        print(
-            f"seconds={time.monotonic() - start_time:.1f}", sum((session.result() for session in sessions), Counter())
-        )
-    print(f"coordinator_cpu_seconds={sum(coordinator.cpu_times()[:2]):.1f}")
-    print({name: value for name, value in fetch_metrics(description["metrics_address"]).items() if "retries" in name})
+def read_counters(coordinator_host: DeployedHost) -> Counter[str]:
+    (process,) = coordinator_host.processes
+    metrics = fetch_metrics(process["metrics_address"])
+    counters = Counter({name.split('"')[1]: int(value) for name, value in metrics.items() if "task_retries" in name})
+    counters["cpu_milliseconds"] = int(1000 * sum(psutil.Process(process["pid"]).cpu_times()[:2]))
+    counters["opened_descriptors"] = psutil.Process(process["pid"]).num_fds()
+    return counters
+
+
+def measure_phase(host: DeployedHost, session_count: int, core: int, arguments: argparse.Namespace) -> Counter[str]:
+    initial_counters = read_counters(host)
+    with (
+        host.connect_client(threads=1) as connection,
+        run_busy_processes(core, arguments.busy_process_count),
+        ThreadPoolExecutor(session_count) as executor,
+    ):
+        end_time = time.monotonic() + arguments.phase_seconds
+        sessions = [executor.submit(run_queries, connection.cursor(), end_time) for _ in range(session_count)]
+        counts: Counter[str] = sum((session.result() for session in sessions), Counter())
+    return counts + (read_counters(host) - initial_counters)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--process-count", type=int, default=32)
-    parser.add_argument("--session-count", type=int, default=62)
-    parser.add_argument("--queries-per-session", type=int, default=2)
-    parser.add_argument("--pause-seconds", type=float, default=0.3)
-    parser.add_argument("--run-seconds", type=float, default=0.03)
+    parser.add_argument("--name-count", type=int, default=860)
+    parser.add_argument("--busy-process-count", type=int, default=15)
+    parser.add_argument("--session-counts", type=int, nargs="+", default=[6, 186, 6], help="one phase each")
+    parser.add_argument("--phase-seconds", type=float, default=60)
     arguments = parser.parse_args()
-    coordinator_core, *worker_cores = sorted(os.sched_getaffinity(0))
-    is_loaded = arguments.data_directory.exists()
-    up_arguments = ("--workers", arguments.process_count, "--worker-threads", 1, "--worker-memory", "3GiB")
-    with restrict_cores(set(worker_cores)), run_cluster(arguments.data_directory, *up_arguments) as cluster:
-        if not is_loaded:
-            sql = f"SELECT range AS n FROM range({ROW_COUNT})"
-            cluster.load_query("numbers", sql, "--create", "--partition-by", f"n // {SEGMENT_ROW_COUNT}")
-            register_worker_names(cluster, arguments.process_count)
-        cluster.kill_process("coordinator-0")
+    *worker_cores, coordinator_core = sorted(os.sched_getaffinity(0))
+    role_lists = [["catalog", "object_store", "load_balancer"], ["coordinator"]] + [
+        ["worker"]
+    ] * arguments.process_count
+    settings = {"worker": {"thread_count": 1, "memory_limit_bytes": 3 << 30}}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        restrict_cores(set(worker_cores)),
+        run_deployment(Path(directory), *role_lists, settings=settings) as deployment,
+    ):
+        catalog_host, coordinator_host, *worker_hosts = deployment.hosts
+        sql = f"SELECT range AS n FROM range({ROW_COUNT})"
+        catalog_host.load_query("numbers", sql, "--create", "--partition-by", f"n // {SEGMENT_ROW_COUNT}")
+        register_worker_names(catalog_host, worker_hosts, arguments.name_count)
+        coordinator_host.stop_processes()
         with restrict_cores({coordinator_core}):
-            cluster.start_processes()
-        measure_load(cluster, arguments)
+            coordinator_host.start_processes()
+        with coordinator_host.connect_client(threads=1) as connection:
+            run_queries(connection, time.monotonic() + 10)
+        for session_count in arguments.session_counts:
+            counts = measure_phase(coordinator_host, session_count, coordinator_core, arguments)
+            print(json.dumps({"session_count": session_count, **counts}), flush=True)
 
 
 if __name__ == "__main__":
