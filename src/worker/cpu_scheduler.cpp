@@ -190,7 +190,7 @@ void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>
     if (task.stop_token_.stop_requested()) {
         cancelled_tasks_.push_back(&task);
     } else {
-        RunQueue::RequeueTask(*task.group_, task);
+        run_queue_.RequeueTask(*task.group_, task);
     }
     DispatchTasks(task.thread_);
     task.thread_->slot_granted.wait(lock, [&] { return task.thread_->running_task != nullptr; });

@@ -39,8 +39,35 @@ protected:
         return names;
     }
 
+    /// Returns the share of the service that `group`, named "background", attains beside a stream of small queries.
+    double MeasureBackgroundShare(RunQueue::Group& group, std::chrono::nanoseconds background_slice) {
+        std::chrono::duration<double> background_service{0};
+        constexpr int kQueryCount = 20'000;
+        for (int index = 0; index < kQueryCount; ++index) {
+            RunQueue::Group& small_group = AddQuery(std::to_string(index));
+            while (PopQuery() == "background") {
+                RunBackgroundSlice(group, background_slice);
+                background_service += background_slice;
+            }
+            queue_.ChargeService(small_group, 1ms);
+            queue_.FinishTask(small_group, now_);
+        }
+        return background_service / (background_service + (kQueryCount * 1ms));
+    }
+
+    RunQueue::Group& AddBackgroundQuery() {
+        RunQueue::Group& group = AddQuery("background", /*age=*/10'000);
+        queue_.ChargeService(group, 1000 * time_unit_);
+        return group;
+    }
+
+    void RunBackgroundSlice(RunQueue::Group& group, std::chrono::nanoseconds duration) {
+        queue_.ChargeService(group, duration);
+        queue_.RequeueTask(group, tasks_["background"]);
+    }
+
     const std::chrono::microseconds time_unit_ = GetParam() * 20ms;
-    RunQueue queue_{{.max_started_task_count = 4, .large_query_delay_factor = 20, .background_interval = 20}};
+    RunQueue queue_{{.max_started_task_count = 4, .large_query_delay_factor = 20, .background_share = 0.05}};
     RunQueue::TimePoint now_;
     std::map<std::string, ScheduledTask> tasks_;
     std::map<const ScheduledTask*, std::string> names_;
@@ -69,18 +96,37 @@ TEST_P(RunQueueTest, CorrectsLowEstimateByAttainedService) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "underestimated"));
 }
 
-TEST_P(RunQueueTest, GivesBackgroundQueryItsShareOfSlices) {
-    RunQueue::Group& group = AddQuery("background", /*age=*/10'000);
-    queue_.ChargeService(group, 1000 * time_unit_);
-    int background_slice_count = 0;
-    for (int slice_index = 0; slice_index < 100; ++slice_index) {
-        AddQuery(std::to_string(slice_index));
-        if (PopQuery() == "background") {
-            ++background_slice_count;
-            RunQueue::RequeueTask(group, tasks_["background"]);
-        }
+TEST_P(RunQueueTest, GivesBackgroundQueryWithShortSlicesItsShareOfTime) {
+    EXPECT_NEAR(MeasureBackgroundShare(AddBackgroundQuery(), 100us), 0.05, 0.003);
+}
+
+TEST_P(RunQueueTest, LimitsBackgroundQueryWithLongSlicesToItsShareOfTime) {
+    EXPECT_NEAR(MeasureBackgroundShare(AddBackgroundQuery(), 40ms), 0.05, 0.003);
+}
+
+TEST_P(RunQueueTest, DoesNotCountIdleTimeTowardsTheBackgroundShare) {
+    RunQueue::Group& group = AddBackgroundQuery();
+    for (int index = 0; index < 10'000; ++index) {
+        ASSERT_EQ(PopQuery(), "background");
+        RunBackgroundSlice(group, 10ms);
     }
-    EXPECT_EQ(background_slice_count, 5);
+    EXPECT_NEAR(MeasureBackgroundShare(group, 10ms), 0.05, 0.003);
+}
+
+TEST_P(RunQueueTest, RestoresPriorityOfUserWhoseOtherQueriesWereRemoved) {
+    std::vector<RunQueue::Group*> groups;
+    groups.reserve(100);
+    for (int index = 0; index < 100; ++index) {
+        groups.push_back(&AddQuery(std::to_string(index), /*age=*/0, /*cost=*/1, "alice"));
+    }
+    AddQuery("alice", /*age=*/2);
+    AddQuery("bob", /*age=*/1);
+    queue_.RemoveTasksIf([&](ScheduledTask* task) { return names_[task] != "alice" && names_[task] != "bob"; });
+    for (RunQueue::Group* group : groups) {
+        queue_.FinishTask(*group, now_);
+    }
+    now_ += 1s;
+    EXPECT_THAT(PopAllQueries(), ElementsAre("alice", "bob"));
 }
 
 TEST_P(RunQueueTest, DelaysUserWithMoreQueriesThanThereAreUsers) {
