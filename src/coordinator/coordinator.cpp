@@ -47,7 +47,11 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                  .result_storage = {spill_directory, kResultMemoryBytes}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
-    const auto write_service = CreateWriteService(config, tokens, database, *object_store, worker_directory, channels);
+    const auto write_service = CreateWriteService(config, tokens, database, *object_store, worker_directory, channels,
+                                                  [&](uint64_t table_id, std::span<const proto::Segment> segments) {
+                                                      environment.commit_prefetcher.PrefetchSegments(
+                                                          table_id, segments, SchedulerClock::now());
+                                                  });
 
     const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
                                                      {&upload_service, &registry_service, &membership_service});

@@ -100,6 +100,9 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
             return std::move(*record);
         }
         if (auto record = AdvanceHead(commit)) {
+            if (observe_commit_) {
+                observe_commit_(record->table_id(), commit.change.added_segments);
+            }
             ReachFaultPoint("commit.before_record");
             database_.GetCommitLog().WriteRecord(*record);
             ReachFaultPoint("commit.before_acknowledgement");

@@ -18,11 +18,15 @@ struct WriteIdentity {
     std::string content_digest;
 };
 
+/// Receives the segments with a commit's new rows, once the head includes them. It must not block.
+using CommitObserver = std::function<void(uint64_t table_id, std::span<const proto::Segment> added_segments)>;
+
 /// Applies each batch id at most once. Thread-safe. Commits through one Committer are serialized up to the swap,
 /// so one stores its manifest while the previous one stores its record.
 class Committer {
 public:
-    explicit Committer(Database& database) : database_(database), queue_(database.GetCatalog()) {}
+    explicit Committer(Database& database, CommitObserver observe_commit = {})
+        : database_(database), observe_commit_(std::move(observe_commit)), queue_(database.GetCatalog()) {}
 
     Database& GetDatabase() { return database_; }
 
@@ -49,6 +53,7 @@ private:
     void CheckSegmentsStored(LeaseId lease_id, const TableChange& change);
 
     Database& database_;
+    CommitObserver observe_commit_;
     std::atomic<int> waiting_count_ = 0;
     std::timed_mutex mutex_;  ///< Guards the members below.
     CommitQueue queue_;

@@ -147,6 +147,13 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
     if (position.snapshot_id > 0 && (positions.empty() || positions.front() != position)) {
         commit_log_.WriteRecord(head, listing_time);
     }
+    const std::scoped_lock lock(verification_mutex_);
+    verified_head_ = head.SerializeAsString();
+}
+
+bool Database::IsVerified(const proto::CommitRecord& record) {
+    const std::scoped_lock lock(verification_mutex_);
+    return !is_catalog_stale_ && verified_head_ == record.SerializeAsString();
 }
 
 std::unique_ptr<RenewedLease> Database::CreateWriter() {
@@ -177,7 +184,9 @@ SnapshotPointer Database::ReadHead() {
 }
 
 SnapshotPointer Database::OpenHead(const proto::CommitRecord& record) {
-    auto verification = std::async(std::launch::async, [&] { VerifyHead(record); });
+    // A commit through this process has verified its head before the acknowledgement.
+    auto verification = IsVerified(record) ? std::async(std::launch::deferred, [] {})
+                                           : std::async(std::launch::async, [&] { VerifyHead(record); });
     auto hold = std::make_unique<NodePin::Hold>(node_pin_, record.snapshot().snapshot_id());
     std::packaged_task<SnapshotPointer()> open_snapshot(
         [&] { return std::make_shared<PinnedSnapshot>(manifests_, record, std::move(hold)); });

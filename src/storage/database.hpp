@@ -63,6 +63,7 @@ public:
 private:
     SnapshotPointer ReadHead();
     SnapshotPointer OpenHead(const proto::CommitRecord& record);
+    bool IsVerified(const proto::CommitRecord& record);
     /// Throws UNAVAILABLE unless the catalog's head has reached `position`.
     void CheckCatalogReached(const LogPosition& position);
     bool HoldsClientPin(const proto::Pin& pin, const std::string& user);
@@ -76,6 +77,8 @@ private:
     NodePin node_pin_;
     SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
     std::atomic<bool> is_catalog_stale_ = false;
+    std::mutex verification_mutex_;
+    std::string verified_head_;  ///< The serialized record that last passed VerifyHead.
     BatchedCall<SnapshotPointer> head_call_;
     PeriodicTask pin_task_;
     PeriodicTask verification_task_;

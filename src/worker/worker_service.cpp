@@ -225,18 +225,23 @@ grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto:
             relay_.ForwardWarmCache(*request);
             return;
         }
-        const std::scoped_lock lock(warming_mutex_);
+        // Loads into memory are few and asynchronous, so they need not wait for other calls.
+        const auto lock =
+            request->loads_into_memory() ? std::unique_lock<std::mutex>() : std::unique_lock(warming_mutex_);
+        std::vector<ColumnChunkId> chunk_ids = {{.column_id = kStatisticsColumnId, .type = kStatisticsType}};
+        for (const proto::ColumnSchema& column : request->columns()) {
+            chunk_ids.push_back(
+                {.column_id = column.column_id(), .type = duckdb::TransformStringToLogicalType(column.type())});
+        }
         for (const proto::Split& split : request->splits()) {
             for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
-                worker_.column_cache.PrefetchColumn(split.segment(),
-                                                    {.row_group_index = split.first_row_group() + offset,
-                                                     .column_id = kStatisticsColumnId,
-                                                     .type = kStatisticsType});
-                for (const proto::ColumnSchema& column : request->columns()) {
-                    worker_.column_cache.PrefetchColumn(split.segment(),
-                                                        {.row_group_index = split.first_row_group() + offset,
-                                                         .column_id = column.column_id(),
-                                                         .type = duckdb::TransformStringToLogicalType(column.type())});
+                for (ColumnChunkId& chunk_id : chunk_ids) {
+                    chunk_id.row_group_index = split.first_row_group() + offset;
+                    if (request->loads_into_memory()) {
+                        worker_.column_cache.RequestColumn(split.segment(), chunk_id);
+                    } else {
+                        worker_.column_cache.PrefetchColumn(split.segment(), chunk_id);
+                    }
                 }
             }
         }

@@ -63,6 +63,17 @@ def compute_totals(row_count):
     return [(row_count, sum(range(row_count)))]
 
 
+def test_small_commit_is_in_worker_memory_before_its_first_scan(cluster, client, table):
+    def is_new_segment_prefetched():
+        cluster.load_query(table, render_rows(0, 1))
+        assert run_query(client, TOTALS_QUERY.format(table))[2] > 0
+        statistics = get_last_query(client)
+        return statistics["cache_hit_count"] > 0 and statistics["cache_miss_count"] == 0
+
+    run_query(client, TOTALS_QUERY.format(table))
+    wait_until(is_new_segment_prefetched)  # A query can overtake the prefetch.
+
+
 def test_repeated_query_scans_only_new_segments(cluster, client, table):
     sql = TOTALS_QUERY.format(table)
     assert run_query(client, sql) == (compute_totals(ROW_COUNT), 0, SHARD_COUNT)

@@ -51,6 +51,7 @@ public:
         OpenResult(planned, selected);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
+        environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
 
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
         try {

@@ -6,6 +6,7 @@
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
 #include "coordinator/scheduler/cache_warmer.hpp"
+#include "coordinator/scheduler/commit_prefetcher.hpp"
 #include "coordinator/scheduler/result_cache_merger.hpp"
 #include "proto/query.grpc.pb.h"
 
@@ -23,6 +24,7 @@ struct QueryEnvironment {
     QueryRegistry registry{limits};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
+    CommitPrefetcher commit_prefetcher{worker_pool};
     ResultCache result_cache{limits.result_cache_bytes, limits.upload_ttl};
     ResultCacheMerger result_cache_merger{result_cache, worker_pool};
 };

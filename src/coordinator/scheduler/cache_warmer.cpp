@@ -14,6 +14,8 @@ constexpr std::chrono::seconds kMaxStallDuration{1};
 // Bounds the time that a sample adds to a query, and the size of the counts.
 constexpr size_t kMaxSampledSegmentCount = 10'000;
 
+}  // namespace
+
 proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span<const RowGroupReference> row_groups) {
     proto::WarmCacheRequest request;
     for (const proto::ColumnSchema& column : scan.table().columns()) {
@@ -25,7 +27,14 @@ proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span
     return request;
 }
 
-}  // namespace
+void SendWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
+                     const QueryRoutes& routes) {
+    const auto relay = routes.SelectRelay(worker);
+    if (relay != worker) {
+        request.set_forward_address(worker->GetDescription().address);
+    }
+    relay->WarmCache(std::move(request));
+}
 
 void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
@@ -87,12 +96,7 @@ void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentList& s
         }
     }
     for (const auto& [worker_index, row_groups] : row_groups_by_worker) {
-        proto::WarmCacheRequest request = BuildWarmRequest(scan, row_groups);
-        const auto relay = routes.SelectRelay(workers[worker_index]);
-        if (relay != workers[worker_index]) {
-            request.set_forward_address(workers[worker_index]->GetDescription().address);
-        }
-        relay->WarmCache(std::move(request));
+        SendWarmRequest(BuildWarmRequest(scan, row_groups), workers[worker_index], routes);
     }
 }
 

@@ -9,6 +9,11 @@
 
 namespace splitplan {
 
+proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span<const RowGroupReference> row_groups);
+/// Does not block.
+void SendWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
+                     const QueryRoutes& routes);
+
 /// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
 /// sent to the two workers that PlaceRowGroups prefers for it. Thread-safe.
 class CacheWarmer {

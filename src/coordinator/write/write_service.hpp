@@ -10,7 +10,7 @@
 #include "object_store/object_store.hpp"
 #include "proto/config.pb.h"
 #include "rpc/channel.hpp"
-#include "storage/database.hpp"
+#include "storage/committer.hpp"
 
 namespace splitplan {
 
@@ -18,6 +18,7 @@ namespace splitplan {
 /// The arguments must outlive it.
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
-                                                  const NodeDirectory& workers, ChannelPool& channels);
+                                                  const NodeDirectory& workers, ChannelPool& channels,
+                                                  CommitObserver observe_commit = {});
 
 }  // namespace splitplan
