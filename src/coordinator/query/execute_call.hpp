@@ -9,6 +9,7 @@
 #include "coordinator/scheduler/commit_prefetcher.hpp"
 #include "coordinator/scheduler/result_cache_merger.hpp"
 #include "proto/query.grpc.pb.h"
+#include "rpc/event_delay_monitor.hpp"
 
 namespace splitplan {
 
@@ -22,6 +23,7 @@ struct QueryEnvironment {
     UploadService& uploads;
     BatchStorage result_storage;
     QueryRegistry registry{limits};
+    EventDelayMonitor delay_monitor{[this](auto delay) { registry.RecordEventDelay(delay); }};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};

@@ -10,6 +10,9 @@
 
 namespace splitplan {
 
+/// The limits that protect an overloaded coordinator always allow this many running queries.
+inline constexpr size_t kMinQueryConcurrency = 12;
+
 struct QueryLimits {
     uint64_t max_download_bytes = 1ULL << 30U;
     uint64_t max_upload_bytes = 4ULL << 30U;
@@ -22,6 +25,9 @@ struct QueryLimits {
     /// A query counts against GetMaxRecentQueryCount for this long after its admission, so that long queries and idle
     /// readers do not block the others.
     std::chrono::milliseconds max_recent_query_age = std::chrono::seconds(10);
+    /// A saturated coordinator runs about as many queries as it finishes in this time. By Little's law, that keeps
+    /// their mean run time below the keepalive timeout.
+    std::chrono::milliseconds throughput_window = std::chrono::seconds(2);
     uint32_t core_count = 1;
     uint32_t row_cost_factor = 1;
     StagePlannerOptions planner_options;

@@ -13,6 +13,8 @@ constexpr size_t kMaxQueryIdLength = 64;
 constexpr size_t kMaxCancellationCount = 64;
 /// No event signals that a running query has reached `max_recent_query_age`.
 constexpr std::chrono::seconds kAdmissionPollInterval{1};
+constexpr std::chrono::milliseconds kSaturatedEventDelay{50};
+constexpr size_t kConcurrencyStepPerCore = 4;
 
 bool CanAccessQuery(const proto::QueryRegistryRequest& request, const proto::QueryDescription& query) {
     return request.is_admin() || request.user() == query.user();
@@ -47,6 +49,7 @@ QueryRegistry::Registration::~Registration() {
     const std::scoped_lock lock(registry_.mutex_);
     if (entry_->is_admitted) {
         --registry_.running_count_;
+        registry_.end_times_.push_back(std::chrono::steady_clock::now());
         registry_.recent_entries_.remove(&*entry_);
         registry_.shortest_run_time_ = std::min(std::chrono::steady_clock::now() - entry_->admission_time,
                                                 (registry_.shortest_run_time_ * 9 / 8) + std::chrono::milliseconds(1));
@@ -133,14 +136,28 @@ std::chrono::nanoseconds QueryRegistry::GetShortestRunTime() {
     return shortest_run_time_;
 }
 
+void QueryRegistry::RecordEventDelay(std::chrono::nanoseconds delay) {
+    const std::scoped_lock lock(mutex_);
+    max_event_delay_ = std::max(delay, max_event_delay_ * 7 / 8);
+    end_times_.erase(end_times_.begin(), std::ranges::lower_bound(
+                                             end_times_, std::chrono::steady_clock::now() - limits_.throughput_window));
+    concurrency_limit_ = kMinQueryConcurrency + end_times_.size();
+    if (max_event_delay_ < kSaturatedEventDelay) {
+        concurrency_limit_ =
+            std::max(concurrency_limit_, running_count_ + (kConcurrencyStepPerCore * limits_.core_count));
+    }
+    AdmitWaitingQueries();
+}
+
 void QueryRegistry::AdmitWaitingQueries() {
     const uint32_t max_user_count = limits_.max_running_queries - (limits_.max_running_queries / 4);
     const auto now = std::chrono::steady_clock::now();
     while (!recent_entries_.empty() && now - recent_entries_.front()->admission_time >= limits_.max_recent_query_age) {
         recent_entries_.pop_front();
     }
+    // One recent query is always allowed, so that long queries and idle readers cannot stop all others.
     while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries &&
-           recent_entries_.size() < max_recent_count_) {
+           recent_entries_.size() < (running_count_ < concurrency_limit_ ? max_recent_count_ : 1)) {
         const auto next = std::ranges::min_element(waiting_entries_, {}, [&](const Entry* entry) {
             return running_counts_by_user_[entry->description.user()];
         });

@@ -18,7 +18,7 @@ void CheckQueryId(const std::string& query_id);
 
 /// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
 /// the fewest running queries, and one user holds at most three quarters of the slots. Queries also wait while
-/// QueryLimits::GetMaxRecentQueryCount recent ones run. Thread-safe.
+/// QueryLimits::GetMaxRecentQueryCount recent ones run, and at the limit that RecordEventDelay sets. Thread-safe.
 class QueryRegistry {
     struct Entry {
         proto::QueryDescription description;
@@ -61,6 +61,10 @@ public:
     bool CancelQuery(const proto::QueryRegistryRequest& request);
     /// Returns the least time from admission to completion among recent queries.
     std::chrono::nanoseconds GetShortestRunTime();
+    /// Takes a measurement of EventDelayMonitor. Until the next one, kMinQueryConcurrency queries can run, plus as many
+    /// as ended within `throughput_window`. If recent delays are short, a few more than now can run in any case.
+    /// See journal/overload.md.
+    void RecordEventDelay(std::chrono::nanoseconds delay);
 
 private:
     void AdmitWaitingQueries();
@@ -71,6 +75,9 @@ private:
     std::list<Entry*> waiting_entries_;  ///< Oldest first.
     std::list<Entry*> recent_entries_;   ///< Running for less than `max_recent_query_age`, oldest first.
     size_t max_recent_count_ = 0;
+    std::chrono::nanoseconds max_event_delay_{0};                  ///< Decays with each shorter delay.
+    std::deque<std::chrono::steady_clock::time_point> end_times_;  ///< Of recent queries, oldest first.
+    size_t concurrency_limit_ = kMinQueryConcurrency;
     std::map<std::string, uint32_t> running_counts_by_user_;
     uint32_t running_count_ = 0;
     std::chrono::nanoseconds shortest_run_time_{0};  ///< Grows by a bounded step with each slower query.

@@ -56,6 +56,7 @@ TEST(QueryRegistryTest, LimitsRecentQueriesOnALargeCluster) {
     QueryRegistry registry(
         {.queue_timeout = std::chrono::milliseconds(1), .max_recent_query_age = std::chrono::hours(1)});
     auto queries = StartMaxRecentQueries(registry);
+    registry.RecordEventDelay({});
     const auto run_query = [&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(kWorkerCount); };
     EXPECT_THAT(run_query, ThrowsErrorCode(ErrorCode::kOverloaded));
     queries.pop_back();
@@ -66,6 +67,67 @@ TEST(QueryRegistryTest, LongQueriesDoNotBlockAdmissionOnALargeCluster) {
     QueryRegistry registry({.max_recent_query_age = std::chrono::milliseconds(100)});
     const auto queries = StartMaxRecentQueries(registry);
     EXPECT_NO_THROW(RegisterQuery(registry, "ana", "2")->WaitForAdmission(kWorkerCount));
+}
+
+class ConcurrencyLimitTest : public testing::Test {
+protected:
+    /// Starts queries until one is refused, and returns the number that run.
+    size_t FillRegistry() {
+        while (true) {
+            auto query = RegisterQuery(registry, "ana", "1");
+            try {
+                query->WaitForAdmission(/*worker_count=*/1);
+            } catch (const Error& error) {
+                EXPECT_EQ(error.GetCode(), ErrorCode::kOverloaded);
+                return queries.size();
+            }
+            queries.push_back(std::move(query));
+        }
+    }
+
+    QueryRegistry registry{{.queue_timeout = std::chrono::milliseconds(1),
+                            .max_recent_query_age = std::chrono::hours(1),
+                            .throughput_window = std::chrono::hours(1),
+                            .core_count = 2}};
+    std::list<std::unique_ptr<QueryRegistry::Registration>> queries;
+};
+
+TEST_F(ConcurrencyLimitTest, GrowsByAStepPerCoreAfterEachShortDelay) {
+    EXPECT_EQ(FillRegistry(), 12);
+    registry.RecordEventDelay(std::chrono::milliseconds(1));
+    registry.RecordEventDelay(std::chrono::milliseconds(1));
+    EXPECT_EQ(FillRegistry(), 20);
+    registry.RecordEventDelay(std::chrono::milliseconds(1));
+    EXPECT_EQ(FillRegistry(), 28);
+}
+
+TEST_F(ConcurrencyLimitTest, StopsGrowingUntilALongDelayHasDecayed) {
+    FillRegistry();
+    registry.RecordEventDelay(std::chrono::seconds(1));
+    registry.RecordEventDelay({});
+    EXPECT_EQ(FillRegistry(), 12);
+    for (int index = 0; index < 30; ++index) {
+        registry.RecordEventDelay({});
+    }
+    EXPECT_EQ(FillRegistry(), 20);
+}
+
+TEST_F(ConcurrencyLimitTest, FollowsTheThroughputDuringLongDelays) {
+    FillRegistry();
+    queries.resize(7);
+    registry.RecordEventDelay(std::chrono::seconds(1));
+    EXPECT_EQ(FillRegistry(), 17);
+}
+
+TEST(QueryRegistryTest, QueriesThatEndedBeforeTheThroughputWindowDoNotRaiseTheLimit) {
+    QueryRegistry registry({.queue_timeout = std::chrono::milliseconds(1),
+                            .max_recent_query_age = std::chrono::hours(1),
+                            .throughput_window = {}});
+    StartMaxRecentQueries(registry);
+    const auto queries = StartMaxRecentQueries(registry);
+    registry.RecordEventDelay(std::chrono::seconds(1));
+    EXPECT_THAT([&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(/*worker_count=*/1); },
+                ThrowsErrorCode(ErrorCode::kOverloaded));
 }
 
 TEST(QueryRegistryTest, OneUserCannotTakeEverySlot) {
