@@ -133,7 +133,7 @@ def test_pin_is_renewed_until_commit(tmp_path):
             assert count_rows(connection.execute("BEGIN"), "pinned") == 100
             at_clause = f"AT (VERSION => {get_last_query(connection)['snapshot_id']})"
             cluster.run_command("table", "drop", "pinned")
-            wait_for_client_lease_renewals(cluster, 2)
+            wait_for_client_lease_renewals(cluster)
             cluster.run_command("gc", "--retention", 0)
             assert connection.execute("SELECT max(name) FROM wh.pinned").fetchall() == [("row-99",)]
             connection.execute("COMMIT")

@@ -188,7 +188,7 @@ def test_blocked_load_renews_its_lease(plain_duckdb, tmp_path):
         with start_long_load(cluster, plain_duckdb, tmp_path) as process:
             os.kill(cluster.get_pid("object-store-0"), signal.SIGSTOP)
             try:
-                wait_for_client_lease_renewals(cluster, 2)
+                wait_for_client_lease_renewals(cluster)
             finally:
                 os.kill(cluster.get_pid("object-store-0"), signal.SIGCONT)
         assert process.returncode == 0

@@ -13,6 +13,7 @@ from harness.bucket import Bucket
 from harness.catalog import expire_coordinator_leases
 from harness.cluster import BINARY_PATH, REPOSITORY_ROOT, run_cluster, wait_until
 
+LEASE_TTL_SECONDS = 30
 SMALL_CLUSTER = ("--workers", 2, "--worker-threads", 2)
 COMMIT_POINTS = [
     "commit.before_manifest",
@@ -27,7 +28,7 @@ COLLECTION_STEPS = ["horizon", "listing", "writer_check", "marking", "deletion",
 def run_cluster_with_maintenance(directory, **maintenance):
     settings_path = directory / "settings.json"
     settings_path.write_text(json.dumps({"maintenance": maintenance}))
-    options = ("--coordinators", 2, "--lease-ttl", 30, "--settings", settings_path)
+    options = ("--coordinators", 2, "--lease-ttl", LEASE_TTL_SECONDS, "--settings", settings_path)
     return run_cluster(directory / "cluster", *SMALL_CLUSTER, *options)
 
 
@@ -77,7 +78,7 @@ def run_with_crash(cluster, fault_point, *arguments):
         )
         assert coordinator.returncode == -9
         cluster.start_processes()
-    expire_coordinator_leases(cluster)
+    expire_coordinator_leases(cluster, LEASE_TTL_SECONDS)
     return json.loads(command.result().stdout)
 
 
@@ -160,7 +161,7 @@ def test_background_maintenance_continues_after_its_coordinator_dies(tmp_path):
         for name, first_number in (("coordinator-0", 1), ("coordinator-1", 13)):
             cluster.start_processes()
             cluster.kill_process(name)
-            expire_coordinator_leases(cluster)
+            expire_coordinator_leases(cluster, LEASE_TTL_SECONDS)
             for number in range(first_number, first_number + 12):
                 append_numbers(cluster, number, number + 1)
             wait_until(lambda: len(Bucket(cluster).list_keys(".parquet")) < 12)

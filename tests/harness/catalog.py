@@ -8,6 +8,9 @@ from itertools import pairwise
 
 from harness.cluster import BUILD_DIRECTORY, LocalCluster, wait_until
 
+# Clients renew 4 or 5 times per TTL, so the last of these renewals comes at least 1.4 TTLs after the grant.
+OBSERVED_RENEWAL_COUNT = 7
+
 
 def run_etcdctl(cluster: LocalCluster, member_name: str, *arguments: str) -> str | None:
     """Returns the output, or None on failure."""
@@ -31,19 +34,26 @@ def list_leases(cluster: LocalCluster, holder_prefix: str) -> list[str]:
     ]
 
 
-def expire_coordinator_leases(cluster: LocalCluster) -> None:
+def read_lease(cluster: LocalCluster, lease_id: str) -> dict[str, int]:
+    """A lease that has ended has "ttl" -1 and "granted-ttl" 0."""
+    return dict(json.loads(read_catalog(cluster, "lease", "timetolive", lease_id)))
+
+
+def expire_coordinator_leases(cluster: LocalCluster, lease_ttl_seconds: int) -> None:
     """Replaces a wait for the lease TTL of a killed coordinator. The running ones take new leases."""
     for lease_id in list_leases(cluster, "node:"):
+        assert read_lease(cluster, lease_id)["granted-ttl"] <= lease_ttl_seconds
         run_etcdctl(cluster, "catalog-0", "lease", "revoke", lease_id)
 
 
-def wait_for_client_lease_renewals(cluster: LocalCluster, renewal_count: int) -> None:
-    """Returns once the remaining time of the only client lease has increased `renewal_count` times."""
+def wait_for_client_lease_renewals(cluster: LocalCluster) -> None:
+    """Returns once the remaining time of the only client lease has increased OBSERVED_RENEWAL_COUNT times."""
     (lease_id,) = list_leases(cluster, "user:")
     remaining_seconds = [math.inf]
 
     def count_renewals() -> int:
-        remaining_seconds.append(json.loads(read_catalog(cluster, "lease", "timetolive", lease_id))["ttl"])
+        remaining_seconds.append(read_lease(cluster, lease_id)["ttl"])
+        assert remaining_seconds[-1] >= 0, f"lease_id={lease_id} expired"
         return sum(later > earlier for earlier, later in pairwise(remaining_seconds))
 
-    wait_until(lambda: count_renewals() >= renewal_count)
+    wait_until(lambda: count_renewals() >= OBSERVED_RENEWAL_COUNT, timeout_seconds=180)
