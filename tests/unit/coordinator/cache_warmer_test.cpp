@@ -22,7 +22,7 @@ TEST(CacheWarmerTest, WarmsTwoCopiesAlthoughTheMembershipChangesBetweenSamples) 
     ExecutableQuery query;
     query.plan.add_stages()->mutable_scan()->add_column_ids(1);
     const auto segment = std::make_shared<proto::Segment>();
-    segment->mutable_row_group_row_counts()->Resize(kRowGroupCount, 1000);
+    segment->mutable_row_group_row_counts()->resize(kRowGroupCount, 1000);
     query.stage_segments.emplace_back().AddSegment(*segment, segment);
 
     for (uint32_t index = 0; index < CacheWarmer::kHotSampleCount; ++index) {

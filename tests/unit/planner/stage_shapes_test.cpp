@@ -109,7 +109,7 @@ TEST_F(StageShapesTest, LargeUploadReachesScansAsDistinctKeys) {
     options.max_gather_rows = 100;
     const std::string sql = "SELECT a.id, b.id FROM dimensions a JOIN local_wide b USING (k, day)";
     const std::string plan_bytes = PlanQuery(sql);
-    options.uploads.at(0).mutable_distinct_counts()->Resize(3, 20);
+    options.uploads.at(0).mutable_distinct_counts()->resize(3, 20);
     const auto plan = DividePlan(plan_bytes);
     ASSERT_EQ(plan.stages_size(), 3);
     EXPECT_EQ(plan.stages(1).scan().key_filters_size(), 2);
