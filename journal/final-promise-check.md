@@ -50,6 +50,16 @@ under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were ma
 | install, python | Relocatable packages; profiles have mode 0600; data frames | `installation`, `python`; profiles tried |
 | limits | Input beyond a limit is refused, and other queries continue | `limits`, `worker_memory`; four refusals tried |
 | local-cluster, monitoring | `up` restarts only what is missing; metrics | `launcher`; tried |
+| sql | `sql -c` works offline until it needs the warehouse; a large upload delays no other query | `sql_command`, `client_connections` |
+| workers | Small queries overtake large ones, which still progress; users share fairly | `RunQueueTest`, with a simulated clock |
+| workers | The disk cache shrinks for spills; operators spill within the memory limit | `full_disk`, `worker_memory` |
+| key-sets | Only an unfiltered broadcast is shared between users | History |
+| execution | With relays, a worker calls only its group and column | `relays` |
+| deployment | A change that would lose data is refused; a bundle holds only its roles' secrets | `cluster_file`, `deployment` |
+| deployment, monitoring | Clients leave a paused coordinator | `deployment`; history. No test asserts the stated seconds. |
+| maintenance | Another coordinator takes over; `files` lists exactly the table's rows | `storage`. No test asserts the 20 s. |
+| maintenance | A batch id is kept for 7 days | `GarbageCollectorTest` |
+| maintenance | The recovery of a full catalog | **None**, as that page says |
 | storage-format | Later releases open format version 1 | `storage` |
 
 ## Changes to the recorder

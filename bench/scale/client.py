@@ -74,6 +74,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--session-count", type=int, default=400, help="sessions of all hosts")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight from all hosts")
     parser.add_argument("--request-count", type=int, default=2000, help="upper limit for this host")
+    parser.add_argument("--cycle-requests", action="store_true", help="repeat them, so that no plan stays new")
     parser.add_argument("--start-time", type=float, default=0, help="Unix time of the first request")
     parser.add_argument("--duration", type=float, default=60, help="seconds after which no request starts")
     parser.add_argument("--sample-count", type=int, default=1, help="whole results to keep of each query")
@@ -103,7 +104,8 @@ def main() -> None:
         time.sleep(max(SESSION_START_SECONDS, options.start_time - time.time()))
         end_time = (options.start_time or time.time()) + options.duration
         local_arrivals = (
-            dataclasses.replace(arrival, session_index=sessions.index(arrival.session_index)) for arrival in arrivals
+            dataclasses.replace(arrival, session_index=sessions.index(arrival.session_index))
+            for arrival in (itertools.cycle(arrivals) if options.cycle_requests else arrivals)
         )
         generator.run_closed_loop(itertools.takewhile(lambda _: time.time() < end_time, local_arrivals), concurrency)
 

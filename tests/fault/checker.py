@@ -22,7 +22,7 @@ OPERATION_TIMEOUT_SECONDS = 180
 RECONNECT_SECONDS = 10
 OBJECT_FAULT_NAMES = ("corrupt_segment", "delete_segment")
 LARGE_UPLOAD_BYTES = 1 << 20
-READ_KINDS = ("read", "final_read")
+READ_KINDS = ("read", "poll", "final_read")
 CLIENT_KINDS = ("write", *READ_KINDS, "maintenance", "token_change")
 
 
@@ -45,7 +45,11 @@ def get_begin_time(read: Operation) -> float:
 
 
 def get_error_code(operation: Operation) -> str:
-    match = re.search(r"\b([A-Z_]{6,})( \(retryable\))?: ", operation.error)
+    return parse_error_code(operation.error)
+
+
+def parse_error_code(error: str) -> str:
+    match = re.search(r"\b([A-Z_]{6,})( \(retryable\))?: ", error)
     return match[1] if match else "UNCLASSIFIED"
 
 
@@ -88,7 +92,8 @@ def check_results(history: list[Operation]) -> Iterator[Violation]:
                 result = fetch_result(connection, workload.set_up_query(*query, input_directory))
                 expected_results[query] = workload.summarize_result(read.request["query_name"], result)
             if read.response["result"] != expected_results[query]:
-                yield Violation("P2" if read.kind == "read" else "P1", f"expected {expected_results[query]}", read)
+                promise = "P1" if read.kind == "final_read" else "P2"
+                yield Violation(promise, f"expected {expected_results[query]}", read)
 
 
 def apply_batch(connection, batch: workload.Batch) -> None:
@@ -179,7 +184,7 @@ def check_liveness(history: list[Operation]) -> Iterator[Violation]:
             yield Violation("liveness", "a process failed", operation)
         elif operation.kind in CLIENT_KINDS and operation.end_time - operation.start_time > OPERATION_TIMEOUT_SECONDS:
             yield Violation("liveness", f"no response within {OPERATION_TIMEOUT_SECONDS} s", operation)
-    if not list_successes(history, "final_read"):
+    if all(read.request["query_name"] in workload.LEDGER_QUERIES for read in list_successes(history, "final_read")):
         yield Violation("liveness", "no final read succeeded, so durability is unchecked")
 
 
@@ -187,6 +192,12 @@ def find_violations(history: list[Operation]) -> list[Violation]:
     checks = (check_acknowledgements, check_results, check_transactions, check_real_time_order)
     checks += (check_downloads, check_uploads, check_user_isolation, check_errors, check_liveness)
     return [violation for check in checks for violation in check(history)]
+
+
+def sum_counters(history: list[Operation]) -> Counter[str]:
+    """Adds the last sample of each server process. Increments between that sample and a kill are missing."""
+    samples = {pid: counters for item in list_successes(history, "metrics") for pid, counters in item.response.items()}
+    return sum(map(Counter, samples.values()), Counter())
 
 
 def summarize_history(history: list[Operation]) -> dict[str, Any]:
@@ -206,6 +217,7 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
     return summary | {
         "faults": Counter(fault.request["name"] for fault in list_successes(history, "fault")),
         "untriggered_fault_count": sum(bool(fault.error) for fault in operations["fault"]),
+        "server_counters": sum_counters(history),
         "batch_count": len(map_commits(history)),
         "retried_read_count": sum(read.response["retry_count"] > 0 for read in reads),
         "cached_read_count": sum(read.response["result_cache_hit_count"] > 0 for read in reads),

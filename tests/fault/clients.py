@@ -25,6 +25,8 @@ BATCH_NUMBERS_PER_WRITER = 1_000_000
 RETAINED_BATCH_COUNT = 30
 FETCH_ROW_COUNT = 10_000
 TOKEN_PROPAGATION_SECONDS = 2
+POLLING_SESSION_COUNT = 3
+MAX_POLL_COUNT = 100
 RECORDED_STATISTICS = (
     "snapshot_id",
     "query_id",
@@ -57,6 +59,9 @@ class Client(ExitStack):
 
     def run_step(self) -> None:
         raise NotImplementedError
+
+    def read_final_state(self) -> None:
+        """Runs after the last step."""
 
     def run_command(self, kind, arguments, **request):
         """Returns the operation and the token that the command printed, which the history omits."""
@@ -96,11 +101,12 @@ class Writer(Client):
         self._connection = self.enter_context(connect_plain_duckdb(threads=1))
         self._batch_number = index * BATCH_NUMBERS_PER_WRITER
         self._paths: dict[workload.Batch, Path] = {}
-        self._session = self.enter_context(Session(self, os.environ["SPLITPLAN_TOKEN"]))
+        self._session = self._open_session()
 
     def create_tables(self) -> None:
-        for index, table in enumerate(workload.TABLES.values()):
-            batch = workload.Batch(self.table_names[index], index, table.initial_shard, table.initial_row_count)
+        for index, (name, table) in enumerate(workload.ALL_TABLES.items()):
+            table_name = f"{self.options.table_prefix}_{name}"
+            batch = workload.Batch(table_name, index, table.initial_shard, table.initial_row_count)
             self._write_file(batch)
             self._load_batch(batch, "--create", *table.load_options)
 
@@ -113,10 +119,13 @@ class Writer(Client):
         self._session.run_query("read", "row_counts")
         if self.generator.random() < 0.15:
             self._load_batch(self.generator.choice(list(self._paths)))
-        if len(self._paths) > RETAINED_BATCH_COUNT:
-            self._paths.pop(next(iter(self._paths))).unlink()
+
+    def _open_session(self) -> "Session":
+        return self.enter_context(Session(self, os.environ["SPLITPLAN_TOKEN"]))
 
     def _write_file(self, batch: workload.Batch) -> None:
+        if len(self._paths) > RETAINED_BATCH_COUNT:
+            self._paths.pop(next(iter(self._paths))).unlink()
         path = self.options.history_path.with_name(f"{self.options.table_prefix}-{batch.batch_number}.parquet")
         self._connection.execute(f"COPY ({batch.format_rows_query()}) TO {quote_literal(path)}")
         self._paths[batch] = path
@@ -128,6 +137,37 @@ class Writer(Client):
         if batch.replace_where:
             arguments += ["--replace-where", batch.replace_where]
         self.run_command_with_retries("write", arguments, **asdict(batch))
+
+
+class Poller(Writer):
+    """Appends to "ledger" and reads it without pause, on several connections, until the batch is acknowledged.
+
+    Once a read has returned the new snapshot, the next one, a few milliseconds later, must return it through any
+    coordinator. Each batch also adds cached task outputs, until the partial-result cache merges them.
+    """
+
+    def __init__(self, options: RecordingOptions, index: int) -> None:
+        super().__init__(options, options.writer_count + index)
+        self._sessions = [self._session, *(self._open_session() for _ in range(POLLING_SESSION_COUNT - 1))]
+
+    def run_step(self) -> None:
+        if self.generator.random() < 0.1:  # A failover can leave all sessions on one coordinator.
+            self._sessions.pop(0).close()
+            self._sessions.append(self._open_session())
+        self._batch_number += 1
+        batch = workload.make_ledger_batch(self.options.table_prefix, self._batch_number)
+        self._write_file(batch)
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(self._load_batch, batch)
+            for session in self.generator.choices(self._sessions, k=MAX_POLL_COUNT):
+                is_acknowledged = load.done()
+                session.run_query("poll", "ledger_totals")
+                if is_acknowledged:
+                    break
+            load.result()
+
+    def read_final_state(self) -> None:
+        self._sessions[0].run_final_read("ledger_totals")
 
 
 class Maintainer(Client):
@@ -161,8 +201,7 @@ class Reader(Client):
         self._session.connection.execute("COMMIT")
 
     def read_final_state(self) -> None:
-        while self._session.run_query("final_read", "batch_totals").is_retryable:
-            time.sleep(RETRY_INTERVAL_SECONDS)
+        self._session.run_final_read("batch_totals")
 
     def _run_random_query(self, **request):
         # Half of the reads repeat a query and its upload, and so use the caches.
@@ -216,6 +255,10 @@ class Session(ExitStack):
                 operation.error, operation.is_retryable = str(error), is_retryable(error)
         return operation
 
+    def run_final_read(self, query_name: str) -> None:
+        while self.run_query("final_read", query_name).is_retryable:
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
     def _prepare_statement(self, sql: str) -> str:
         """Prepares `sql` once per session, and returns the statement that executes it."""
         if sql not in self._statement_names:
@@ -241,7 +284,7 @@ class Session(ExitStack):
         }
 
 
-def is_retryable(error: duckdb.Error) -> bool:
+def is_retryable(error: duckdb.Error | str) -> bool:
     return " (retryable): " in str(error)
 
 

@@ -1,6 +1,6 @@
 """Records a history against SPLITPLAN_ENDPOINT while something else injects faults, then checks it.
 
-It creates three tables and many tokens, and runs `gc --retention 0`, which expires the history of EVERY table. Use a
+It creates four tables and many tokens, and runs `gc --retention 0`, which expires the history of EVERY table. Use a
 test cluster and an admin token.
 """
 
@@ -16,7 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import Maintainer, Reader, RecordingOptions, TemporaryUser, Writer
+from fault.clients import Maintainer, Poller, Reader, RecordingOptions, TemporaryUser, Writer
 from fault.history import record_operation
 
 MAINTAINER_COUNT = 2
@@ -28,8 +28,7 @@ def run_client(client_type, index, options, is_stopped) -> None:
         while not is_stopped.value and multiprocessing.parent_process().is_alive():
             client.run_step()
             time.sleep(client.generator.uniform(0, client.max_think_seconds))
-        if isinstance(client, Reader):
-            client.read_final_state()
+        client.read_final_state()
 
 
 @contextmanager
@@ -67,6 +66,7 @@ def record_history(options: RecordingOptions) -> Iterator[None]:
         run_clients(options, Reader, options.reader_count),
         run_clients(options, Maintainer, MAINTAINER_COUNT),
         run_clients(options, TemporaryUser, 1),
+        run_clients(options, Poller, 1),
         run_clients(options, Writer, options.writer_count),
     ):
         yield

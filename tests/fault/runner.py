@@ -4,6 +4,7 @@ import argparse
 import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
@@ -14,14 +15,25 @@ from fault.history import read_history, record_operation
 from fault.injector import Fault, FaultInjector, FaultNotTriggeredError
 from fault.recorder import record_history
 from fault.schedule import FAULT_TYPES, generate_schedule
-from fault.testbed import IsolatedHost, start_testbed
+from fault.testbed import DEFAULT_SETTINGS, HOST_COUNTS, RELAY_SETTINGS, SETTINGS, IsolatedHost, start_testbed
 from fault.workload import list_table_names
 from harness.cluster import wait_until
+from harness.metrics import fetch_metrics
+
+RELAY_WORKER_COUNT = 6
+# Exceeds the default max_fan_out of 48, also while a worker is down.
+DEFAULT_RELAY_WORKER_COUNT = 52
+# They show whether the history covers code paths that a client cannot observe.
+SERVER_COUNTERS = {
+    "relay_call_count": 'splitplan_calls_total{code="OK",method="RelayTasks"}',
+    "result_cache_merge_count": "splitplan_result_cache_merges_total",
+}
 
 
-def inject_fault(options: RecordingOptions, hosts: list[IsolatedHost], fault: Fault) -> None:
+def inject_fault(options: RecordingOptions, hosts: list[IsolatedHost], fault: Fault, **request: object) -> None:
     injector = FaultInjector(fault, hosts, list_table_names(options.table_prefix))
-    with record_operation(options.history_path, "fault", injector.host.node_name, **asdict(fault)) as operation:
+    request |= asdict(fault)
+    with record_operation(options.history_path, "fault", injector.host.node_name, **request) as operation:
         try:
             getattr(injector, fault.name)(*fault.arguments)
         except FaultNotTriggeredError as error:
@@ -37,6 +49,16 @@ def restart_crashed_hosts(history_path: Path, hosts: list[IsolatedHost]) -> None
                 host.start_processes()
 
 
+def record_server_counters(history_path: Path, hosts: list[IsolatedHost]) -> None:
+    processes = [process for host in hosts for process in host.processes if process.get("metrics_address")]
+    with record_operation(history_path, "metrics", "runner") as operation:
+        for process in processes:
+            with suppress(OSError):  # restart_crashed_hosts reports a process that has exited.
+                metrics = fetch_metrics(process["metrics_address"])
+                counters = {name: int(metrics.get(sample_name, 0)) for name, sample_name in SERVER_COUNTERS.items()}
+                operation.response[process["pid"]] = counters
+
+
 def wait_for_progress(history_path: Path) -> None:
     """Waits for the next successful write and read."""
     byte_offset = history_path.stat().st_size
@@ -47,6 +69,21 @@ def wait_for_progress(history_path: Path) -> None:
     wait_until(lambda: list_successful_kinds() >= {"write", "read"}, OPERATION_TIMEOUT_SECONDS)
 
 
+def finish_round(history_path: Path, hosts: list[IsolatedHost]) -> None:
+    restart_crashed_hosts(history_path, hosts)
+    wait_for_progress(history_path)
+    record_server_counters(history_path, hosts)
+
+
+def choose_configuration(uses_relays: bool, uses_default_settings: bool) -> tuple[int, dict]:
+    """Returns the worker count and the settings."""
+    if not uses_relays:
+        return HOST_COUNTS["worker"], DEFAULT_SETTINGS if uses_default_settings else SETTINGS
+    if uses_default_settings:
+        return DEFAULT_RELAY_WORKER_COUNT, DEFAULT_SETTINGS
+    return RELAY_WORKER_COUNT, RELAY_SETTINGS
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives history.jsonl and logs/")
@@ -54,7 +91,7 @@ def main() -> int:
     parser.add_argument("--fault-count", type=int, default=len(FAULT_TYPES))
     parser.add_argument("--max-round-size", type=int, default=3, help="the limit on concurrent faults")
     parser.add_argument("--filter", default="", help="a regular expression that selects faults by 'NAME ROLE ARGUMENT'")
-    parser.add_argument("--relays", action="store_true", help="start 6 workers and send their tasks through relays")
+    parser.add_argument("--relays", action="store_true", help="use relays: 6 workers, or 52 with --default-settings")
     parser.add_argument(
         "--default-settings", action="store_true", help="do not force shuffles, cache misses and short leases"
     )
@@ -63,14 +100,14 @@ def main() -> int:
     if not fault_types:
         parser.error(f"--filter {arguments.filter!r} matches no entry of FAULT_TYPES")
 
-    hosts = start_testbed(arguments.output_directory.resolve() / "logs", arguments.relays, arguments.default_settings)
+    worker_count, settings = choose_configuration(arguments.relays, arguments.default_settings)
+    hosts = start_testbed(arguments.output_directory.resolve() / "logs", worker_count, settings)
     options = RecordingOptions(arguments.output_directory / "history.jsonl", "fault", arguments.seed)
     with record_history(options), ThreadPoolExecutor(arguments.max_round_size) as executor:
         wait_for_progress(options.history_path)
         for faults in generate_schedule(arguments.seed, fault_types, arguments.fault_count, arguments.max_round_size):
             list(executor.map(partial(inject_fault, options, hosts), faults))
-            restart_crashed_hosts(options.history_path, hosts)
-            wait_for_progress(options.history_path)
+            finish_round(options.history_path, hosts)
     return print_report(options.history_path)
 
 

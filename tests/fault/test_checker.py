@@ -55,6 +55,8 @@ CASES = {
     "partial_replacement": ([make_read(30, 4, (17, 5))], {"P2"}),
     "transaction_on_two_snapshots": ([make_read(30, 4, (7, 5), begin_time=14)], {"P2"}),
     "stale_read": ([make_read(30, 3, (10, 5))], {"P3"}),
+    "stale_poll": ([make_read(30, 3, (10, 5), "poll")], {"P3"}),
+    "wrong_poll": ([make_read(30, 4, (7, 10), "poll")], {"P2"}),
     "decreasing_snapshot_id": ([make_read(17, 2, (10, 5))], {"P3"}),
     "read_before_write": ([make_read(17, 4, (7, 5))], {"P3"}),
     "large_download": ([make_read(30, 4, (7, 5), byte_count=101)], {"P4"}),

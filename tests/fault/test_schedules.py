@@ -24,4 +24,4 @@ def test_mixed_faults_violate_no_promise(tmp_path):
 def test_losing_one_worker_causes_no_error(tmp_path):
     arguments = ("--filter", "(_host|fill_disk) worker", "--fault-count", 7, "--max-round-size", 1)
     summary = run_module("fault.runner", tmp_path, *arguments)
-    assert summary["read"]["errors"] == summary["write"]["errors"] == {}
+    assert summary["read"]["errors"] == summary["poll"]["errors"] == summary["write"]["errors"] == {}

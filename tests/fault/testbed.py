@@ -19,7 +19,6 @@ from harness.deployment import DeployedHost, start_hosts
 
 NAMESPACE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
 HOST_COUNTS = {"catalog": 3, "object_store": 3, "worker": 3, "coordinator": 2, "load_balancer": 2}
-RELAY_WORKER_COUNT = 6
 CLIENT_ADDRESS = "10.0.0.254"
 MEMORY_DIRECTORY = Path("/dev/shm")
 DISK_BYTES = 4 << 30
@@ -33,6 +32,7 @@ SETTINGS = {
     # Most reads miss the memory cache and reach the cache files.
     "worker": WORKER_RESOURCES | {"memory_cache_bytes": 1 << 20, "disk_cache_bytes": 64 << 20},
 }
+RELAY_SETTINGS = SETTINGS | {"coordinator": SETTINGS["coordinator"] | {"max_fan_out": 2}}
 # Only limits the resources of each worker, because all hosts share one machine.
 DEFAULT_SETTINGS = {"worker": WORKER_RESOURCES}
 
@@ -107,7 +107,7 @@ class IsolatedHost(DeployedHost):
 
 
 def start_testbed(
-    log_directory: Path, uses_relays: bool = False, uses_default_settings: bool = False
+    log_directory: Path, worker_count: int = HOST_COUNTS["worker"], settings: dict = SETTINGS
 ) -> list[IsolatedHost]:
     """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes."""
     if not os.environ.pop("FAULT_HAS_NAMESPACES", ""):
@@ -121,10 +121,7 @@ def start_testbed(
     run_program("ip", "rule", "delete", "priority", 0)
     build_shim(MEMORY_DIRECTORY / "shim.so")
 
-    host_counts, settings = HOST_COUNTS, DEFAULT_SETTINGS if uses_default_settings else SETTINGS
-    if uses_relays:
-        host_counts = HOST_COUNTS | {"worker": RELAY_WORKER_COUNT}
-        settings = settings | {"coordinator": settings.get("coordinator", {}) | {"max_fan_out": 2}}
+    host_counts = HOST_COUNTS | {"worker": worker_count}
     roles = [role for role, host_count in host_counts.items() for _ in range(host_count)]
     hosts = [IsolatedHost(f"10.0.0.{index + 1}", role, log_directory) for index, role in enumerate(roles)]
     host_entries = [{"name": host.name, "roles": [host.role]} for host in hosts]

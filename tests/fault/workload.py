@@ -25,6 +25,11 @@ TABLES = {
     # No batch replaces its initial shard.
     "archive": TableDefinition(("--partition-by", "row_index // 6250"), SHARD_COUNT, 400_000),
 }
+# Only the poller uses this table. Each batch has four partitions of its own, which compaction cannot combine. The
+# initial rows keep the row count between two powers of 2, so that the key of its cached partial result is constant.
+LEDGER = TableDefinition(("--partition-by", "batch_number * 4 + row_index % 4"), 1, 3000)
+LEDGER_BATCH_COUNT = 40
+ALL_TABLES = TABLES | {"ledger": LEDGER}
 LOCAL_TABLE_SQL = """
     CREATE TABLE local_keys AS SELECT range * 3 AS join_key, range % 7 AS region FROM range(5000);
     CREATE TABLE local_labels AS SELECT range AS id, md5('1/' || range * 2)[:20] AS label FROM range(120000);
@@ -113,6 +118,7 @@ QUERIES = {
     "random_stream": """
         SELECT unnest(labels) FROM (SELECT list(label) AS labels FROM {events} GROUP BY (random() * 1000)::INTEGER)""",
 }
+LEDGER_QUERIES = {"ledger_totals": "SELECT count(*), sum(batch_number) FROM {ledger}"}
 
 
 @dataclass(frozen=True)
@@ -142,6 +148,12 @@ def generate_batch(generator: random.Random, table_names: list[str], batch_numbe
     return Batch(generator.choice(table_names), batch_number, shard, row_count, replace_where)
 
 
+def make_ledger_batch(table_prefix: str, batch_number: int) -> Batch:
+    """Every 25th batch deletes the appends before the latest LEDGER_BATCH_COUNT, which invalidates merged outputs."""
+    replace_where = "" if batch_number % 25 else f"shard = 0 AND batch_number <= {batch_number - LEDGER_BATCH_COUNT}"
+    return Batch(f"{table_prefix}_ledger", batch_number, shard=0, row_count=4, replace_where=replace_where)
+
+
 def list_table_names(table_prefix: str) -> list[str]:
     return [f"{table_prefix}_{name}" for name in TABLES]
 
@@ -156,10 +168,11 @@ def update_key_file(path: Path, parameter: int) -> None:
 def set_up_query(query_name: str, table_prefix: str, parameter: int, input_directory: str) -> str:
     """Returns the SQL, after writing any file that it reads to `input_directory`."""
     key_file_path = Path(input_directory, "keys.csv")
-    if "{key_file}" in QUERIES[query_name]:
+    template = (QUERIES | LEDGER_QUERIES)[query_name]
+    if "{key_file}" in template:
         update_key_file(key_file_path, parameter)
-    tables = {name: f"wh.{table_prefix}_{name}" for name in TABLES}
-    return QUERIES[query_name].format(parameter=parameter, key_file=quote_literal(key_file_path), **tables)
+    tables = {name: f"wh.{table_prefix}_{name}" for name in ALL_TABLES}
+    return template.format(parameter=parameter, key_file=quote_literal(key_file_path), **tables)
 
 
 def summarize_result(query_name: str, result: QueryResult) -> dict[str, object]:

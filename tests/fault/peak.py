@@ -1,0 +1,122 @@
+"""Kills and pauses nodes under the freight benchmark's peak traffic, with default settings, and checks every answer."""
+
+import argparse
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from bench.scale.records import read_records
+from fault.checker import OPERATION_TIMEOUT_SECONDS, parse_error_code, print_report
+from fault.clients import RecordingOptions, is_retryable
+from fault.injector import Fault
+from fault.recorder import record_history
+from fault.runner import finish_round, inject_fault
+from fault.testbed import DEFAULT_SETTINGS, IsolatedHost, start_testbed
+from harness.cluster import BUILD_DIRECTORY, wait_until
+
+FAULT_INTERVAL_SECONDS = 25
+SESSION_COUNT = 100
+WARMUP_OPTIONS = ("--session-count", 1, "--concurrency", 1)
+TRAFFIC_FILE_NAME = "1.requests.jsonl"
+TRAFFIC_START_TIMEOUT_SECONDS = 900
+# Each entry has a fault's name, its role, the number of hosts that it affects at once, and its duration in seconds.
+SCHEDULE = (
+    ("kill_host", "worker", 1, 5),
+    ("pause_host", "worker", 1, 10),
+    ("kill_host", "worker", 4, 5),
+    ("pause_host", "worker", 4, 10),
+    ("kill_host", "coordinator", 1, 5),
+    ("pause_host", "coordinator", 1, 15),
+    ("kill_host", "catalog", 1, 5),
+    ("pause_host", "catalog", 1, 10),
+    ("kill_host", "object_store", 1, 5),
+    ("erase_disk", "worker", 2, 1),
+)
+
+
+def is_catalog_leader(host: IsolatedHost) -> bool:
+    security = json.loads((host.disk_directory / "config.json").read_text())["security"]
+    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", host.processes[0]["address"], "--write-out=json"]
+    command += ["--cacert", security["ca_file"], "--cert", security["certificate_file"]]
+    command += ["--key", security["private_key_file"], "endpoint", "status"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    if result.returncode != 0:
+        return False
+    status = json.loads(result.stdout)[0]["Status"]
+    return status.get("leader") == status["header"]["member_id"]
+
+
+def select_hosts(hosts: list[IsolatedHost], role: str, host_count: int, generator: random.Random) -> list[IsolatedHost]:
+    """Of the catalog members, selects the leader."""
+    candidates = [host for host in hosts if host.role == role]
+    if role == "catalog":
+        return wait_until(lambda: list(filter(is_catalog_leader, candidates)))[:host_count]
+    return generator.sample(candidates, host_count)
+
+
+def inject_faults(options: RecordingOptions, hosts: list[IsolatedHost]) -> None:
+    generator = random.Random(options.seed)
+    start_time = time.monotonic()
+    for index, (name, role, host_count, duration_seconds) in enumerate(SCHEDULE, 1):
+        time.sleep(max(0, start_time + index * FAULT_INTERVAL_SECONDS - time.monotonic()))
+        fault = Fault(name, role, (), duration_seconds, options.seed)
+        targets = [[host] for host in select_hosts(hosts, role, host_count, generator)]
+        with ThreadPoolExecutor(host_count) as executor:
+            # Every fault is much shorter than the default lease TTL.
+            list(executor.map(partial(inject_fault, options, fault=fault, can_expire_pins=False), targets))
+        finish_round(options.history_path, hosts)
+
+
+def print_traffic_report(record_directory: Path) -> int:
+    """Returns the exit status, which is 1 if an error is not retryable or a request exceeded the timeout."""
+    requests = read_records(record_directory, TRAFFIC_FILE_NAME)
+    errors = [request["error"] for request in requests if "error" in request]
+    max_seconds = round(max(request["end_time"] - request["start_time"] for request in requests), 1)
+    summary = {"count": len(requests), "errors": Counter(map(parse_error_code, errors)), "max_seconds": max_seconds}
+    print(json.dumps({"freight": summary}))
+    return 0 if all(map(is_retryable, errors)) and max_seconds <= OPERATION_TIMEOUT_SECONDS else 1
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="receives the records, the generated data and logs/")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--worker-count", type=int, default=12, help="at least 5; relays are used above 48")
+    parser.add_argument("--row-count", type=int, default=20_000_000, help="rows of the shipments table")
+    arguments = parser.parse_args()
+    directory = arguments.output_directory.resolve()
+
+    def make_command(module_name: str, *module_arguments: object) -> list[str]:
+        dataset = ("--row-count", arguments.row_count, "--seed", arguments.seed, "--data-directory", directory)
+        return [sys.executable, "-m", f"bench.scale.{module_name}", *map(str, dataset + module_arguments)]
+
+    hosts = start_testbed(directory / "logs", arguments.worker_count, DEFAULT_SETTINGS)
+    os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
+    subprocess.run(make_command("load"), check=True)
+    # Fills the file cache. Otherwise every concurrent q08 would parse the 2 GB CSV file.
+    subprocess.run(make_command("client", directory, 0, "--mode", "each-query", *WARMUP_OPTIONS), check=True)
+    options = RecordingOptions(directory / "history.jsonl", "fault", arguments.seed)
+    duration_seconds = (len(SCHEDULE) + 1) * FAULT_INTERVAL_SECONDS
+    traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--cycle-requests")
+    with record_history(options):
+        writer = subprocess.Popen(make_command("write", directory))
+        clients = subprocess.Popen(make_command("client", directory, 1, *traffic))
+        wait_until((directory / TRAFFIC_FILE_NAME).exists, TRAFFIC_START_TIMEOUT_SECONDS)
+        inject_faults(options, hosts)
+        exit_statuses = [clients.wait(OPERATION_TIMEOUT_SECONDS + FAULT_INTERVAL_SECONDS)]
+        writer.terminate()
+        exit_statuses.append(writer.wait(OPERATION_TIMEOUT_SECONDS))
+    exit_statuses += [print_traffic_report(directory), print_report(options.history_path)]
+    exit_statuses.append(subprocess.call(make_command("check", directory)))
+    return int(any(exit_statuses))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
