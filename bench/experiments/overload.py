@@ -83,22 +83,20 @@ def read_counters(coordinator_host: DeployedHost) -> Counter[str]:
     return counters
 
 
-def measure_phase(host: DeployedHost, session_count: int, core: int, arguments: argparse.Namespace) -> Counter[str]:
+def measure_phase(
+    host: DeployedHost, connection: duckdb.DuckDBPyConnection, session_count: int, seconds: float
+) -> Counter[str]:
     initial_counters = read_counters(host)
-    with (
-        host.connect_client(threads=1) as connection,
-        run_busy_processes(core, arguments.busy_process_count),
-        ThreadPoolExecutor(session_count) as executor,
-    ):
-        end_time = time.monotonic() + arguments.phase_seconds
+    end_time = time.monotonic() + seconds
+    with ThreadPoolExecutor(session_count) as executor:
         sessions = [executor.submit(run_queries, connection.cursor(), end_time) for _ in range(session_count)]
-        counts: Counter[str] = sum((session.result() for session in sessions), Counter())
+    counts: Counter[str] = sum((session.result() for session in sessions), Counter())
     return counts + (read_counters(host) - initial_counters)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--process-count", type=int, default=32)
+    parser.add_argument("--process-count", type=int, default=20)
     parser.add_argument("--name-count", type=int, default=860)
     parser.add_argument("--busy-process-count", type=int, default=15)
     parser.add_argument("--session-counts", type=int, nargs="+", default=[6, 186, 6], help="one phase each")
@@ -123,9 +121,10 @@ def main() -> None:
             coordinator_host.start_processes()
         with coordinator_host.connect_client(threads=1) as connection:
             run_queries(connection, time.monotonic() + 10)
-        for session_count in arguments.session_counts:
-            counts = measure_phase(coordinator_host, session_count, coordinator_core, arguments)
-            print(json.dumps({"session_count": session_count, **counts}), flush=True)
+            with run_busy_processes(coordinator_core, arguments.busy_process_count):
+                for session_count in arguments.session_counts:
+                    counts = measure_phase(coordinator_host, connection, session_count, arguments.phase_seconds)
+                    print(json.dumps({"session_count": session_count, **counts}), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,10 +6,11 @@ namespace splitplan {
 
 size_t QueryLimits::GetMaxRecentQueryCount(size_t worker_count) const {
     constexpr size_t kFanOutPerCore = 10'000;
+    constexpr size_t kMinQueryCount = 12;
     if (worker_count <= planner_options.max_fan_out) {
         return max_running_queries;
     }
-    return std::max(kMinQueryConcurrency, kFanOutPerCore * core_count / worker_count);
+    return std::max(kMinQueryCount, kFanOutPerCore * core_count / worker_count);
 }
 
 QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {

@@ -10,9 +10,6 @@
 
 namespace splitplan {
 
-/// The limits that protect an overloaded coordinator always allow this many running queries.
-inline constexpr size_t kMinQueryConcurrency = 12;
-
 struct QueryLimits {
     uint64_t max_download_bytes = 1ULL << 30U;
     uint64_t max_upload_bytes = 4ULL << 30U;

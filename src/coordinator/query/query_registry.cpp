@@ -141,11 +141,8 @@ void QueryRegistry::RecordEventDelay(std::chrono::nanoseconds delay) {
     max_event_delay_ = std::max(delay, max_event_delay_ * 7 / 8);
     end_times_.erase(end_times_.begin(), std::ranges::lower_bound(
                                              end_times_, std::chrono::steady_clock::now() - limits_.throughput_window));
-    concurrency_limit_ = kMinQueryConcurrency + end_times_.size();
-    if (max_event_delay_ < kSaturatedEventDelay) {
-        concurrency_limit_ =
-            std::max(concurrency_limit_, running_count_ + (kConcurrencyStepPerCore * limits_.core_count));
-    }
+    sustained_concurrency_ =
+        std::max<size_t>(end_times_.size(), max_event_delay_ < kSaturatedEventDelay ? running_count_ : 0);
     AdmitWaitingQueries();
 }
 
@@ -155,9 +152,10 @@ void QueryRegistry::AdmitWaitingQueries() {
     while (!recent_entries_.empty() && now - recent_entries_.front()->admission_time >= limits_.max_recent_query_age) {
         recent_entries_.pop_front();
     }
+    const size_t concurrency_limit = sustained_concurrency_ + (kConcurrencyStepPerCore * limits_.core_count);
     // One recent query is always allowed, so that long queries and idle readers cannot stop all others.
     while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries &&
-           recent_entries_.size() < (running_count_ < concurrency_limit_ ? max_recent_count_ : 1)) {
+           recent_entries_.size() < (running_count_ < concurrency_limit ? max_recent_count_ : 1)) {
         const auto next = std::ranges::min_element(waiting_entries_, {}, [&](const Entry* entry) {
             return running_counts_by_user_[entry->description.user()];
         });

@@ -61,9 +61,8 @@ public:
     bool CancelQuery(const proto::QueryRegistryRequest& request);
     /// Returns the least time from admission to completion among recent queries.
     std::chrono::nanoseconds GetShortestRunTime();
-    /// Takes a measurement of EventDelayMonitor. Until the next one, kMinQueryConcurrency queries can run, plus as many
-    /// as ended within `throughput_window`. If recent delays are short, a few more than now can run in any case.
-    /// See journal/overload.md.
+    /// Takes a measurement of EventDelayMonitor. Until the next one, a few more queries can run than ended within
+    /// `throughput_window` or, if recent delays are short, than run now. See journal/overload.md.
     void RecordEventDelay(std::chrono::nanoseconds delay);
 
 private:
@@ -77,7 +76,7 @@ private:
     size_t max_recent_count_ = 0;
     std::chrono::nanoseconds max_event_delay_{0};                  ///< Decays with each shorter delay.
     std::deque<std::chrono::steady_clock::time_point> end_times_;  ///< Of recent queries, oldest first.
-    size_t concurrency_limit_ = kMinQueryConcurrency;
+    size_t sustained_concurrency_ = 0;  ///< How many running queries the last measurement showed to be safe.
     std::map<std::string, uint32_t> running_counts_by_user_;
     uint32_t running_count_ = 0;
     std::chrono::nanoseconds shortest_run_time_{0};  ///< Grows by a bounded step with each slower query.

@@ -47,6 +47,7 @@ TEST(QueryRegistryTest, RecentQueryLimitFollowsCoresAndWorkers) {
 std::list<std::unique_ptr<QueryRegistry::Registration>> StartMaxRecentQueries(QueryRegistry& registry) {
     std::list<std::unique_ptr<QueryRegistry::Registration>> queries;
     while (queries.size() < QueryLimits{}.GetMaxRecentQueryCount(kWorkerCount)) {
+        registry.RecordEventDelay({});
         queries.emplace_back(RegisterQuery(registry, "ana", "1"))->WaitForAdmission(kWorkerCount);
     }
     return queries;
@@ -93,30 +94,30 @@ protected:
 };
 
 TEST_F(ConcurrencyLimitTest, GrowsByAStepPerCoreAfterEachShortDelay) {
-    EXPECT_EQ(FillRegistry(), 12);
+    EXPECT_EQ(FillRegistry(), 8);
     registry.RecordEventDelay(std::chrono::milliseconds(1));
     registry.RecordEventDelay(std::chrono::milliseconds(1));
-    EXPECT_EQ(FillRegistry(), 20);
+    EXPECT_EQ(FillRegistry(), 16);
     registry.RecordEventDelay(std::chrono::milliseconds(1));
-    EXPECT_EQ(FillRegistry(), 28);
+    EXPECT_EQ(FillRegistry(), 24);
 }
 
 TEST_F(ConcurrencyLimitTest, StopsGrowingUntilALongDelayHasDecayed) {
     FillRegistry();
     registry.RecordEventDelay(std::chrono::seconds(1));
     registry.RecordEventDelay({});
-    EXPECT_EQ(FillRegistry(), 12);
+    EXPECT_EQ(FillRegistry(), 8);
     for (int index = 0; index < 30; ++index) {
         registry.RecordEventDelay({});
     }
-    EXPECT_EQ(FillRegistry(), 20);
+    EXPECT_EQ(FillRegistry(), 16);
 }
 
 TEST_F(ConcurrencyLimitTest, FollowsTheThroughputDuringLongDelays) {
     FillRegistry();
-    queries.resize(7);
+    queries.resize(3);
     registry.RecordEventDelay(std::chrono::seconds(1));
-    EXPECT_EQ(FillRegistry(), 17);
+    EXPECT_EQ(FillRegistry(), 13);
 }
 
 TEST(QueryRegistryTest, QueriesThatEndedBeforeTheThroughputWindowDoNotRaiseTheLimit) {
