@@ -26,7 +26,7 @@ TEST(CommitPrefetcherTest, PrefetchesOnlySmallCommitsToRecentlyScannedTables) {
     SchedulerClock::time_point now;
     const auto commit_segment = [&](uint64_t table_id, int row_group_count, uint32_t rows_per_row_group) {
         proto::Segment segment;
-        segment.mutable_row_group_row_counts()->Resize(row_group_count, rows_per_row_group);
+        segment.mutable_row_group_row_counts()->resize(row_group_count, rows_per_row_group);
         prefetcher.PrefetchSegments(table_id, {&segment, 1}, now);
     };
     prefetcher.RecordQuery(query, now);
