@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/backoff.hpp"
+#include "base/error.hpp"
 #include "base/periodic_task.hpp"
 #include "catalog/renewed_lease.hpp"
 #include "proto/catalog.grpc.pb.h"
@@ -40,6 +41,7 @@ proto::NodeRecord MakeNodeRecord(const NodeDescription& node) {
     record.set_address(node.address);
     record.set_thread_count(node.thread_count);
     record.set_memory_limit_bytes(node.memory_limit_bytes);
+    record.set_exchange_version(node.exchange_version);
     return record;
 }
 
@@ -63,6 +65,15 @@ std::future<bool> RequestConfirmation(ChannelPool& channels, const NodeDescripti
 }
 
 }  // namespace
+
+void CheckExchangeVersion(std::string_view node_name, uint32_t exchange_version) {
+    if (exchange_version != kExchangeVersion) {
+        throw Error(ErrorCode::kVersionMismatch,
+                    "{} has exchange_version={}, but another node of the cluster has exchange_version={}; "
+                    "run the same release on all coordinators and workers",
+                    node_name, exchange_version, kExchangeVersion);
+    }
+}
 
 struct NodeRegistration::State {
     State(const proto::CatalogConfig& config, ChannelPool& channels, NodeDescription description, NodeRole node_role,
@@ -134,7 +145,7 @@ struct NodeDirectory::State {
         client.ScanRange(MakePrefixRange(GetKeyPrefix(role)), [&](const etcdserverpb::KeyValue& entry) {
             if (proto::NodeRecord record; record.ParseFromString(entry.value())) {
                 new_nodes->emplace_back(record.name(), record.address(), record.thread_count(),
-                                        record.memory_limit_bytes());
+                                        record.memory_limit_bytes(), record.exchange_version());
             }
             return true;
         });

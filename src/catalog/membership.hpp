@@ -11,6 +11,12 @@
 
 namespace splitplan {
 
+/// The version of the tasks and batches that nodes exchange. Clients do not depend on it. Release 0.1.0 has version 0.
+inline constexpr uint32_t kExchangeVersion = 1;
+
+/// Throws VERSION_MISMATCH unless `exchange_version`, that of the node `node_name`, is kExchangeVersion.
+void CheckExchangeVersion(std::string_view node_name, uint32_t exchange_version);
+
 enum class NodeRole : uint8_t { kWorker, kCoordinator };
 
 struct NodeDescription {
@@ -18,6 +24,7 @@ struct NodeDescription {
     std::string address;
     uint32_t thread_count = 0;
     uint64_t memory_limit_bytes = 0;
+    uint32_t exchange_version = kExchangeVersion;
 
     bool operator==(const NodeDescription&) const = default;
 };

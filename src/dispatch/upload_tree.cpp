@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/digest.hpp"
+#include "rpc/upload_size.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,7 +14,7 @@ constexpr size_t kTreeDegree = 3;
 
 UploadTree::UploadTree(const proto::RunTasksRequest& request, const std::set<std::string>& recipient_addresses) {
     for (const proto::TaskInput& input : request.complete_inputs()) {
-        if (input.upload().byte_count() <= kMaxSmallUploadBytes) {
+        if (!IsLargeUpload(input.upload())) {
             continue;
         }
         Tree& tree = trees_[input.input_id()] = {.source_addresses = input.upload_addresses()};

@@ -9,8 +9,6 @@
 
 namespace splitplan {
 
-inline constexpr uint64_t kMaxSmallUploadBytes = 1 << 20;
-
 /// The recipients of a small upload fetch it from its source, and those of a large one form a tree, so that no node
 /// sends more than a few copies. All trees of an upload order the workers alike, so concurrent queries cannot make two
 /// workers wait for each other. Immutable.

@@ -2,8 +2,8 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
-#include "dispatch/upload_tree.hpp"
 #include "planner/plan_codec.hpp"
+#include "rpc/upload_size.hpp"
 #include "worker/input_source.hpp"
 
 namespace splitplan {
@@ -73,7 +73,7 @@ InputCache::InputCache(uint64_t relation_capacity_bytes, std::chrono::millisecon
 template <typename Message>
 InputCache::EntryAddress InputCache::LocateEntry(const std::string& user, const Message& input) {
     if (input.has_upload()) {
-        return {.store = input.upload().byte_count() <= kMaxSmallUploadBytes ? small_uploads_ : large_uploads_,
+        return {.store = IsLargeUpload(input.upload()) ? large_uploads_ : small_uploads_,
                 .owner = user,
                 .digest = input.upload().digest()};
     }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "bridge/batch_stream.hpp"
+#include "catalog/membership.hpp"
 #include "dispatch/task_calls.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
@@ -184,6 +185,7 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
                                      grpc::ServerWriter<proto::TaskResult>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
+        CheckExchangeVersion("the coordinator", request->exchange_version());
         RunTasksCall call(worker_, *request, block_checksums_);
         const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
                                                              [&] { call.CancelTasks(); });

@@ -164,6 +164,7 @@ private:
                               .output_mergers = std::move(planned.output_mergers)};
         // The suffix separates the units of this call from those of any other call with the same query_id.
         query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
+        query.request_prototype.set_exchange_version(kExchangeVersion);
         query.request_prototype.set_user(principal_.user);
         query.request_prototype.set_max_download_bytes(GetMaxDownloadBytes());
         *query.request_prototype.mutable_snapshot() = pin.snapshot();

@@ -106,6 +106,9 @@ std::shared_ptr<const WorkerList> StageScheduler::WaitForWorkers() {
         std::this_thread::sleep_for(kCheckInterval);
         workers = worker_pool_.ListRegisteredWorkers();
     }
+    for (const auto& worker : *workers) {
+        CheckExchangeVersion(worker->GetDescription().name, worker->GetDescription().exchange_version);
+    }
     return workers;
 }
 

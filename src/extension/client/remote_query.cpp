@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "rpc/upload_size.hpp"
 
 namespace splitplan {
 namespace {
@@ -12,13 +13,6 @@ constexpr uint64_t kMessageHeaderBytes = 5;
 /// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
 constexpr uint32_t kMaxSentPlanCount = 8;
 constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
-
-/// A large upload takes much longer than a round trip. The client therefore first asks whether the cluster has it, and
-/// keeps it off the connections of other queries.
-bool IsLargeUpload(const proto::Upload& upload) {
-    constexpr uint64_t kMaxSmallUploadBytes = 1 << 20;
-    return upload.byte_count() > kMaxSmallUploadBytes;
-}
 
 }  // namespace
 

@@ -124,6 +124,19 @@ public:
     std::unique_ptr<WorkerPool> pool;
 };
 
+TEST_F(StageSchedulerTest, RefusesAWorkerWithAnotherExchangeVersion) {
+    StartWorkers();
+    auto descriptions = std::make_shared<std::vector<NodeDescription>>();
+    for (const auto& worker : *pool->ListRegisteredWorkers()) {
+        descriptions->push_back(worker->GetDescription());
+    }
+    descriptions->back().exchange_version = 0;
+    pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels, probe_timeout);
+    AddScan(10);
+    EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kVersionMismatch));
+    EXPECT_EQ(CountTasks(), 0);
+}
+
 TEST_F(StageSchedulerTest, CoversEachRowGroupOnceWithOneCallPerWorker) {
     StartWorkers();
     AddScan(10);

@@ -9,6 +9,7 @@
 #include "base/digest.hpp"
 #include "bridge/batch_codec.hpp"
 #include "bridge/unit_reader.hpp"
+#include "catalog/membership.hpp"
 #include "dispatch/task_calls.hpp"
 #include "planner/plan_leaves.hpp"
 #include "rpc/server.hpp"
@@ -85,6 +86,7 @@ proto::RunTasksRequest MakeRequest(uint32_t stage_id, const std::string& sql) {
     proto::RunTasksRequest request;
     request.set_query_id("query");
     request.set_user("alice");
+    request.set_exchange_version(kExchangeVersion);
     request.mutable_stage()->set_stage_id(stage_id);
     request.mutable_stage()->set_plan(SerializePlan(*plan));
     request.mutable_stage()->add_inputs()->set_column_types(SerializeTypes(kTypes));
@@ -268,6 +270,12 @@ TEST_F(WorkerServiceTest, RefusesUnitWithWrongChecksumAttemptOrUser) {
         EXPECT_EQ(result.lost_units_size(), 1);
     }
     EXPECT_EQ(consumer_.RunTasks(valid_request).at(0).error(), "");
+}
+
+TEST_F(WorkerServiceTest, RefusesACoordinatorWithAnotherExchangeVersion) {
+    auto request = MakeRequest(0, "SELECT 1::UBIGINT");
+    request.clear_exchange_version();
+    EXPECT_THAT([&] { consumer_.RunTasks(request); }, ThrowsErrorCode(ErrorCode::kVersionMismatch));
 }
 
 TEST_F(WorkerServiceTest, ReportsFailuresAndKeepsServing) {
