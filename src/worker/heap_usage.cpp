@@ -1,5 +1,6 @@
 #include "worker/heap_usage.hpp"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <unistd.h>
 #include <duckdb/common/allocator.hpp>
@@ -19,7 +20,12 @@ uint64_t GetAnonymousResidentBytes() {
     uint64_t virtual_pages = 0;
     uint64_t resident_pages = 0;
     uint64_t file_pages = 0;
-    std::istringstream(ReadFile("/proc/self/statm")) >> virtual_pages >> resident_pages >> file_pages;
+    // Opening the file costs more than reading it, which even an idle worker does many times a second.
+    static const File kStatistics("/proc/self/statm", O_RDONLY);
+    constexpr size_t kMaxFieldBytes = 21;
+    std::string text(3 * kMaxFieldBytes, '\0');
+    text.resize(kStatistics.ReadAt(0, text));
+    std::istringstream(text) >> virtual_pages >> resident_pages >> file_pages;
     return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
 }
 
