@@ -6,36 +6,36 @@
 namespace splitplan {
 namespace {
 
-/// More partitions, unless memory requires them, cost more in small batches and fetches than they gain in parallelism.
-constexpr uint32_t kMaxFlatShuffleParallelism = 96;
 /// Without the second hop, the consumer of a shuffle has at most one task per column.
 constexpr uint64_t kMaxSingleHopRowsPerPartition = 1'000'000;
-// Each partition costs a call to every group, so their number follows the estimated rows. The minima allow for an
-// estimate that is far too low. Memory needs can still raise the partition count above the maximum.
-constexpr uint64_t kEstimatedRowsPerPartition = 500'000;
-constexpr uint64_t kMinShuffleParallelism = 64;
-constexpr uint64_t kMaxShuffleParallelism = 256;
 constexpr uint64_t kMinSingleHopPartitionCount = 8;
+/// Amortizes the fixed cost of a fetch and its units; see journal/large-joins.md.
+constexpr uint64_t kMinRowsPerFetch = 50'000;
+/// Allows for an estimate that is far too low.
+constexpr uint64_t kMinShuffleParallelism = 64;
 
-uint32_t ChooseShuffleParallelism(const proto::StagePlan& plan) {
+/// Returns the number of partitions that the largest shuffle of `plan` pays for. Memory needs can raise it.
+uint64_t ChooseShuffleParallelism(const proto::StagePlan& plan, uint64_t fetches_per_partition) {
     uint64_t row_count = 0;
     for (const proto::Stage& stage : plan.stages()) {
         if (!stage.partition_column_indexes().empty()) {
             row_count = std::max(row_count, stage.estimated_row_count());
         }
     }
-    return std::clamp(row_count / kEstimatedRowsPerPartition, kMinShuffleParallelism, kMaxShuffleParallelism);
+    return std::max(row_count / (fetches_per_partition * kMinRowsPerFetch), kMinShuffleParallelism);
 }
 
 }  // namespace
 
 std::vector<uint32_t> ChooseHopPartitionCounts(const ExecutableQuery& query, const WorkerGrid* grid,
-                                               uint32_t cluster_thread_count) {
+                                               const WorkerList& workers) {
+    const uint64_t fetches_per_partition =
+        grid != nullptr ? grid->GetGroupCount() + grid->GetColumnCount() : workers.size();
+    auto partition_counts = ChoosePartitionCounts(
+        query, std::min<uint64_t>(CountThreads(workers), ChooseShuffleParallelism(query.plan, fetches_per_partition)));
     if (grid == nullptr) {
-        return ChoosePartitionCounts(query, std::min(cluster_thread_count, kMaxFlatShuffleParallelism));
+        return partition_counts;
     }
-    auto partition_counts =
-        ChoosePartitionCounts(query, std::min(cluster_thread_count, ChooseShuffleParallelism(query.plan)));
     for (const proto::Stage& stage : query.plan.stages() | std::views::filter(&proto::Stage::is_merge)) {
         uint32_t& count = partition_counts[stage.stage_id()];
         // A join always takes both hops, and fewer columns need fewer calls.

@@ -8,7 +8,7 @@ namespace splitplan {
 /// Like ChoosePartitionCounts, but with a `grid` divides each shuffle into two hops: its producer gets at most one
 /// partition per column, and the merge stage a multiple of that count.
 std::vector<uint32_t> ChooseHopPartitionCounts(const ExecutableQuery& query, const WorkerGrid* grid,
-                                               uint32_t cluster_thread_count);
+                                               const WorkerList& workers);
 
 /// Returns true if a consumer reads the partitions of `stage` together with those of another stage, as a join does.
 bool IsCopartitioned(const proto::StagePlan& plan, const proto::Stage& stage);

@@ -58,7 +58,7 @@ StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_
       result_storage_(result_storage),
       listener_(listener),
       routes_(query, worker_pool.GetGrid(WaitForWorkers())),
-      graph_(query.plan, ChooseHopPartitionCounts(query, routes_.GetGrid(), CountThreads(*WaitForWorkers())),
+      graph_(query.plan, ChooseHopPartitionCounts(query, routes_.GetGrid(), *WaitForWorkers()),
              {.abandon_attempt = [this](uint32_t attempt_id) { dispatcher_.AbandonAttempt(attempt_id); },
               .restart_result =
                   [this] {

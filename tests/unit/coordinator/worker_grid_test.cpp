@@ -39,7 +39,7 @@ public:
         }
         query.plan.mutable_stages(0)->add_inputs()->set_upload_digest("digest");
         query.plan.mutable_stages(1)->add_inputs()->set_producer_stage_id(0);
-        return ChooseHopPartitionCounts(query, grid.get(), workers.size());
+        return ChooseHopPartitionCounts(query, grid.get(), workers);
     }
 
     ReservedPort port;
@@ -49,10 +49,13 @@ public:
     ExecutableQuery query;
 };
 
-TEST_F(WorkerGridTest, FlatShuffleHasMoreThan96PartitionsOnlyIfMemoryRequiresThem) {
+TEST_F(WorkerGridTest, FlatShuffleKeepsItsFetchesLarge) {
     grid.reset();
-    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/100'000'000)[0], 96);
-    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/1'000'000'000)[0], 250);
+    workers.resize(70);
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/1'000'000)[0], 64);
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/66UL * 70 * 50'000)[0], 66);
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/270'000'000)[0], workers.size());
+    EXPECT_EQ(ChooseCounts(/*estimated_row_count=*/1'000'000'000)[0], 250);  // For memory.
 }
 
 TEST_F(WorkerGridTest, QueryKeepsItsRelayUntilThatIsUnresponsive) {
@@ -68,7 +71,7 @@ TEST_F(WorkerGridTest, QueryKeepsItsRelayUntilThatIsUnresponsive) {
 
 TEST_F(WorkerGridTest, PartitionCountsFollowTheEstimatedRows) {
     EXPECT_THAT(ChooseCounts(1'000'000), ElementsAre(8, 64));
-    EXPECT_THAT(ChooseCounts(200'000'000), ElementsAre(29, 9 * 29));
+    EXPECT_THAT(ChooseCounts(600'000'000), ElementsAre(29, 7 * 29));
     EXPECT_THAT(ChooseCounts(3'000'000'000), ElementsAre(29, 18 * 29));
 }
 
