@@ -26,7 +26,7 @@ constexpr uint64_t kFullBatchRows = 1 << 17;
 class ColumnWriter {
 public:
     ColumnWriter(const duckdb::LogicalType& type, BatchCompression compression)
-        : width_(GetStoredWidth(type)), is_double_(type.InternalType() == PhysicalType::DOUBLE) {
+        : width_(GetStoredWidth(type)), physical_type_(type.InternalType()) {
         for (const auto& child_type : GetChildTypes(type)) {
             children_.emplace_back(child_type, compression);
         }
@@ -39,6 +39,13 @@ public:
         if (rows.empty()) {
             return;
         }
+        // A shuffle appends a few rows at a time, for which a UnifiedVectorFormat would be most of the cost.
+        if (children_.empty() && source.GetVectorType() == duckdb::VectorType::FLAT_VECTOR &&
+            duckdb::FlatVector::Validity(source).AllValid()) {
+            row_count_ += rows.size();
+            AppendScalars(source.GetData(), rows);
+            return;
+        }
         std::optional<duckdb::Vector> flat_copy;
         if (width_ == 0) {
             flat_copy.emplace(source).Flatten(source_size);
@@ -48,9 +55,6 @@ public:
         vector.ToUnifiedFormat(source_size, format);
         const auto indexes = AppendValidity(format, rows);
         switch (vector.GetType().InternalType()) {
-            case PhysicalType::VARCHAR:
-                AppendStrings(duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format), indexes);
-                break;
             case PhysicalType::LIST:
                 AppendLists(vector, format, indexes);
                 break;
@@ -65,13 +69,13 @@ public:
                 }
                 break;
             default:
-                AppendFixedValues(format.data, indexes);
+                AppendScalars(format.data, indexes);
         }
     }
 
     [[nodiscard]] uint64_t GetByteCount() const {
-        uint64_t byte_count = validity_.size() + values_.size() + string_bytes_.size() +
-                              (dictionary_ ? dictionary_->GetCodes().size() : 0);
+        uint64_t byte_count =
+            row_count_ + values_.size() + string_bytes_.size() + (dictionary_ ? dictionary_->GetCodes().size() : 0);
         for (const auto& child : children_) {
             byte_count += child.GetByteCount();
         }
@@ -79,6 +83,8 @@ public:
     }
 
     void FlushStreams(ByteStreamWriter& writer) {
+        // A repeated byte has the same stream for every length.
+        validity_.resize(validity_.empty() ? std::min<size_t>(row_count_, 1) : row_count_, 1);
         writer.WriteBytes(validity_);
         const bool has_codes = dictionary_ && !dictionary_->GetCodes().empty();
         if (has_codes) {
@@ -88,7 +94,7 @@ public:
             AppendPlainStrings(dictionary_->GetEntries().data(), codes);
         }
         if (width_ > 0) {
-            writer.WriteValues(values_, width_, is_double_);
+            writer.WriteValues(values_, width_, physical_type_ == PhysicalType::DOUBLE);
         }
         writer.WriteBytes(string_bytes_);
         if (has_codes) {
@@ -97,6 +103,7 @@ public:
         for (auto& child : children_) {
             child.FlushStreams(writer);
         }
+        row_count_ = 0;
         validity_.clear();
         values_.clear();
         string_bytes_.clear();
@@ -106,8 +113,7 @@ private:
     /// Returns the indexes into `format.data` of the non-NULL `rows`.
     std::span<const uint32_t> AppendValidity(const duckdb::UnifiedVectorFormat& format,
                                              std::span<const uint32_t> rows) {
-        const size_t offset = validity_.size();
-        validity_.append(rows.size(), 1);
+        const size_t offset = std::exchange(row_count_, row_count_ + rows.size());
         if (format.validity.AllValid() && !format.sel->IsSet()) {
             return rows;
         }
@@ -117,6 +123,7 @@ private:
                                    [selection = format.sel->data()](uint32_t row) { return selection[row]; });
             return valid_indexes_;
         }
+        validity_.resize(row_count_, 1);
         valid_indexes_.clear();
         for (size_t position = 0; position < rows.size(); ++position) {
             const auto index = format.sel->get_index(rows[position]);
@@ -127,6 +134,14 @@ private:
             }
         }
         return valid_indexes_;
+    }
+
+    void AppendScalars(const uint8_t* values, std::span<const uint32_t> indexes) {
+        if (physical_type_ == PhysicalType::VARCHAR) {
+            AppendStrings(reinterpret_cast<const duckdb::string_t*>(values), indexes);
+        } else {
+            AppendFixedValues(values, indexes);
+        }
     }
 
     template <size_t kWidth = 16>
@@ -199,8 +214,9 @@ private:
     }
 
     size_t width_;
-    bool is_double_;
-    std::string validity_;
+    PhysicalType physical_type_;
+    size_t row_count_ = 0;
+    std::string validity_;  ///< The rows beyond its end are valid.
     std::string values_;
     std::string string_bytes_;
     std::unique_ptr<ShortStringDictionary> dictionary_;  ///< Null once a string has not fit.

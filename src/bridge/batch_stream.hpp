@@ -23,6 +23,8 @@ public:
 
     /// Throws the call's error, or INVALID_BATCH if the stream has no further batch.
     std::string ReadBatch();
+    /// Returns true if the next ReadBatch does not wait for the network.
+    [[nodiscard]] bool HasReceivedBatch() const { return next_batch_index_ < message_.batches_size(); }
 
 private:
     std::string address_;

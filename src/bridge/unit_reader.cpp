@@ -37,7 +37,8 @@ std::optional<std::string> UnitReader::ReadBatch() {
 }
 
 bool UnitReader::IsNextBatchRemote() const {
-    return unit_index_ < request_.units_size() && IsRemote(request_.units(unit_index_));
+    return unit_index_ < request_.units_size() && IsRemote(request_.units(unit_index_)) &&
+           (streams_.empty() || !streams_.front().reader->HasReceivedBatch());
 }
 
 bool UnitReader::IsRemote(const proto::Unit& unit) const {

@@ -19,6 +19,8 @@ struct StagePlannerOptions {
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
     /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
+    /// Optional. Returns a range that contains every non-NULL value of a column in those segments.
+    std::function<proto::ColumnRange(const proto::StageScan& scan, uint32_t column_id)> find_column_range;
     /// Optional. Returns the fraction of the rows of those segments that lie in `scan.ranges` if values are uniform.
     std::function<double(const proto::StageScan& scan)> estimate_range_selectivity;
     /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to

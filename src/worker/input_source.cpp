@@ -70,8 +70,7 @@ ChunkReader MakeRelationReader(std::shared_ptr<const InputRelation> relation) {
     };
 }
 
-ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types,
-                               std::function<std::optional<std::string>()> read_batch) {
+ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types, BatchReader read_batch) {
     return [types, read_batch = std::move(read_batch),
             decoder = std::shared_ptr<BatchDecoder>()](duckdb::DataChunk& chunk) mutable {
         while (!decoder || !decoder->ReadChunk(chunk)) {

@@ -13,11 +13,12 @@ namespace splitplan {
 /// Starts a pass over an input. An input is read once per leaf, and once per iteration in a recursive CTE.
 using InputOpener = std::function<ChunkReader(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types)>;
 
+/// Returns the next encoded batch, or nullopt at the end.
+using BatchReader = std::function<std::optional<std::string>()>;
+
 ChunkReader MakeRelationReader(std::shared_ptr<const InputRelation> relation);
 
-/// Returns a reader that decodes the batches of `read_batch` until it returns nullopt.
-ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types,
-                               std::function<std::optional<std::string>()> read_batch);
+ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types, BatchReader read_batch);
 /// `batches` must outlive the reader.
 ChunkReader MakeDecodingReader(const duckdb::vector<duckdb::LogicalType>& types, const BatchBuffer& batches);
 

@@ -120,7 +120,10 @@ private:
                 return read_chunk(chunk);
             };
         };
-        BindShuffleJoinInputs(context, *plan, CountPartitionedRows(task_), open_input);
+        BindShuffleJoinInputs(*plan, {.row_counts = CountPartitionedRows(task_),
+                                      .open_batches = std::bind_front(&TaskExecution::OpenPartitionedInput, this),
+                                      .batch_storage = stage_.worker.batch_storage,
+                                      .yield_cpu = scan_task_.yield_cpu});
         BindInputs(plan, open_input);
         return plan;
     }
@@ -133,11 +136,19 @@ private:
         }
     }
 
-    ChunkReader OpenInput(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+    /// Returns nullptr if the input is not partitioned.
+    BatchReader OpenPartitionedInput(uint32_t input_id) {
         for (const proto::TaskInput& input : task_.partitioned_inputs()) {
             if (input.input_id() == input_id) {
-                return MakeDecodingReader(types, OpenUnits(stage_, input, result_, scan_task_.run_blocking));
+                return OpenUnits(stage_, input, result_, scan_task_.run_blocking);
             }
+        }
+        return nullptr;
+    }
+
+    ChunkReader OpenInput(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+        if (auto read_batch = OpenPartitionedInput(input_id)) {
+            return MakeDecodingReader(types, std::move(read_batch));
         }
         const auto position = stage_.complete_inputs.find(input_id);
         if (position == stage_.complete_inputs.end()) {

@@ -28,6 +28,17 @@ std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t c
     return minimum <= maximum && width < UINT64_MAX ? std::optional(width + 1) : std::nullopt;
 }
 
+proto::ColumnRange FindColumnRange(ScanResolver& scans, const proto::StageScan& scan, uint32_t column_id) {
+    std::optional<ColumnRanges> ranges;
+    for (const proto::Segment& segment : scans.ResolveScan(scan).segments) {
+        if (!ranges) {
+            *ranges.emplace().Add() = GetRange(segment.column_ranges(), column_id);
+        }
+        WidenRanges(*ranges, segment.column_ranges());
+    }
+    return GetRange(ranges.value_or(ColumnRanges()), column_id);
+}
+
 /// Returns the fraction of the integers in `bounds` that all `ranges` on its column contain.
 double MeasureOverlap(const proto::ColumnRange& bounds,
                       const google::protobuf::RepeatedPtrField<proto::ColumnRange>& ranges) {
@@ -72,6 +83,7 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
     options.estimate_distinct_count = [&](const proto::StageScan& scan, uint32_t column_id) {
         return MeasureIntegerRange(scans.ResolveScan(scan), column_id);
     };
+    options.find_column_range = std::bind_front(FindColumnRange, std::ref(scans));
     options.estimate_range_selectivity = std::bind_front(EstimateRangeSelectivity, std::ref(scans));
     options.worker_count = std::max(worker_count, 1U);
     try {

@@ -10,6 +10,7 @@
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "planner/staging/key_range_transfer.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
@@ -217,6 +218,7 @@ Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const Bindi
     if (IsMembershipTest(*join)) {
         return ShuffleMembershipTest(builder, std::move(join), required);
     }
+    TransferKeyRanges(builder, *join);
     std::vector<Fragment> inputs;
     for (const size_t side : {kLeftSide, kRightSide}) {
         auto rows = DistributeChild(builder, *join, side, required);

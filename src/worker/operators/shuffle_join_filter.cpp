@@ -3,6 +3,7 @@
 #include <hwy/cache_control.h>
 
 #include "base/error.hpp"
+#include "bridge/batch_codec.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
@@ -27,6 +28,7 @@ public:
 
     void InsertKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns) {
         VisitKeys(chunk, key_columns, [](size_t /*index*/, uint64_t& word, uint64_t bits) { word |= bits; });
+        key_count_ += chunk.size();
     }
 
     void RemoveAbsentKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns) {
@@ -44,8 +46,17 @@ public:
         chunk.Slice(selection, count);
     }
 
+    /// Halves the filter while it is sparse, so that it fits in a faster cache.
+    void ShrinkToFit() {
+        for (size_t size = words_.size() / 2; size > 0 && key_count_ <= size * kMaxKeysPerShrunkWord; size /= 2) {
+            std::ranges::transform(words_, std::span(words_).subspan(size), words_.begin(), std::bit_or());
+            words_.resize(size);
+        }
+    }
+
 private:
     static constexpr uint64_t kMaxKeysPerWord = 8;
+    static constexpr uint64_t kMaxKeysPerShrunkWord = 3;
 
     template <typename Function>
     void VisitKeys(DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns, const Function& visit) {
@@ -66,6 +77,7 @@ private:
     }
 
     std::vector<uint64_t> words_;
+    uint64_t key_count_ = 0;
     uint64_t tested_row_count_ = 0;
     uint64_t passed_row_count_ = 0;
 };
@@ -81,12 +93,14 @@ struct JoinInput {
 /// Not thread-safe.
 class FilteredJoinInputs {
 public:
-    FilteredJoinInputs(duckdb::ClientContext& context, JoinInput probe, JoinInput build, const InputOpener& open_input)
+    FilteredJoinInputs(JoinInput probe, JoinInput build, const PartitionedInputs& inputs)
         : probe_(std::move(probe)),
           build_(std::move(build)),
-          read_probe_(open_input(probe_.input_id, probe_.types)),
-          read_build_(open_input(build_.input_id, build_.types)),
-          probe_rows_(context, probe_.types, duckdb::ColumnDataAllocatorType::BUFFER_MANAGER_ALLOCATOR) {
+          yield_cpu_(inputs.yield_cpu),
+          read_probe_batch_(inputs.open_batches(probe_.input_id)),
+          read_probe_(MakeDecodingReader(probe_.types, std::ref(read_probe_batch_))),
+          read_build_(MakeDecodingReader(build_.types, inputs.open_batches(build_.input_id))),
+          probe_batches_(inputs.batch_storage) {
         if (!probe_.keeps_unmatched_rows && build_.row_count <= kMaxKeyCount) {
             build_keys_.emplace(build_.row_count);
         }
@@ -98,7 +112,9 @@ public:
             BufferProbeRows(probe_keys_.emplace(probe_.row_count));
         }
         is_build_complete_ = !ReadMatchingRows(read_build_, build_, probe_keys_, chunk);
-        if (build_keys_ && !is_build_complete_) {
+        if (build_keys_ && is_build_complete_) {
+            build_keys_->ShrinkToFit();
+        } else if (build_keys_) {
             build_keys_->InsertKeys(chunk, build_.key_columns);
         }
         return !is_build_complete_;
@@ -112,9 +128,10 @@ public:
     }
 
 private:
-    static bool ReadMatchingRows(const ChunkReader& read_chunk, JoinInput& input, std::optional<BloomFilter>& filter,
-                                 DataChunk& chunk) {
+    bool ReadMatchingRows(const ChunkReader& read_chunk, JoinInput& input, std::optional<BloomFilter>& filter,
+                          DataChunk& chunk) {
         while (read_chunk(chunk)) {
+            yield_cpu_();
             if (filter) {
                 filter->RemoveAbsentKeys(chunk, input.key_columns);
             }
@@ -127,23 +144,25 @@ private:
 
     void BufferProbeRows(BloomFilter& keys) {
         DataChunk chunk;
-        probe_rows_.InitializeScanChunk(chunk);
-        while (read_probe_(chunk)) {
-            keys.InsertKeys(chunk, probe_.key_columns);
-            probe_rows_.Append(chunk);
+        chunk.Initialize(duckdb::Allocator::DefaultAllocator(), probe_.types);
+        while (auto batch = read_probe_batch_()) {
+            for (BatchDecoder decoder(probe_.types, *batch); decoder.ReadChunk(chunk); yield_cpu_()) {
+                keys.InsertKeys(chunk, probe_.key_columns);
+            }
+            probe_batches_.AppendBatch(std::move(*batch));
         }
-        probe_rows_.InitializeScan(probe_scan_);
-        read_probe_ = [this](DataChunk& output) { return probe_rows_.Scan(probe_scan_, output); };
+        read_probe_ = MakeDecodingReader(probe_.types, probe_batches_);
     }
 
     JoinInput probe_;
     JoinInput build_;
+    std::function<void()> yield_cpu_;
+    BatchReader read_probe_batch_;
     ChunkReader read_probe_;
     ChunkReader read_build_;
     std::optional<BloomFilter> probe_keys_;
     std::optional<BloomFilter> build_keys_;
-    duckdb::ColumnDataCollection probe_rows_;  ///< It can spill.
-    duckdb::ColumnDataScanState probe_scan_;
+    BatchBuffer probe_batches_;
     bool is_build_complete_ = false;
 };
 
@@ -170,24 +189,23 @@ std::optional<JoinInput> MatchJoinInput(duckdb::LogicalOperator& join, size_t si
 
 }  // namespace
 
-void BindShuffleJoinInputs(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
-                           const std::map<uint32_t, uint64_t>& row_counts, const InputOpener& open_input) {
+void BindShuffleJoinInputs(duckdb::LogicalOperator& plan, const PartitionedInputs& inputs) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& join) {
         if (join.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN ||
             staging::GetJoinType(join) == duckdb::JoinType::MARK) {
             return;
         }
-        const auto probe = MatchJoinInput(join, kProbeSide, row_counts);
-        const auto build = MatchJoinInput(join, kBuildSide, row_counts);
+        const auto probe = MatchJoinInput(join, kProbeSide, inputs.row_counts);
+        const auto build = MatchJoinInput(join, kBuildSide, inputs.row_counts);
         if (!probe || !build) {
             return;
         }
-        const auto inputs = std::make_shared<FilteredJoinInputs>(context, *probe, *build, open_input);
+        const auto filtered_inputs = std::make_shared<FilteredJoinInputs>(*probe, *build, inputs);
         for (const size_t side : {kProbeSide, kBuildSide}) {
             BindInputs(join.children[side], [=](uint32_t /*input_id*/, const auto& /*types*/) -> ChunkReader {
                 return std::bind_front(
                     side == kProbeSide ? &FilteredJoinInputs::ReadProbeChunk : &FilteredJoinInputs::ReadBuildChunk,
-                    inputs);
+                    filtered_inputs);
             });
         }
     });

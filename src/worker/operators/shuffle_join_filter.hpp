@@ -5,10 +5,15 @@
 
 namespace splitplan {
 
-/// Like BindInputs, but only for the two children of each equi-join of inputs in `row_counts`, which is keyed by
-/// input_id. Each side is read through a Bloom filter of the other side's keys, if the join type allows it. The plan
-/// must then be executed once, on one thread.
-void BindShuffleJoinInputs(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
-                           const std::map<uint32_t, uint64_t>& row_counts, const InputOpener& open_input);
+struct PartitionedInputs {
+    std::map<uint32_t, uint64_t> row_counts;  ///< By input_id.
+    std::function<BatchReader(uint32_t input_id)> open_batches;
+    BatchStorage& batch_storage;
+    std::function<void()> yield_cpu;
+};
+
+/// Like BindInputs, but only for the two children of each equi-join of `inputs`. Each side is read through a Bloom
+/// filter of the other side's keys, if the join type allows it. The plan must then be executed once, on one thread.
+void BindShuffleJoinInputs(duckdb::LogicalOperator& plan, const PartitionedInputs& inputs);
 
 }  // namespace splitplan

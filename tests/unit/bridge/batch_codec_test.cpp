@@ -81,6 +81,14 @@ TEST(BatchCodecTest, RoundTripsEveryType) {
     }
 }
 
+TEST(BatchCodecTest, KeepsNullsBetweenChunksWithoutThem) {
+    const auto encoded = EncodeQuery(
+        "SELECT nullif(i, 0), nullif(i, 3000), nullif(i, 8999), if(i // 2048 IN (1, 3), NULL, 'a') FROM range(9000) "
+        "source(i)",
+        BatchCompression::kFast);
+    EXPECT_EQ(DecodeValues(encoded), encoded.values);
+}
+
 TEST(BatchCodecTest, OmitsUnusedHighBytes) {
     const auto encoded =
         EncodeQuery("SELECT hash(i) % 1000000 FROM range(50000) source(i)", BatchCompression::kCompact);
