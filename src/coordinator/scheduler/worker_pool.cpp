@@ -11,10 +11,6 @@ constexpr int kHedgeBurstCount = 16;
 constexpr ptrdiff_t kMaxOverdueProbeCount = 8;
 constexpr std::chrono::seconds kTimeoutExtensionPeriod{10};
 
-bool IsSameWorker(const NodeDescription& left, const NodeDescription& right) {
-    return left.name == right.name && left.address == right.address && left.thread_count == right.thread_count;
-}
-
 }  // namespace
 
 uint32_t CountThreads(const WorkerList& workers) {
@@ -65,7 +61,7 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
     WorkerList workers;
     for (const NodeDescription& description : *membership) {
         const auto& known_worker = known_workers[description.name];
-        const bool is_unchanged = known_worker && IsSameWorker(known_worker->GetDescription(), description);
+        const bool is_unchanged = known_worker && known_worker->GetDescription() == description;
         workers.push_back(is_unchanged ? known_worker
                                        : std::make_shared<WorkerClient>(description, channels_, probe_timeout_));
         workers.back()->SetProbeTimeout(

@@ -124,17 +124,22 @@ public:
     std::unique_ptr<WorkerPool> pool;
 };
 
-TEST_F(StageSchedulerTest, RefusesAWorkerWithAnotherExchangeVersion) {
+TEST_F(StageSchedulerTest, RefusesAWorkerWithAnotherExchangeVersionUntilItsUpgrade) {
     StartWorkers();
     auto descriptions = std::make_shared<std::vector<NodeDescription>>();
     for (const auto& worker : *pool->ListRegisteredWorkers()) {
         descriptions->push_back(worker->GetDescription());
     }
     descriptions->back().exchange_version = 0;
-    pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels, probe_timeout);
+    pool = std::make_unique<WorkerPool>([&] { return descriptions; }, channels, probe_timeout);
     AddScan(10);
     EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kVersionMismatch));
     EXPECT_EQ(CountTasks(), 0);
+
+    descriptions = std::make_shared<std::vector<NodeDescription>>(*descriptions);
+    descriptions->back().exchange_version = kExchangeVersion;
+    RunQuery();
+    EXPECT_EQ(rows, expected_rows);
 }
 
 TEST_F(StageSchedulerTest, CoversEachRowGroupOnceWithOneCallPerWorker) {
