@@ -39,7 +39,8 @@ def register_worker_names(catalog_host: DeployedHost, worker_hosts: list[Deploye
         config = json.loads(config_path.read_text())
         # Leading zeros in the port make a distinct address, and so a distinct channel, for the same socket.
         name, address = f"alias-{index}", config["internal_address"].replace(":", ":" + "0" * zero_count)
-        node_record = f"\x0a{len(name):c}{name}\x12{len(address):c}{address}"  # NodeRecord in protobuf's wire format.
+        # A NodeRecord in protobuf's wire format: name, address and exchange_version.
+        node_record = f"\x0a{len(name):c}{name}\x12{len(address):c}{address}\x28\x01"
         tls_arguments = [
             f"--{option}={config['security'][field]}"
             for option, field in (("cacert", "ca_file"), ("cert", "certificate_file"), ("key", "private_key_file"))
