@@ -1,3 +1,5 @@
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <sysexits.h>
@@ -30,8 +32,26 @@ struct SqlArguments {
 
 enum class ShellMode : uint8_t { kInteractive, kBatch };
 
-/// Returns the SQL of `arguments` or of standard input. Returns "" for a stream, and for a file of such a size that
-/// start-up time is negligible.
+/// Returns the content of the pipe on standard input without consuming it. Returns "" unless its writer closes it at
+/// once, as `echo` and `cat` do; another writer may wait for the result of each statement.
+std::string PeekClosedPipe() {
+    constexpr int kCloseTimeoutMilliseconds = 10;
+    pollfd input{.fd = STDIN_FILENO, .events = POLLHUP};
+    int byte_count = 0;
+    std::array<int, 2> copy_pipe{};
+    if (poll(&input, 1, kCloseTimeoutMilliseconds) != 1 || ioctl(STDIN_FILENO, FIONREAD, &byte_count) != 0 ||
+        pipe2(copy_pipe.data(), O_CLOEXEC) != 0) {
+        return "";
+    }
+    std::string script(byte_count, '\0');
+    const bool is_complete = tee(STDIN_FILENO, copy_pipe[1], script.size(), SPLICE_F_NONBLOCK) == byte_count &&
+                             read(copy_pipe[0], script.data(), script.size()) == byte_count;
+    std::ranges::for_each(copy_pipe, close);
+    return is_complete ? script : "";
+}
+
+/// Returns the SQL of `arguments` or of standard input. Returns "" for an open stream, and for a file of such a size
+/// that start-up time is negligible.
 std::string ReadScript(const SqlArguments& arguments) {
     constexpr uint64_t kMaxScriptBytes = 4 << 20;
     constexpr auto kInputPath = "/proc/self/fd/0";
@@ -39,6 +59,9 @@ std::string ReadScript(const SqlArguments& arguments) {
         return *arguments.sql;
     }
     std::error_code error;
+    if (std::filesystem::is_fifo(kInputPath, error)) {
+        return PeekClosedPipe();
+    }
     const uint64_t byte_count = std::filesystem::file_size(kInputPath, error);
     std::string script(error || byte_count > kMaxScriptBytes ? 0 : byte_count, '\0');
     return pread(STDIN_FILENO, script.data(), script.size(), 0) == std::ssize(script) ? script : "";

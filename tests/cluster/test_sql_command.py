@@ -67,6 +67,9 @@ def test_interactive_shell_continues_after_an_error(cluster, tmp_path):
         ("WITH ids AS (FROM read_csv('i*.csv', header = true)) FROM ids WHERE id IN (FROM 'ids.csv')", True),
         ("COPY (FROM 'ids.csv') TO '/dev/stdout'", True),
         ("CREATE TABLE notes AS FROM 'ids.csv'; UPDATE notes SET id = 2; FROM notes", True),
+        ("CREATE TEMP TABLE ids (id INT); DROP TABLE IF EXISTS ids; FROM 'ids.csv'", True),
+        ("DROP TABLE IF EXISTS memory.notes; DROP VIEW IF EXISTS ids; FROM 'ids.csv'", True),
+        ("DROP TABLE IF EXISTS absent; FROM 'ids.csv'", False),
         ("SELECT 2 AS id", False),
         ("BEGIN; CREATE TABLE ids AS FROM 'ids.csv'; SELECT id FROM ids JOIN notes USING (id); COMMIT", False),
         ("CREATE MACRO get_id() AS (SELECT max(id) FROM notes); SELECT get_id() AS id", False),
@@ -92,6 +95,21 @@ def test_only_a_script_on_local_data_skips_the_cluster(cluster, tmp_path, option
     environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": "invalid"}
     result = cluster.run_command(*arguments, cwd=tmp_path, env=environment, check=False)
     assert (result.returncode, "UNAUTHENTICATED" in result.stderr) == ((0, False) if is_local else (1, True))
+
+
+@pytest.mark.parametrize("sql", ["DROP TABLE IF EXISTS notes", "ALTER TABLE IF EXISTS main.notes RENAME TO other"])
+def test_conditional_change_of_a_remote_table_is_refused(cluster, sql):
+    assert "UNSUPPORTED" in cluster.run_command("sql", "-c", f"FROM range(1); {sql}", check=False).stderr
+
+
+@pytest.mark.parametrize(("source", "token"), [("range(2)", "invalid"), ("notes", None)])
+def test_script_from_a_closed_pipe_connects_only_if_needed(cluster, source, token):
+    reader, writer = os.pipe()
+    os.write(writer, f"SELECT count(*) AS n FROM {source}".encode())
+    os.close(writer)
+    environment = {**cluster.get_environment(), "SPLITPLAN_TOKEN": token or cluster.token}
+    with open(reader) as script:
+        assert cluster.run_command("sql", "--format", "csv", stdin=script, env=environment).stdout == "n\n2\n"
 
 
 def test_pipe_is_read_once_when_a_later_table_is_remote(cluster):

@@ -4,6 +4,8 @@
 #include <duckdb/catalog/catalog_search_path.hpp>
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/execution/operator/scan/physical_table_scan.hpp>
+#include <duckdb/execution/operator/schema/physical_alter.hpp>
+#include <duckdb/execution/operator/schema/physical_drop.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/function/pragma_function.hpp>
 #include <duckdb/function/table/read_csv.hpp>
@@ -71,6 +73,15 @@ bool ReadsCatalogMetadata(const duckdb::PhysicalOperator& plan) {
            std::ranges::any_of(plan.GetChildren(), ReadsCatalogMetadata);
 }
 
+/// With IF EXISTS, an unknown table is no error. The binder sets the catalog of a table that it finds.
+bool TargetsUnknownTable(const duckdb::PhysicalOperator& plan) {
+    constexpr auto kTable = duckdb::CatalogType::TABLE_ENTRY;
+    const auto* drop = dynamic_cast<const duckdb::PhysicalDrop*>(&plan);
+    const auto* alter = dynamic_cast<const duckdb::PhysicalAlter*>(&plan);
+    return (drop != nullptr && drop->info->type == kTable && drop->info->catalog.empty()) ||
+           (alter != nullptr && alter->info->GetCatalogType() == kTable && alter->info->catalog.empty());
+}
+
 duckdb::unique_ptr<duckdb::FunctionData> BindCsv(duckdb::ClientContext& context, duckdb::TableFunctionBindInput& input,
                                                  duckdb::vector<duckdb::LogicalType>& types,
                                                  duckdb::vector<std::string>& names) {
@@ -118,7 +129,8 @@ public:
     RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
                                       duckdb::PreparedStatementMode mode) override {
         is_planning_locally = false;
-        return statement.physical_plan && ReadsCatalogMetadata(statement.physical_plan->Root())
+        const auto& plan = statement.physical_plan;
+        return plan && (ReadsCatalogMetadata(plan->Root()) || TargetsUnknownTable(plan->Root()))
                    ? AttachWarehouse(context)
                    : RebindQueryInfo::DO_NOT_REBIND;
     }
