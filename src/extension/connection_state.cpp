@@ -1,5 +1,6 @@
 #include "extension/connection_state.hpp"
 
+#include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
 #include <duckdb/main/connection_manager.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 #include <duckdb/planner/extension_callback.hpp>
@@ -19,6 +20,21 @@ public:
     void OnConnectionClosed(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext({});
     }
+};
+
+/// Wraps the function that creates the collector of a materialized result.
+struct CollectorObserver {
+    duckdb::PhysicalOperator& operator()(duckdb::ClientContext& context,
+                                         duckdb::PreparedStatementData& statement) const {
+        auto& collector = create_collector ? create_collector(context, statement)
+                                           : duckdb::PhysicalResultCollector::GetResultCollector(context, statement);
+        if (dynamic_cast<duckdb::PhysicalMaterializedCollector*>(&collector) != nullptr) {
+            ConnectionState::Get(context)->RecordCollectorReference();
+        }
+        return collector;
+    }
+
+    duckdb::get_result_collector_t create_collector;
 };
 
 }  // namespace
@@ -66,6 +82,10 @@ void ConnectionState::RecordCollectorReference() {
 }
 
 void ConnectionState::QueryBegin(duckdb::ClientContext& context) {
+    // The Python module replaces the function for each Arrow result.
+    if (auto& function = context.config.get_result_collector; function.target<CollectorObserver>() == nullptr) {
+        function = CollectorObserver{function};
+    }
     const std::scoped_lock lock(mutex_);
     has_collector_reference_ = false;
     result_missing_since_.reset();

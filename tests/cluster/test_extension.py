@@ -213,8 +213,10 @@ def test_result_streams_with_backpressure(large_table, client):
 
 @pytest.mark.parametrize("thread_count", [1, 4])
 @pytest.mark.parametrize("uses_signal", [False, True])
-@pytest.mark.parametrize("method", ["execute", "sql"])
-def test_interrupt_cancels_a_running_query(cluster, large_table, client, method, thread_count, uses_signal):
+@pytest.mark.parametrize(("method", "prefix"), [("execute", ""), ("sql", ""), ("execute", "CREATE TABLE copied AS")])
+def test_interrupt_cancels_a_running_query(cluster, large_table, client, method, prefix, thread_count, uses_signal):
+    sql = f"{prefix} SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)"
+
     def interrupt_running_query():
         wait_until(lambda: client.execute("FROM splitplan_queries()").fetchall())
         if uses_signal:
@@ -228,7 +230,7 @@ def test_interrupt_cancels_a_running_query(cluster, large_table, client, method,
         thread = threading.Thread(target=interrupt_running_query)
         thread.start()
         with pytest.raises((duckdb.InterruptException, RuntimeError), match=r"(?i)interrupt"):
-            getattr(connection, method)(f"SELECT max(hash(id, range)) FROM wh.{large_table}, range(1000000)").fetchall()
+            getattr(connection, method)(sql).fetchall()
         thread.join()
         cluster.wait_until_idle()
         assert count_rows(connection, large_table) == 3000000
