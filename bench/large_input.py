@@ -39,7 +39,7 @@ QUERIES = {
 
 
 def run_client(endpoint: str, token: str, thread_count: int, setup_sql: str, sql: str) -> tuple[QueryResult, str]:
-    """Runs in a new process, which sends every upload again. Returns the result and its measurements."""
+    """Runs in a new process. Returns the result and its measurements."""
     with connect_warehouse(endpoint, token, threads=thread_count) as connection:
         connection.execute(setup_sql)
         start_time, start_cpu_seconds = time.monotonic(), time.process_time()
@@ -49,7 +49,7 @@ def run_client(endpoint: str, token: str, thread_count: int, setup_sql: str, sql
     # Unlike getrusage, this excludes the parent process's peak.
     (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
     return result, (
-        f"{statistics['upload_strategy']:18} seconds={seconds:.2f} client_cpu_seconds={cpu_seconds:.2f} "
+        f"{statistics['upload_strategy']:18} seconds={seconds:.3f} client_cpu_seconds={cpu_seconds:.3f} "
         f"client_peak_mib={int(peak_kib) // 1024} worker_cpu_ms={statistics['cpu_microseconds'] // 1000}"
     )
 
@@ -77,6 +77,7 @@ def main() -> None:
         view_sql = f"CREATE VIEW daily_plan AS FROM {quote_literal(plan_path)}"
         variants = {
             "first parse": view_sql,
+            "repeated": view_sql,
             "cached file": view_sql,
             "no rewrites": f"{view_sql}; SET splitplan_large_upload_bytes = {1 << 60}",
         }
@@ -85,7 +86,8 @@ def main() -> None:
             results = []
             for variant, setup_sql in variants.items():
                 proxy.reset_counters()
-                token = cluster.create_token(f"user-{time.monotonic_ns()}")  # Caches are per user.
+                if variant != "repeated":
+                    token = cluster.create_token(f"user-{time.monotonic_ns()}")  # The cluster's caches are per user.
                 arguments = (proxy.endpoint, token, options.client_threads, setup_sql, QUERIES[name])
                 result, measurements = clients.submit(run_client, *arguments).result()
                 traffic = f"bytes_up={proxy.bytes_uploaded} bytes_down={proxy.bytes_downloaded}"

@@ -289,3 +289,34 @@ def test_between_on_a_local_struct(hybrid):
     sql = """SELECT site_id FROM wh.sites JOIN tags USING (site_id)
              WHERE point BETWEEN {x: 1, y: 'y'} AND {x: 1, y: 'y'}"""
     assert hybrid.execute(sql).fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize(
+    "select_list", ["label, min(note), count(*) FILTER (label = 'label-3' OR name = '')", "note, count(*)"]
+)
+def test_new_instance_reuses_the_encoded_upload_of_a_large_file(cluster, hybrid, reference, tmp_path, select_list):
+    path, cache_directory = tmp_path / "large.csv", tmp_path / "cache"
+    sql = f"SELECT {select_list} FROM wh.sites JOIN '{path}' USING (site_id) WHERE quota > {{}} GROUP BY 1"
+
+    def write_file(offset):
+        columns = f"site_id: i % 999, label: 'label-' || nullif(i % 7, 5), note: 'n' || (i + {offset}) % 5000"
+        reference.execute(f"COPY (SELECT {columns}, quota: i % 10 FROM range(700000) r(i)) TO '{path}'")
+
+    def assert_cache_use(is_cached, min_quota=1):
+        with cluster.connect_client(threads=2) as connection:
+            connection.execute(f"SET splitplan_file_cache_directory = '{cache_directory}'")
+            profile = connection.execute(f"EXPLAIN ANALYZE {sql.format(min_quota)}").fetchone()[1]
+            assert ("Input: cached" in profile) == is_cached
+            results = [fetch_result(engine, sql.format(min_quota)) for engine in (connection, reference)]
+            assert_results_equal(*results, is_ordered=False)
+
+    for offset in (0, 1):
+        write_file(offset)
+        assert_cache_use(is_cached=False)
+        assert_cache_use(is_cached=True)
+    earlier_entries = set(cache_directory.iterdir())
+    assert_cache_use(is_cached=False, min_quota=2)
+    (entry_path,) = set(cache_directory.iterdir()) - earlier_entries
+    entry_path.write_bytes(b"corrupt" + entry_path.read_bytes()[7:])
+    assert_cache_use(is_cached=False, min_quota=2)
+    assert_cache_use(is_cached=True, min_quota=2)

@@ -1,6 +1,5 @@
 #include "extension/bridge/bridge_download.hpp"
 
-#include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/parallel/pipeline.hpp>
 
@@ -70,10 +69,6 @@ public:
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
         // This runs for every execution, and for every bridge before any of them sends data.
         CheckUploadPolicy(current.GetClientContext(), *fragment_);
-        if (const auto* sink = meta_pipeline.GetSink().get();
-            sink != nullptr && typeid(*sink) == typeid(duckdb::PhysicalMaterializedCollector)) {
-            ConnectionState::Get(current.GetClientContext())->RecordCollectorReference();
-        }
         meta_pipeline.GetState().SetPipelineSource(current, *this);
         for (PhysicalOperator& upload : children) {
             upload.Cast<PhysicalBridgeUpload>().BuildInputPipeline(current, meta_pipeline);
@@ -145,9 +140,9 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         const auto& columns = fragment_->uploads[input_id];
         const auto sort_column = ChooseSortColumn(*fragment_, input_id);
         // Physical planning consumes the child's expressions.
-        auto cache_key = ComputeInputKey(context, *children[input_id], columns, sort_column.has_value());
+        auto cache_slot = InputCacheSlot::TryCreate(context, *children[input_id], columns, sort_column.has_value());
         uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]), columns,
-                                                              sort_column, std::move(cache_key)));
+                                                              sort_column, std::move(cache_slot)));
     }
     auto& download =
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));

@@ -4,7 +4,6 @@
 #include <duckdb/parallel/meta_pipeline.hpp>
 
 #include "extension/bridge/explain.hpp"
-#include "extension/bridge/input_cache.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_leaves.hpp"
 
@@ -62,11 +61,11 @@ std::optional<size_t> ChooseSortColumn(const RemoteFragment& fragment, uint32_t 
 
 PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context,
                                            duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns,
-                                           std::optional<size_t> sort_column, std::optional<std::string> cache_key)
+                                           std::optional<size_t> sort_column, std::optional<InputCacheSlot> cache_slot)
     : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
       columns_(std::move(columns)),
       sort_column_(sort_column),
-      cache_key_(std::move(cache_key)),
+      cache_slot_(std::move(cache_slot)),
       preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
       uses_batch_index_(preserves_order_ && duckdb::PhysicalPlanGenerator::UseBatchIndex(context, child)) {
     children.push_back(child);
@@ -74,7 +73,7 @@ PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::C
 
 void PhysicalBridgeUpload::BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline) {
     sink_state.reset();
-    cached_input_ = cache_key_ ? GetInputCache(consumer.GetClientContext()).FindValue(*cache_key_) : nullptr;
+    cached_input_ = cache_slot_ ? cache_slot_->FindInput(consumer.GetClientContext()) : nullptr;
     if (!cached_input_) {
         meta_pipeline.CreateChildMetaPipeline(consumer, *this).Build(children[0]);
     }
@@ -154,8 +153,8 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
     state.input = EncodeNumberedInputs(
         context, {{.rows = std::move(state.rows), .columns = columns_, .sort_column = sort_column_}},
         std::move(state.numberings))[0];
-    if (cache_key_) {
-        GetInputCache(context).InsertValue(*cache_key_, state.input);
+    if (cache_slot_) {
+        cache_slot_->StoreInput(context, state.input);
     }
     return duckdb::SinkFinalizeType::READY;
 }

@@ -3,7 +3,7 @@
 
 #include <duckdb/execution/physical_operator.hpp>
 
-#include "extension/bridge/local_input.hpp"
+#include "extension/bridge/input_cache.hpp"
 
 namespace splitplan {
 
@@ -16,7 +16,7 @@ class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context, duckdb::PhysicalOperator& child,
                          std::vector<UploadColumn> columns, std::optional<size_t> sort_column,
-                         std::optional<std::string> cache_key);
+                         std::optional<InputCacheSlot> cache_slot);
 
     /// Makes `consumer` wait for the child, unless its encoded output is cached.
     void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
@@ -53,7 +53,7 @@ public:
 private:
     std::vector<UploadColumn> columns_;
     std::optional<size_t> sort_column_;
-    std::optional<std::string> cache_key_;
+    std::optional<InputCacheSlot> cache_slot_;
     SharedInput cached_input_;
     bool preserves_order_;
     bool uses_batch_index_;

@@ -7,13 +7,14 @@ namespace splitplan {
 using duckdb::FlatVector;
 
 IdDictionary::IdDictionary(const ValueNumbering& numbering, const std::vector<ColumnRows>& columns)
-    : values_(numbering.GetValues()),
-      constant_numbers_(numbering.GetConstantNumbers()),
-      ids_by_number_(numbering.GetNumberCount(), kNullNumber) {
+    : values_(numbering.GetValues()), ids_by_number_(numbering.GetNumberCount(), kNullNumber) {
     numbers_by_id_.reserve(ids_by_number_.size());
     for (const int32_t number :
-         numbering.IsRanked() ? values_->SortNumbers(ids_by_number_.size()) : constant_numbers_) {
+         numbering.IsRanked() ? values_->SortNumbers(ids_by_number_.size()) : numbering.GetConstantNumbers()) {
         AssignNextId(number);
+    }
+    for (const int32_t number : numbering.GetConstantNumbers()) {
+        constant_ids_.push_back(ids_by_number_[number]);
     }
     for (const ColumnRows& column : columns) {
         for (const auto& [batch_index, block] : column.rows->GetBlocks()) {
@@ -24,6 +25,19 @@ IdDictionary::IdDictionary(const ValueNumbering& numbering, const std::vector<Co
                 block, [&](duckdb::DataChunk& chunk) { AssignNextIds(chunk.data[column.column_index], chunk.size()); });
         }
     }
+}
+
+IdDictionary::IdDictionary(const proto::StoredDictionary& stored)
+    : values_(std::make_shared<ValueStore>(stored.values())),
+      constant_ids_(stored.constant_ids().begin(), stored.constant_ids().end()),
+      numbers_by_id_(stored.numbers_by_id().begin(), stored.numbers_by_id().end()) {}
+
+proto::StoredDictionary IdDictionary::ExportDictionary() const {
+    proto::StoredDictionary stored;
+    *stored.mutable_values() = values_->ExportValues();
+    stored.mutable_constant_ids()->Assign(constant_ids_.begin(), constant_ids_.end());
+    stored.mutable_numbers_by_id()->Assign(numbers_by_id_.begin(), numbers_by_id_.end());
+    return stored;
 }
 
 void IdDictionary::AssignNextIds(duckdb::Vector& numbers, uint64_t row_count) {

@@ -17,11 +17,12 @@ class IdDictionary {
 public:
     /// `columns` are all columns of an id space, and hold the numbers that `numbering` assigned.
     IdDictionary(const ValueNumbering& numbering, const std::vector<ColumnRows>& columns);
+    /// Restores the result of ExportDictionary, which does not support ConvertNumbers.
+    explicit IdDictionary(const proto::StoredDictionary& stored);
 
+    [[nodiscard]] proto::StoredDictionary ExportDictionary() const;
     [[nodiscard]] uint64_t GetIdCount() const { return numbers_by_id_.size(); }
-    [[nodiscard]] int32_t GetConstantId(size_t constant_index) const {
-        return ids_by_number_[constant_numbers_[constant_index]];
-    }
+    [[nodiscard]] int32_t GetConstantId(size_t constant_index) const { return constant_ids_[constant_index]; }
     /// Writes the ids of the flat vector `numbers` to the flat vector `ids`.
     void ConvertNumbers(duckdb::Vector& numbers, uint64_t row_count, duckdb::Vector& ids) const;
     /// Writes the values of the flat vector `ids` to `values`. Throws INVALID_BATCH for an unknown id.
@@ -36,7 +37,7 @@ private:
     void AssignNextIds(duckdb::Vector& numbers, uint64_t row_count);
 
     std::shared_ptr<ValueStore> values_;
-    std::vector<int32_t> constant_numbers_;
+    std::vector<int32_t> constant_ids_;
     std::vector<int32_t> ids_by_number_;
     std::vector<int32_t> numbers_by_id_;
 };

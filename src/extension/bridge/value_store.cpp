@@ -8,11 +8,28 @@
 #include <utility>
 
 #include "bridge/batch_codec.hpp"
+#include "planner/plan_codec.hpp"
 #include "scan/vector_memory.hpp"
 
 namespace splitplan {
+namespace {
 
 using duckdb::ListVector;
+
+std::string EncodeBlock(int32_t first_number, duckdb::Vector& values, uint64_t value_count) {
+    constexpr int32_t kUncompressedValueCount = 1 << 18;
+    duckdb::DataChunk chunk;
+    chunk.data.emplace_back(values);
+    chunk.SetCardinality(value_count);
+    BatchEncoder encoder({values.GetType()},
+                         first_number < kUncompressedValueCount ? BatchCompression::kFast : BatchCompression::kCompact);
+    encoder.AppendChunk(chunk);
+    std::string batch = encoder.FinishBatch();
+    batch.shrink_to_fit();
+    return batch;
+}
+
+}  // namespace
 
 duckdb::Vector MakeSortKeys(duckdb::Vector& values, uint64_t value_count) {
     duckdb::Vector sort_keys(duckdb::LogicalType::BLOB, value_count);
@@ -26,16 +43,30 @@ ValueStore::ValueStore(const duckdb::LogicalType& type)
     ListVector::PushBack(decoded_values_, duckdb::Value(type));
 }
 
+ValueStore::ValueStore(const proto::StoredValues& stored) : ValueStore(DeserializeTypes(stored.type())[0]) {
+    for (const auto& [first_number, batch] : stored.batches()) {
+        blocks_[first_number].batch = batch;
+        byte_count_ += batch.size();
+    }
+}
+
+proto::StoredValues ValueStore::ExportValues() {
+    proto::StoredValues stored;
+    stored.set_type(SerializeTypes({type_}));
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [first_number, block] : blocks_) {
+        std::string& batch = (*stored.mutable_batches())[first_number] = block.batch;
+        if (block.decoded_offset != 0) {
+            duckdb::Vector values(ListVector::GetEntry(decoded_values_), block.decoded_offset,
+                                  block.decoded_offset + block.decoded_count);
+            batch = EncodeBlock(first_number, values, block.decoded_count);
+        }
+    }
+    return stored;
+}
+
 void ValueStore::AddValues(int32_t first_number, duckdb::Vector& values, uint64_t value_count) {
-    constexpr int32_t kUncompressedValueCount = 1 << 18;
-    duckdb::DataChunk chunk;
-    chunk.data.emplace_back(values);
-    chunk.SetCardinality(value_count);
-    BatchEncoder encoder({type_},
-                         first_number < kUncompressedValueCount ? BatchCompression::kFast : BatchCompression::kCompact);
-    encoder.AppendChunk(chunk);
-    std::string batch = encoder.FinishBatch();
-    batch.shrink_to_fit();
+    std::string batch = EncodeBlock(first_number, values, value_count);
     byte_count_ += batch.size();
     const std::scoped_lock lock(mutex_);
     blocks_[first_number].batch = std::move(batch);
@@ -47,6 +78,7 @@ void ValueStore::DecodeBlock(Block& block) {
     BatchDecoder({type_}, block.batch).ReadChunk(chunk);
     ListVector::Append(decoded_values_, chunk.data[0], chunk.size());
     block.decoded_offset = ListVector::GetListSize(decoded_values_) - chunk.size();
+    block.decoded_count = chunk.size();
     byte_count_ += MeasureVectorBytes(chunk.data[0], chunk.size()) - std::exchange(block.batch, {}).size();
 }
 

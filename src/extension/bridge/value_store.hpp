@@ -8,6 +8,8 @@
 #include <mutex>
 #include <span>
 
+#include "proto/file_cache.pb.h"
+
 namespace splitplan {
 
 inline constexpr int32_t kNullNumber = -1;
@@ -16,7 +18,9 @@ inline constexpr int32_t kNullNumber = -1;
 class ValueStore {
 public:
     explicit ValueStore(const duckdb::LogicalType& type);
+    explicit ValueStore(const proto::StoredValues& stored);
 
+    proto::StoredValues ExportValues();
     /// Stores the first `value_count` of `values`, at most one vector, under the numbers from `first_number`.
     void AddValues(int32_t first_number, duckdb::Vector& values, uint64_t value_count);
     /// Writes the value of each number to the flat vector `values`.
@@ -30,6 +34,7 @@ private:
     struct Block {
         std::string batch;
         uint64_t decoded_offset = 0;  ///< In `decoded_values_`, or 0 if the block is not decoded.
+        uint64_t decoded_count = 0;
     };
 
     // The caller of these methods holds `mutex_`.

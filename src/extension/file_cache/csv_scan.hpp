@@ -32,6 +32,7 @@ struct CsvBindData final : duckdb::TableFunctionData {
     std::unique_ptr<const CacheEntryReader> entry;  ///< Null unless an entry exists for `schema.file_version`.
     bool has_retyped_columns = false;  ///< The reader parses columns as other types, so the cache does not apply.
     bool is_recording_enabled = false;
+    bool is_recorded = false;  ///< The last scan parsed all of `schema.file_version`, and published an entry.
     bool is_change_detection_armed = false;
     /// Implied by the filters above the scan. `column_id` is an index into `types`.
     std::vector<proto::ColumnRange> ranges;

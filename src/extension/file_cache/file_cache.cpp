@@ -144,28 +144,24 @@ void EnableFileCacheRecording(duckdb::LogicalOperator& plan) {
 }
 
 const duckdb::FunctionData* FindCsvReaderData(ClientContext& context, duckdb::LogicalGet& get) {
-    if (get.function.function == ReadChunk) {
-        return IdentifyCachedScan(get) ? nullptr : &get.bind_data->Cast<CsvBindData>().BindReader(context);
+    if (const auto scan = FindCacheableScan(get)) {
+        return scan->reads_entry ? nullptr : &get.bind_data->Cast<CsvBindData>().BindReader(context);
     }
     const bool is_csv_reader = get.function.name == "read_csv" || get.function.name == "read_csv_auto";
     return is_csv_reader && !get.parameters.empty() ? get.bind_data.get() : nullptr;
 }
 
-std::optional<std::string> IdentifyCachedScan(const duckdb::LogicalOperator& node) {
+std::optional<CacheableScan> FindCacheableScan(const duckdb::LogicalOperator& node) {
     const auto* get = dynamic_cast<const duckdb::LogicalGet*>(&node);
-    if (get == nullptr || get->function.function != ReadChunk || get->function.filter_pushdown) {
+    if (get == nullptr || get->function.function != ReadChunk) {
         return std::nullopt;
     }
-    const auto& data = get->bind_data->Cast<CsvBindData>();
-    std::string identity = data.entry_path.filename().native() + " " + data.schema.file_version();
-    duckdb::vector<duckdb::column_t> column_ids;
+    CacheableScan scan{.data = &get->bind_data->Cast<CsvBindData>()};
     for (const auto& column : get->GetColumnIds()) {
-        identity += " " + std::to_string(column_ids.emplace_back(column.GetPrimaryIndex()));
+        scan.column_ids.push_back(column.GetPrimaryIndex());
     }
-    for (const auto& range : data.ranges) {
-        identity += " " + EncodeHex(range.SerializeAsString());
-    }
-    return TryCreateCachedScan(data, column_ids) ? std::optional(identity) : std::nullopt;
+    scan.reads_entry = TryCreateCachedScan(*scan.data, scan.column_ids) != nullptr;
+    return scan;
 }
 
 }  // namespace splitplan

@@ -5,7 +5,6 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <optional>
-#include <string>
 
 namespace splitplan {
 
@@ -18,7 +17,15 @@ void EnableFileCacheRecording(duckdb::LogicalOperator& plan);
 /// Returns the bind data of DuckDB's CSV reader if `get` will parse a file. Otherwise, as for a cache hit, nullptr.
 const duckdb::FunctionData* FindCsvReaderData(duckdb::ClientContext& context, duckdb::LogicalGet& get);
 
-/// If `node` reads only a cache entry, returns a value that is equal only for scans that yield the same rows.
-std::optional<std::string> IdentifyCachedScan(const duckdb::LogicalOperator& node);
+struct CsvBindData;
+
+struct CacheableScan {
+    const CsvBindData* data;  ///< Owned by the logical operator, and then by the physical one.
+    duckdb::vector<duckdb::column_t> column_ids;
+    bool reads_entry = false;  ///< If false, the scan parses the file.
+};
+
+/// Returns nullopt unless `node` scans a CSV file through the cache.
+std::optional<CacheableScan> FindCacheableScan(const duckdb::LogicalOperator& node);
 
 }  // namespace splitplan

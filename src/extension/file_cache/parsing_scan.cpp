@@ -96,6 +96,7 @@ public:
           is_recording_(TryPrepareRecording(data, column_ids)),
           reader_input_(&data.BindReader(context), is_recording_ ? AppendCachedColumns(data, column_ids) : column_ids,
                         {}, nullptr) {
+        data.is_recorded = false;
         Record([this] { StartEntry(); });
         reader_state_ = data.reader.init_global(context, reader_input_);
     }
@@ -217,10 +218,11 @@ private:
         const auto prefix = is_recording_.exchange(false) ? ReadVersionPrefix(data_.file_path) : std::nullopt;
         if (prefix && CompleteFileVersion(data_.file_path, *prefix) == data_.schema.file_version()) {
             writer_->PublishEntry();
+            data_.is_recorded = true;
         }
     }
 
-    const CsvBindData& data_;
+    CsvBindData& data_;
     std::atomic<bool> is_recording_;
     duckdb::TableFunctionInitInput reader_input_;  ///< Its first columns are those of the output.
     duckdb::unique_ptr<duckdb::GlobalTableFunctionState> reader_state_;
