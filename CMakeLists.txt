@@ -37,6 +37,7 @@ endforeach()
 set(BUILD_SHARED_LIBS ON)  # Selects the shared variant of the AWS libraries.
 find_package(AWSSDK CONFIG REQUIRED COMPONENTS s3)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
+find_library(ICONV_LIBRARY iconv REQUIRED)
 find_library(DUCKDB_LIBRARY duckdb REQUIRED)
 
 add_library(duckdb INTERFACE)

@@ -109,7 +109,7 @@ void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
     auto& group = *command.add_option_group("CSV");
     group.add_option("--delimiter", csv.delimiter, "Field delimiter (default: detected)");
     group.add_option("--encoding", csv.encoding, "Character encoding")
-        ->transform(CLI::IsMember({"utf-8", "utf-16", "latin-1"}, CLI::ignore_case));
+        ->transform(CLI::IsMember({"utf-8", "utf-16", "latin-1", "windows-1252"}, CLI::ignore_case));
     group.add_option("--skip-rows", csv.skipped_row_count, "Number of lines before the header");
     group.add_flag("--header,!--no-header", csv.has_header, "Whether the first row names the columns");
     group.add_flag("--keep-empty-rows,!--skip-empty-rows", csv.keeps_empty_rows,
@@ -118,8 +118,8 @@ void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
     group.add_option("--decimal-separator", csv.decimal_separator, "Character before the fraction of a number")
         ->check(CLI::IsMember({".", ","}));
     group.add_option("--thousands-separator", csv.thousands_separator, "Character between groups of three digits");
-    group.add_option("--date-format", csv.date_format, "strptime format of dates (default: ISO 8601)");
-    group.add_option("--timestamp-format", csv.timestamp_format, "strptime format of timestamps (default: ISO 8601)");
+    group.add_option("--date-format", csv.date_format, "strptime format of dates (default: detected)");
+    group.add_option("--timestamp-format", csv.timestamp_format, "strptime format of timestamps (default: detected)");
     group.add_option("--null-text", csv.null_texts, "Text that means NULL; repeatable")->allow_extra_args(false);
 }
 

@@ -1,1 +1,1 @@
-add_module(ingest MODULES bridge planner LIBRARIES ZLIB::ZLIB)
+add_module(ingest MODULES bridge planner LIBRARIES ${ICONV_LIBRARY} ZLIB::ZLIB)

@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "ingest/date_detection.hpp"
 #include "ingest/text_notation.hpp"
 
 namespace splitplan {
@@ -13,22 +14,14 @@ constexpr uint64_t kMaxSampleValueCount = 2'000'000;
 std::string BuildDialectSql(const CsvOptions& options) {
     std::vector<std::string> null_texts = {"''"};
     std::ranges::transform(options.null_texts, std::back_inserter(null_texts), QuoteSqlString);
-    return std::format(R"(quote = '"', escape = '"', comment = '', skip = {}, encoding = {}, nullstr = [{}])",
-                       options.skipped_row_count, QuoteSqlString(options.encoding), JoinSqlList(null_texts));
-}
-
-std::string DetectDelimiter(IngestSession& session, const std::string& path, const CsvOptions& options) {
-    // Without ignore_errors, one malformed row makes the sniffer choose a delimiter that does not occur.
-    return session
-        .RunQuery(std::format("SELECT Delimiter FROM sniff_csv({}[1], {}, header = true, all_varchar = true, "
-                              "ignore_errors = true, sample_size = 1)",
-                              QuoteSqlPaths({path}), BuildDialectSql(options)))
-        ->GetValue(0, 0)
-        .ToString();
+    return std::format(R"(quote = '"', escape = '"', comment = '', skip = {}, nullstr = [{}])",
+                       options.skipped_row_count, JoinSqlList(null_texts));
 }
 
 void RejectUnsplitRows(duckdb::MaterializedQueryResult& first_rows) {
-    for (size_t row_index = 0; first_rows.ColumnCount() == 1 && row_index < first_rows.RowCount(); ++row_index) {
+    constexpr size_t kMaxRowCount = 5;
+    const size_t row_count = first_rows.ColumnCount() == 1 ? std::min(first_rows.RowCount(), kMaxRowCount) : 0;
+    for (size_t row_index = 0; row_index < row_count; ++row_index) {
         const std::string text = first_rows.GetValue(0, row_index).ToString();
         if (text.find_first_of(",;|\t") != std::string::npos) {
             throw Error(ErrorCode::kInvalidInput,
@@ -71,25 +64,66 @@ uint64_t GetSampleRowCount(const InputFile& file) {
     return std::min(kMaxSampleRowCount, kMaxSampleValueCount / file.column_names.size());
 }
 
+/// The sniffer takes fractions and Booleans with surrounding spaces for text.
+void DetectPaddedTypes(IngestSession& session, const InputFile& file, const CsvOptions& options,
+                       std::vector<duckdb::LogicalType>& types) {
+    const std::string number_pattern = std::format(R"([-+]?(0|[1-9]\d*)([{}]\d+)?)", options.decimal_separator);
+    std::vector<std::string> conditions;
+    std::vector<std::pair<size_t, duckdb::LogicalTypeId>> candidates;
+    for (size_t index = 0; index < types.size(); ++index) {
+        for (const auto& [pattern, type_id] : {std::pair{number_pattern, duckdb::LogicalTypeId::DOUBLE},
+                                               {"(?i:true|false)", duckdb::LogicalTypeId::BOOLEAN}}) {
+            if (types[index].id() == duckdb::LogicalTypeId::VARCHAR) {
+                candidates.emplace_back(index, type_id);
+                conditions.push_back(
+                    std::format("(bool_and(regexp_full_match({0}, ' *{1} *')) AND bool_or(contains({0}, ' '))) IS TRUE",
+                                GetInputColumnAlias(index), pattern));
+            }
+        }
+    }
+    if (candidates.empty()) {
+        return;
+    }
+    const auto matches =
+        session.RunQuery(std::format("SELECT {} FROM {}", JoinSqlList(conditions), BuildSampleSql(file)));
+    for (size_t index = 0; const auto& [column_index, type_id] : candidates) {
+        if (matches->GetValue(index++, 0).GetValue<bool>()) {
+            types[column_index] = type_id;
+        }
+    }
+}
+
 }  // namespace
 
 std::string BuildSampleSql(const InputFile& file) {
     return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}), GetSampleRowCount(file));
 }
 
+std::string ChooseDelimiter(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    if (!options.delimiter.empty()) {
+        return options.delimiter;
+    }
+    // Without ignore_errors, one malformed row makes the sniffer choose a delimiter that does not occur.
+    return session
+        .RunQuery(std::format("SELECT Delimiter FROM sniff_csv({}, {}, header = true, all_varchar = true, "
+                              "ignore_errors = true, sample_size = 1)",
+                              QuoteSqlPath(path), BuildDialectSql(options)))
+        ->GetValue(0, 0)
+        .ToString();
+}
+
 InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
     if (std::filesystem::is_empty(path)) {
         throw Error(ErrorCode::kInvalidInput, "the file is empty; a CSV file needs at least a header");
     }
-    const std::string delimiter =
-        options.delimiter.empty() ? DetectDelimiter(session, path, options) : options.delimiter;
+    const std::string delimiter = ChooseDelimiter(session, path, options);
     InputFile file{.path = path,
                    .is_csv = true,
                    .has_column_names = options.has_header.value_or(true),
                    .dialect_sql = std::format("delim = {}, {}", QuoteSqlString(delimiter), BuildDialectSql(options))};
     const auto first_rows =
         session.RunQuery(std::format("FROM read_csv({}, {}, header = false, all_varchar = true, ignore_errors = true, "
-                                     "hive_partitioning = false, sample_size = 1, parallel = false) LIMIT 5",
+                                     "hive_partitioning = false, sample_size = 1, parallel = false) LIMIT 2048",
                                      QuoteSqlPaths({path}), file.dialect_sql));
     if (first_rows->RowCount() == 0) {
         throw Error(ErrorCode::kInvalidInput, "no row is readable; check --skip-rows and --encoding");
@@ -104,6 +138,7 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
     file.column_names = file.has_column_names ? ReadColumnNames(*first_rows, options) : first_rows->names;
     file.column_types.assign(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
     file.unnamed_column_count = first_rows->ColumnCount() - file.column_names.size();
+    file.date_formats = DetectDateFormats(session, file, *first_rows);
     return file;
 }
 
@@ -124,6 +159,11 @@ std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const In
                          QuoteSqlPaths({file.path}), arguments, file.has_column_names, GetSampleRowCount(file)))
                      ->types;
     types.resize(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
+    for (const auto& [index, format] : file.date_formats) {
+        types[index] =
+            format.find(':') == std::string::npos ? duckdb::LogicalTypeId::DATE : duckdb::LogicalTypeId::TIMESTAMP;
+    }
+    DetectPaddedTypes(session, file, options, types);
     return types;
 }
 

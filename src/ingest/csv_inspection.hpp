@@ -6,6 +6,9 @@
 
 namespace splitplan {
 
+/// Returns the delimiter of `options`, or else the detected one.
+std::string ChooseDelimiter(IngestSession& session, const std::string& path, const CsvOptions& options);
+
 InputFile InspectCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options);
 
 /// Returns a FROM item with the rows from which types are detected.

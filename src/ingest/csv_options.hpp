@@ -16,7 +16,7 @@ struct CsvOptions {
     std::optional<bool> keeps_empty_rows;  ///< Unset: a row that has only delimiters is refused.
     std::string decimal_separator = ".";
     std::string thousands_separator;
-    std::string date_format;  ///< For strptime. Empty: ISO 8601.
+    std::string date_format;  ///< For strptime. Empty: ISO 8601, or a detected format.
     std::string timestamp_format;
     std::vector<std::string> null_texts;  ///< In addition to an empty field.
     bool keeps_summary_rows = false;      ///< If false, a row that looks like totals or units is refused.

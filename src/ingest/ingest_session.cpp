@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <duckdb/main/connection_manager.hpp>
+#include <duckdb/main/extension_helper.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
@@ -26,18 +27,34 @@ duckdb::DuckDB OpenDatabase(const IngestResources& resources) {
     config.options.maximum_memory = resources.memory_limit_bytes;
     config.buffer_pool = duckdb::make_shared_ptr<IngestBufferPool>(config.options);
     config.options.temporary_directory = resources.directory / "spill";
+    config.options.load_extensions = !resources.loads_only_parquet;
     config.options.autoinstall_known_extensions = false;
     config.options.autoload_known_extensions = false;
     config.options.enable_external_file_cache = false;
     return duckdb::DuckDB(nullptr, &config);
 }
 
+std::string_view ChooseCsvRemedy(const std::string& message) {
+    if (message.find("Expected Number of Columns") != std::string::npos) {
+        return "The first row has another field count; skip a title with --skip-rows, delete a footer, or pass "
+               "--delimiter";
+    }
+    if (message.find("Invalid unicode") != std::string::npos) {
+        return "Pass its encoding, such as --encoding windows-1252";
+    }
+    return "Correct the file, or describe it with --delimiter, --skip-rows or --encoding";
+}
+
 }  // namespace
 
 IngestSession::IngestSession(IngestResources resources)
     : resources_(std::move(resources)), database_(OpenDatabase(resources_)) {
-    RunQuery("SET GLOBAL TimeZone = 'UTC'");
-    RunQuery("SET GLOBAL Calendar = 'gregorian'");
+    if (resources_.loads_only_parquet) {
+        duckdb::ExtensionHelper::LoadExtension(database_, "parquet");
+    } else {
+        RunQuery("SET GLOBAL TimeZone = 'UTC'");
+        RunQuery("SET GLOBAL Calendar = 'gregorian'");
+    }
     RunQuery("SET max_temp_directory_size = '1000TiB'");  // The default omits what a worker's disk cache can release.
 }
 
@@ -47,6 +64,11 @@ duckdb::unique_ptr<duckdb::MaterializedQueryResult> IngestSession::RunQuery(cons
         throw ConvertIngestError(result->GetErrorObject());
     }
     return result;
+}
+
+duckdb::unique_ptr<duckdb::FileHandle> IngestSession::OpenDecompressedFile(const std::string& path) {
+    return database_.GetFileSystem().OpenFile(
+        path, duckdb::FileFlags::FILE_FLAGS_READ | duckdb::FileCompressionType::AUTO_DETECT);
 }
 
 void IngestSession::SetThreadCount(uint32_t thread_count) {
@@ -84,21 +106,21 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     if (error.Type() == duckdb::ExceptionType::IO && (IsDiskFullMessage(text) || text.starts_with("Could not write"))) {
         return {ErrorCode::kUnavailable, "{}; check that disk", message};
     }
-    if (text.starts_with("Error when sniffing file")) {
+    if (text.starts_with("Error when sniffing file") || text.starts_with("CSV Sniffer")) {
         return {ErrorCode::kInvalidInput,
-                "the text is not valid CSV; check that every quote is closed and that all lines end alike (LF or "
-                "CRLF), or describe it with --delimiter, --skip-rows or --encoding"};
+                "the text is not valid CSV; check that every quote is closed, "
+                "or describe it with --delimiter, --skip-rows or --encoding"};
     }
     if (text.starts_with("The CSV Parser state machine")) {
-        message = "a quote is misplaced, or some lines end with LF and others with CRLF";
+        message = "a quote is misplaced";
     }
     // The CSV reader names the file in a list of its settings after the remedies.
     constexpr std::string_view kFileLabel = "\n  file = ";
     if (const size_t label_offset = text.rfind(kFileLabel); label_offset != std::string::npos) {
         const size_t path_offset = label_offset + kFileLabel.size();
-        return {ErrorCode::kInvalidInput,
-                "file '{}': {}\nCorrect the file, or describe it with --delimiter, --skip-rows or --encoding",
-                text.substr(path_offset, text.find('\n', path_offset) - path_offset), message.substr(0, label_offset)};
+        return {ErrorCode::kInvalidInput, "file '{}': {}\n{}",
+                text.substr(path_offset, text.find('\n', path_offset) - path_offset), message.substr(0, label_offset),
+                ChooseCsvRemedy(message)};
     }
     return {ErrorCode::kInvalidInput, "{}", message};
 }
@@ -107,10 +129,12 @@ std::string QuoteSqlString(const std::string& text) { return duckdb::KeywordHelp
 
 std::string QuoteSqlIdentifier(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
 
+std::string QuoteSqlPath(const std::string& path) {
+    return QuoteSqlString(absl::StrReplaceAll(path, {{"[", "[[]"}, {"*", "[*]"}, {"?", "[?]"}}));
+}
+
 std::string QuoteSqlPaths(const std::vector<std::string>& paths) {
-    const auto append_path = [](std::string* list, const std::string& path) {
-        *list += QuoteSqlString(absl::StrReplaceAll(path, {{"[", "[[]"}, {"*", "[*]"}, {"?", "[?]"}}));
-    };
+    const auto append_path = [](std::string* list, const std::string& path) { *list += QuoteSqlPath(path); };
     return "[" + absl::StrJoin(paths, ", ", append_path) + "]";
 }
 

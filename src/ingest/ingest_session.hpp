@@ -15,6 +15,7 @@ struct IngestResources {
     std::filesystem::path directory;  ///< Existing directory for spill files and unsent segments.
     uint32_t thread_count = 1;
     uint64_t memory_limit_bytes = uint64_t{1} << 30;
+    bool loads_only_parquet = false;  ///< Omits the other extensions, which take most of the time to start DuckDB.
 };
 
 /// Evaluates expressions in UTC, so that a table's content does not depend on the machine that wrote it.
@@ -25,6 +26,8 @@ public:
 
     /// Throws the result of ConvertIngestError.
     duckdb::unique_ptr<duckdb::MaterializedQueryResult> RunQuery(const std::string& sql);
+    /// Throws duckdb::Exception.
+    duckdb::unique_ptr<duckdb::FileHandle> OpenDecompressedFile(const std::string& path);
     /// Not thread-safe.
     void SetThreadCount(uint32_t thread_count);
     /// Denies access to every file outside the session's directory.
@@ -45,7 +48,8 @@ Error ConvertIngestError(const duckdb::ErrorData& error);
 
 std::string QuoteSqlString(const std::string& text);
 std::string QuoteSqlIdentifier(const std::string& name);
-/// Returns a list literal with which DuckDB's file readers open exactly `paths`, even if they contain wildcards.
+/// Returns a literal with which DuckDB's file readers open exactly `path`, even if it contains wildcards.
+std::string QuoteSqlPath(const std::string& path);
 std::string QuoteSqlPaths(const std::vector<std::string>& paths);
 std::string JoinSqlList(const std::vector<std::string>& items, std::string_view separator = ", ");
 

@@ -3,7 +3,9 @@
 #include <fstream>
 
 #include "ingest/csv_inspection.hpp"
+#include "ingest/line_normalization.hpp"
 #include "ingest/summary_rows.hpp"
+#include "ingest/transcoding.hpp"
 
 namespace splitplan {
 namespace {
@@ -18,13 +20,39 @@ bool IsParquetFile(const std::string& path) {
     return path.ends_with(".parquet") || (ReadMagicNumber(path) == "PAR1" && !path.ends_with(".csv"));
 }
 
-void CheckCsvMagicNumber(const std::string& path, const CsvOptions& options) {
+void RejectOtherFormats(const std::string& path) {
     const std::string magic_number = ReadMagicNumber(path);
-    if (magic_number == "PK\x03\x04") {
+    if (magic_number == "PK\x03\x04" || magic_number == "\xd0\xcf\x11\xe0") {
         throw Error(ErrorCode::kInvalidInput, "it is a workbook or ZIP archive; save or extract its data as CSV");
     }
-    if (magic_number.starts_with("\xff\xfe") && options.encoding != "utf-16") {
-        throw Error(ErrorCode::kInvalidInput, "it starts with a UTF-16 byte-order mark; pass --encoding utf-16");
+    if (path.ends_with(".json") || path.ends_with(".jsonl") || path.ends_with(".ndjson")) {
+        throw Error(ErrorCode::kInvalidInput, "it is JSON; convert it in SQL: COPY (FROM {}) TO 'out.parquet'",
+                    QuoteSqlString(path));
+    }
+}
+
+/// A byte-order mark of UTF-16 overrides the option.
+std::string ChooseEncoding(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    std::string mark(2, '\0');
+    session.OpenDecompressedFile(path)->Read(mark.data(), mark.size());
+    if (mark == "\xfe\xff") {
+        return "utf-16be";
+    }
+    return mark == "\xff\xfe" || options.encoding == "utf-16" ? "utf-16le" : options.encoding;
+}
+
+/// Replaces `path` with that of a copy if DuckDB cannot read the file itself. Returns the options for reading it.
+CsvOptions NormalizeCsvFile(IngestSession& session, std::string& path, CsvOptions options) {
+    try {
+        if (const std::string encoding = ChooseEncoding(session, path, options); encoding != "utf-8") {
+            path = TranscodeFile(session, path, encoding);
+        }
+        const auto lines = NormalizeCsvLines(session, path, options);
+        path = lines.path;
+        options.skipped_row_count = lines.skipped_row_count;
+        return options;
+    } catch (const duckdb::Exception& exception) {
+        throw ConvertIngestError(duckdb::ErrorData(exception));
     }
 }
 
@@ -81,23 +109,35 @@ std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::
 }
 
 InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    std::string normalized_path = path;
     try {
         if (!IsParquetFile(path)) {
-            CheckCsvMagicNumber(path, options);
-            InputFile file = InspectCsvFile(session, path, options);
+            RejectOtherFormats(path);
+            const CsvOptions normalized_options = NormalizeCsvFile(session, normalized_path, options);
+            InputFile file = InspectCsvFile(session, normalized_path, normalized_options);
+            file.original_path = path;
             if (!options.keeps_summary_rows) {
-                RejectLabelledTotals(session, file);
+                RejectTrailingTotals(session, file, options);
             }
             return file;
         }
         const auto result = session.RunQuery(std::format("FROM read_parquet({}) LIMIT 0", QuoteSqlPaths({path})));
         return {.path = path, .column_names = result->names, .column_types = result->types};
     } catch (const Error& error) {
-        if (error.GetMessage().starts_with("file '")) {
-            throw;
-        }
-        throw Error(error.GetCode(), "file '{}': {}", path, error.GetMessage());
+        const std::string prefix = error.GetMessage().starts_with("file '") ? "" : std::format("file '{}': ", path);
+        throw RestoreOriginalPaths({error.GetCode(), "{}{}", prefix, error.GetMessage()},
+                                   {{.path = normalized_path, .original_path = path}});
     }
+}
+
+Error RestoreOriginalPaths(const Error& error, const std::vector<InputFile>& files) {
+    std::string message(error.GetMessage());
+    for (const auto& file : files) {
+        if (!file.original_path.empty()) {
+            message = duckdb::StringUtil::Replace(message, file.path, file.original_path);
+        }
+    }
+    return {error.GetCode(), "{}", message};
 }
 
 }  // namespace splitplan

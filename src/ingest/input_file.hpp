@@ -1,6 +1,7 @@
 // The CSV and Parquet files of a load.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -11,12 +12,14 @@ namespace splitplan {
 
 struct InputFile {
     std::string path;
+    std::string original_path;  ///< Of a CSV file. `path` can be a normalized copy.
     bool is_csv = false;
     bool has_column_names = true;  ///< If false, columns are matched by position.
     std::vector<std::string> column_names;
     std::vector<duckdb::LogicalType> column_types;  ///< As read: every CSV column is VARCHAR.
     size_t unnamed_column_count = 0;                ///< Trailing CSV columns that must be empty and are ignored.
     std::string dialect_sql;                        ///< The arguments of read_csv that say how to split the file.
+    std::map<size_t, std::string> date_formats;     ///< By column index. See DetectDateFormats.
 
     /// Returns a FROM item that reads `paths`, which must have this file's dialect and columns. Its columns are named
     /// by GetInputColumnAlias, followed by `file_path`.
@@ -30,5 +33,8 @@ std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::
 
 /// Reads the format and columns of a file. Throws INVALID_INPUT.
 InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options);
+
+/// Returns `error` with the original paths of `files` in place of those of their copies.
+Error RestoreOriginalPaths(const Error& error, const std::vector<InputFile>& files);
 
 }  // namespace splitplan

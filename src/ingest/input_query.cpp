@@ -1,5 +1,6 @@
 #include "ingest/input_query.hpp"
 
+#include "ingest/date_detection.hpp"
 #include "ingest/table_definition.hpp"
 #include "ingest/value_conversion.hpp"
 
@@ -14,7 +15,8 @@ struct FileGroup {
 
 std::vector<FileGroup> GroupFiles(const std::vector<InputFile>& files) {
     const auto get_layout = [](const InputFile& file) {
-        return std::tie(file.dialect_sql, file.column_names, file.column_types, file.unnamed_column_count);
+        return std::tie(file.dialect_sql, file.column_names, file.column_types, file.unnamed_column_count,
+                        file.date_formats);
     };
     std::vector<FileGroup> groups;
     for (const auto& file : files) {
@@ -110,8 +112,8 @@ std::string BuildGroupQuery(IngestSession& session, const proto::TableSchema& ta
         std::string value = index == indexes.end() ? "NULL" : GetInputColumnAlias(index->second);
         if (index != indexes.end() && file.column_types[index->second] != type) {
             const std::string output = std::format("output_{}", index->second);
-            const auto conversion =
-                BuildValueConversion(value, file.column_types[index->second], output, type, options);
+            const auto conversion = BuildValueConversion(value, file.column_types[index->second], output, type,
+                                                         ApplyDateFormat(file, index->second, options));
             casts.push_back(std::format("{} AS {}", conversion.cast_sql, output));
             value = BuildCheckedValue(table, column, value, output, conversion);
         }

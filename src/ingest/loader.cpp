@@ -49,6 +49,16 @@ std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOp
     return digest.FinishDigest();
 }
 
+/// For a small input, starting further threads costs more than they save.
+uint32_t ChooseThreadCount(const std::vector<std::string>& paths, uint32_t max_thread_count) {
+    constexpr uint64_t kInputBytesPerThread = 1 << 20;
+    uint64_t input_bytes = 0;
+    for (const auto& path : paths) {
+        input_bytes += std::filesystem::file_size(path);
+    }
+    return std::clamp<uint64_t>(input_bytes / kInputBytesPerThread, 1, max_thread_count);
+}
+
 proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& options, const std::vector<InputFile>& files,
                                 const proto::TableSchema* existing_table) {
     if (existing_table != nullptr) {
@@ -66,27 +76,10 @@ proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& optio
     return InferTableSchema(session, options.table, files, options.csv);
 }
 
-}  // namespace
-
-proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
-                                const IngestResources& resources, const LoadObserver& observer) {
-    if (options.file_patterns.empty() && !options.replace_where) {
-        throw Error(ErrorCode::kInvalidArgument, "no FILE is given; name a file, or delete rows with --replace-where");
-    }
-    IngestSession session(resources);
-    const auto paths = ExpandInputPatterns(session, options.file_patterns);
-    std::packaged_task digest_task(ComputeContentDigest);
-    auto content_digest = digest_task.get_future();
-    const std::jthread digest_thread(std::move(digest_task), std::cref(options), std::cref(paths));
-
-    WriteTransaction transaction(connection, options.table.name);
-    std::vector<InputFile> files;
-    files.reserve(paths.size());
-    for (const auto& path : paths) {
-        files.push_back(InspectInputFile(session, path, options.csv));
-    }
+/// Stores the rows of `files` as segments.
+proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
+                                   const std::vector<InputFile>& files, const LoadObserver& observer) {
     const proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
-
     if (table.table_id() == 0) {
         observer.report_new_table(table);
     }
@@ -112,6 +105,35 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
             return segment;
         });
         request.mutable_added_segments()->Add(segments.begin(), segments.end());
+    }
+    return request;
+}
+
+}  // namespace
+
+proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
+                                const IngestResources& resources, const LoadObserver& observer) {
+    if (options.file_patterns.empty() && !options.replace_where) {
+        throw Error(ErrorCode::kInvalidArgument, "no FILE is given; name a file, or delete rows with --replace-where");
+    }
+    IngestSession session({.directory = resources.directory, .memory_limit_bytes = resources.memory_limit_bytes});
+    const auto paths = ExpandInputPatterns(session, options.file_patterns);
+    session.SetThreadCount(ChooseThreadCount(paths, resources.thread_count));
+    std::packaged_task digest_task(ComputeContentDigest);
+    auto content_digest = digest_task.get_future();
+    const std::jthread digest_thread(std::move(digest_task), std::cref(options), std::cref(paths));
+
+    WriteTransaction transaction(connection, options.table.name);
+    std::vector<InputFile> files;
+    files.reserve(paths.size());
+    for (const auto& path : paths) {
+        files.push_back(InspectInputFile(session, path, options.csv));
+    }
+    proto::CommitRequest request;
+    try {
+        request = PrepareCommit(session, transaction, options, files, observer);
+    } catch (const Error& error) {
+        throw RestoreOriginalPaths(error, files);
     }
     request.set_batch_id(options.batch_id);
     request.set_content_digest(content_digest.get());

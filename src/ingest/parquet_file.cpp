@@ -3,7 +3,6 @@
 #include <duckdb/catalog/catalog_entry/copy_function_catalog_entry.hpp>
 
 #include "base/digest.hpp"
-#include "ingest/table_definition.hpp"
 
 namespace splitplan {
 namespace {
@@ -18,13 +17,12 @@ duckdb::CopyFunction FindParquetFunction(duckdb::Connection& connection) {
 }  // namespace
 
 ParquetEncoder::ParquetEncoder(IngestSession& session, const proto::TableSchema& table,
-                               DictionaryEncoding dictionary_encoding)
-    : connection_(session.GetDatabase()), function_(FindParquetFunction(connection_)) {
+                               duckdb::vector<duckdb::LogicalType> types, DictionaryEncoding dictionary_encoding)
+    : connection_(session.GetDatabase()), function_(FindParquetFunction(connection_)), types_(std::move(types)) {
     duckdb::vector<std::string> names;
     duckdb::child_list_t<duckdb::Value> field_ids;
     for (const auto& column : table.columns()) {
         names.push_back(column.name());
-        types_.push_back(ParseTypeName(session, column.type()));
         field_ids.emplace_back(column.name(), duckdb::Value::UINTEGER(column.column_id()));
     }
     duckdb::CopyInfo copy_info;

@@ -16,7 +16,8 @@ enum class DictionaryEncoding : uint8_t { kEnabled, kDisabled };
 /// The Parquet schema and options of a table's segments. Thread-safe.
 class ParquetEncoder {
 public:
-    ParquetEncoder(IngestSession& session, const proto::TableSchema& table, DictionaryEncoding dictionary_encoding);
+    ParquetEncoder(IngestSession& session, const proto::TableSchema& table, duckdb::vector<duckdb::LogicalType> types,
+                   DictionaryEncoding dictionary_encoding);
 
     /// Consumes `chunks`. The result can be appended to any ParquetFile of the same table.
     duckdb::unique_ptr<duckdb::PreparedBatchData> EncodeRowGroup(

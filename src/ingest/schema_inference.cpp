@@ -29,7 +29,7 @@ std::vector<duckdb::LogicalType> DetectColumnTypes(IngestSession& session, const
     RejectAmbiguousText(session, file, text_indexes);
     if (!csv_options.keeps_summary_rows) {
         RejectTextOutliers(session, file, text_indexes);
-        RejectColumnSums(session, file, types, csv_options);
+        RejectColumnSums(session, file, csv_options);
     }
     return types;
 }

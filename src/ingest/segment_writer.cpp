@@ -8,6 +8,7 @@
 #include "bridge/column_bounds.hpp"
 #include "ingest/parquet_file.hpp"
 #include "ingest/row_group_reader.hpp"
+#include "ingest/table_definition.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,22 +21,31 @@ struct EncodedRowGroup {
     uint64_t row_count = 0;
 };
 
-IngestResources RemoveMemoryLimit(IngestResources resources) {
+IngestResources ChooseEncodingResources(IngestResources resources) {
     resources.memory_limit_bytes = std::numeric_limits<int64_t>::max();
+    resources.loads_only_parquet = true;
     return resources;
+}
+
+duckdb::vector<duckdb::LogicalType> ParseColumnTypes(IngestSession& session, const proto::TableSchema& table) {
+    duckdb::vector<duckdb::LogicalType> types;
+    for (const auto& column : table.columns()) {
+        types.push_back(ParseTypeName(session, column.type()));
+    }
+    return types;
 }
 
 /// Encodes row groups in parallel, appends them to files in order, and stores finished files in parallel.
 class SegmentPipeline {
 public:
-    SegmentPipeline(const IngestResources& resources, const proto::TableSchema& table,
-                    const StoreSegmentFile& store_file, const SegmentLimits& limits)
+    SegmentPipeline(IngestSession& sort_session, const proto::TableSchema& table, const StoreSegmentFile& store_file,
+                    const SegmentLimits& limits)
         : table_(table),
           store_file_(store_file),
           limits_(limits),
-          session_(RemoveMemoryLimit(resources)),
-          encoder_(session_, table, DictionaryEncoding::kEnabled),
-          plain_encoder_(session_, table, DictionaryEncoding::kDisabled) {}
+          session_(ChooseEncodingResources(sort_session.GetResources())),
+          encoder_(session_, table, ParseColumnTypes(sort_session, table), DictionaryEncoding::kEnabled),
+          plain_encoder_(session_, table, encoder_.GetTypes(), DictionaryEncoding::kDisabled) {}
 
     void AddRowGroup(RowGroupRows rows) {
         encodings_.push_back(std::async(std::launch::async, [this, rows = std::move(rows)]() mutable {
@@ -114,7 +124,7 @@ private:
                                                  : std::format("min(#{0}), max(#{0})", aggregates.size() + 1));
         }
         const auto bounds = session_.RunQuery(std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)",
-                                                          JoinSqlList(aggregates), QuoteSqlPaths({path})));
+                                                          JoinSqlList(aggregates), QuoteSqlPath(path)));
         for (size_t index = 0; const auto& column : table_.columns()) {
             const auto& type = encoder_.GetTypes()[index];
             segment.add_column_ids(column.column_id());
@@ -152,7 +162,7 @@ std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::T
     while (true) {
         try {
             RowGroupReader reader(session, table, source_sql, limits.max_partition_count, stop_token);
-            SegmentPipeline pipeline(session.GetResources(), table, store_file, limits);
+            SegmentPipeline pipeline(session, table, store_file, limits);
             while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
                 if (stop_token.stop_requested()) {
                     throw duckdb::InterruptException();

@@ -100,6 +100,8 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
             std::format("{0} = {1} AND (year({0}) >= 100 OR contains({2}, printf('%04d', year({0})))) IS NOT FALSE",
                         output, timestamp, input);
         conversion.remedy += "; a two-digit year is %y";
+    } else {
+        conversion.remedy += "; none is detected if the order of day, month and year is ambiguous or varies";
     }
     return conversion;
 }

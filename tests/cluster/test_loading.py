@@ -122,10 +122,9 @@ def test_truncated_compressed_file_is_refused(cluster, plain_duckdb, tmp_path, e
 def test_utf16_file_with_leading_zeros(cluster, client, tmp_path):
     path = tmp_path / "unicode.txt"
     path.write_text("code\tname\r\n007\tMüller\r\n", encoding="utf-16")
-    assert_fails(cluster, ("load", "codes", path, "--create"), "INVALID_INPUT", "--encoding")
-    cluster.load_files("codes", path, "--create", "--encoding", "utf-16")
+    cluster.load_files("codes", path, "--create")
     assert client.execute("FROM wh.codes").fetchall() == [("007", "Müller")]
-    path.write_text("code,name\n008,Meier\n009,Weber\n", encoding="utf-16")
+    path.write_text("code,name\n008,Meier\n009,Weber\n", encoding="utf-16-le")
     assert_fails(cluster, ("load", "codes", path), "INVALID_INPUT", "--encoding")
 
 
@@ -166,9 +165,10 @@ def test_add_column_compact_and_drop(cluster, client, tmp_path):
         ("wh.rates", b"id,rate\n1,2\n", "omit that prefix"),
         ("rates", "\ufeffid,rate\n1,2\n".encode() * 2, "repeats its header"),
         ("rates", b"PK\x03\x04\x14\x00", "ZIP archive"),
-        ("rates", "id,rate\n1,2\n".encode("utf-16"), "--encoding utf-16"),
+        ("rates", "id,rate\n1,2\n".encode("utf-16-le"), "--encoding utf-16"),
+        ("rates", b"id,rate\r\n1,2\n \n3,4,5\n", "rates': CSV Error on Line: 4"),
     ],
-    ids=["prefix", "concatenated", "workbook", "utf-16"],
+    ids=["prefix", "concatenated", "workbook", "utf-16", "mixed-line-ends"],
 )
 def test_refusal_names_its_cause(cluster, tmp_path, table, content, expected_text):
     (tmp_path / "rates").write_bytes(content)

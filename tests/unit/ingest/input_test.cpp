@@ -1,3 +1,5 @@
+#include <random>
+
 #include "unit/ingest/ingest_fixture.hpp"
 
 namespace splitplan {
@@ -8,10 +10,49 @@ using TextPairs = std::vector<std::pair<std::string, std::string>>;
 
 TEST_F(InputTest, CsvDialectsGiveTheSameRows) {
     for (const char* content :
-         {"id,name,,\n1,a,,\n2,#b,,\n", "id,name\n1,a\n2,#b\n", "\xef\xbb\xbfid,name\r\n1,a\r\n2,#b",
+         {"id,name,,\n1,a,,\n2,#b,,\n", "\n\nid,name\n1,a\n2,#b\n", "\uFEFF\r\n,\r\nid,name\r\n1,a\r\n2,#b\r\n",
+          "sep=;\nid;name\n1;a\n2;#b\n", "id,name\n1,a\n2,#b\n", "\xef\xbb\xbfid,name\r\n1,a\r\n2,#b",
           "id;name\n1;a\n\n2;#b\n\n", "NAME\tId\na\t1\n#b\t2\n", "\"id\",\" name \"\n\"001\",\"a\"\n 2.0 ,#b\n"}) {
         EXPECT_EQ(LoadCsv(content), "1|a;2|#b;") << content;
     }
+}
+
+TEST_F(InputTest, LineEndsAndWhitespaceLinesDoNotChangeTheRows) {
+    const TextPairs fields = {{"a", "a"},
+                              {"5\" pipe", "5\" pipe"},
+                              {"\"a\r\n  \nb\r\"", "a\r\n  \nb\r"},
+                              {"\"\"\"\n\"\"\"", "\"\n\""},
+                              {" a ", " a "}};
+    for (uint32_t seed = 0; seed < 24; ++seed) {
+        std::mt19937 random(seed);
+        const auto choose_item = [&](const auto& items) { return items.at(random() % items.size()); };
+        const auto end_line = [&] {
+            return choose_item(std::array{"\n", "\r\n", "\r", "\n   \n", "\r\n \r\n", "\r\r\n"});
+        };
+        const char delimiter = choose_item(std::string(",;|\t"));
+        std::string content = std::format("{}\"id\"{}name{}", seed % 4 == 3 ? " \n" : "", delimiter, end_line());
+        std::string expected;
+        for (uint32_t id = 0; id < (seed < 2 ? 40'000 : seed / 2); ++id) {  // The first files span several reads.
+            const auto [field, value] = choose_item(fields);
+            content += std::format("{}{}{}{}", id, delimiter, field, end_line());
+            expected += std::format("{}|{};", id, value);
+        }
+        content += choose_item(std::array{"", "  "});
+        const bool is_utf16 = seed % 3 == 1;
+        csv_options.encoding = is_utf16 ? "utf-16" : "utf-8";
+        std::string bytes = is_utf16 ? "\xff\xfe" : choose_item(std::array{"", "\uFEFF"});
+        for (const char character : content) {
+            bytes.append(1, character).append(is_utf16 ? 1 : 0, '\0');
+        }
+        EXPECT_TRUE(LoadCsv(bytes) == expected) << "seed=" << seed;
+    }
+}
+
+TEST_F(InputTest, WhitespaceLineOfOneColumnFollowsTheOption) {
+    csv_options.keeps_empty_rows = false;
+    EXPECT_EQ(LoadCsv("name\na\n \n\" \"\n"), "a; ;");
+    csv_options.keeps_empty_rows = true;
+    EXPECT_EQ(LoadCsv("name\na\n \nb\r\n"), "a;NULL;b;");
 }
 
 TEST_F(InputTest, ExactTextIsConverted) {
@@ -81,14 +122,19 @@ TEST_F(InputTest, AmbiguousOrMalformedCsvNamesTheOption) {
                                                    {"a;b\n1;2,5\n", "--decimal-separator"},
                                                    {"a,b\n1,\"2,500\"\n", "--thousands-separator"},
                                                    {"a,b\n1,01/02/2024\n", "--date-format"},
-                                                   {"a,b\n1,31.12.2024\n", "--date-format"},
+                                                   {"a,b\n1,31.12.24\n", "--date-format"},
+                                                   {"a,b\n1,13/02/2024\n2,02/13/2024\n", "--date-format"},
+                                                   {"a,b\n1,21-Feb-24\n", "%y"},
+                                                   {"a,b\n1,2/21/24 0:00\n", "%y"},
+                                                   {"a,b\n1,2\n2,#DIV/0!\n3,4\n", "--null-text"},
                                                    {"a,b\n1,2\n2,NA\n", "--null-text"},
                                                    {"a,b\n1,2\n,\n", "--skip-empty-rows"},
                                                    {"a,b\n1,caf\xe9\n", "--encoding"},
                                                    {"a,caf\xe9\nx,y\n", "--encoding"},
                                                    {"a,b\n1,\"x\n2,y\n", "quote"},
                                                    {"a,b\n1,(2.5)\n", "--column-type"},
-                                                   {"a,b\r\n1,2\n3,4\r\n", "CRLF"},
+                                                   {"a\nx\n  \ny\n", "--skip-empty-rows"},
+                                                   {"a,b\r\nx,2\nTotal,2\n", "--keep-summary-rows"},
                                                    {"", "header"}}) {
         table.Clear();
         EXPECT_THAT([&] { LoadCsv(content); }, FailsWith(ErrorCode::kInvalidInput, "input.csv", option)) << content;
@@ -99,6 +145,8 @@ TEST_F(InputTest, TotalsAndUnitsAreLoadedOnlyOnRequest) {
     for (const std::string& content : std::vector<std::string>{
              "id,weight\n,kg\n1,2.5\n2,4\n", "id,weight\n1,2.5\n2,4\nAll,7\n", "name,weight\na,2\nb,4\nTotal:,6\n",
              "name;weight\r\na;2\r\n\"Grand Total\";2\r\n\r\n", "id,weight\n1,0.1\n2,0.2\n3,4\n,4.3\n",
+             "id,name,weight\n1,a,2\n2,b,4\n3,c,1\n,Total,7\n,Printed 2025,\n",
+             "id,name,weight\n,Total,7\n1,a,2\n2,b,4\n3,c,1\n",
              "name,weight\n" + duckdb::StringUtil::Repeat("a,1\n", 150'000) + "TOTAL,150000\n"}) {
         table.Clear();
         csv_options.keeps_summary_rows = false;
@@ -107,6 +155,38 @@ TEST_F(InputTest, TotalsAndUnitsAreLoadedOnlyOnRequest) {
         csv_options.keeps_summary_rows = true;
         EXPECT_NO_THROW(LoadCsv(content));
     }
+}
+
+TEST_F(InputTest, UnlabelledTotalsAreRefusedInALargeAppend) {
+    DefineTable("SELECT 'a' AS name, 1 AS weight");
+    const std::string rows = "name,weight\n" + duckdb::StringUtil::Repeat("a,1\n", 150'000);
+    EXPECT_THAT([&] { LoadCsv(rows + ",150000\n"); }, FailsWith(ErrorCode::kInvalidInput, "--keep-summary-rows"));
+    EXPECT_NO_THROW(LoadPaths({WriteTextFile("input.csv", rows + ",7\n")}));
+}
+
+TEST_F(InputTest, DatesWithOneReadingNeedNoOption) {
+    for (const char* dates : {"01/05/2024\n13/05/2024", "5/1/2024\n5/13/2024", "01.05.2024\n13.05.2024",
+                              "1 May 2024\n13 May 2024", "01MAY2024\n13MAY2024"}) {
+        table.Clear();
+        EXPECT_EQ(LoadCsv(std::format("day\n{}\n", dates)), "2024-05-01;2024-05-13;") << dates;
+    }
+    DefineTable("SELECT NULL::TIMESTAMP AS due, '' AS note");
+    LoadPaths({WriteTextFile("1.csv", "due,note\n5/13/2024 1:30 PM,13.05.2024\n"),
+               WriteTextFile("2.csv", "due,note\n14/5/2024 9:00,a\n")});
+    EXPECT_EQ(FormatRows(BuildStoredRowsQuery()), "2024-05-13 13:30:00|13.05.2024;2024-05-14 09:00:00|a;");
+}
+
+TEST_F(InputTest, PaddedValuesHaveTheTypesOfUnpaddedOnes) {
+    EXPECT_EQ(LoadCsv("fee , paid , code\n 1.50 , TRUE , 07 \n 2 , false , 08 \n"), "1.5|true| 07 ;2.0|false| 08 ;");
+}
+
+TEST_F(InputTest, OtherEncodingsAreConverted) {
+    using namespace std::string_literals;
+    EXPECT_EQ(LoadCsv("\xfe\xff\0n\0\n\x20\xac"s), "€;");
+    EXPECT_EQ(LoadCsv("\xff\xfen\0\n\0\xac\x20"s), "€;");
+    EXPECT_THAT([&] { LoadCsv("\xff\xfen\0\n\0\xac"s); }, FailsWith(ErrorCode::kInvalidInput, "--encoding"));
+    csv_options.encoding = "windows-1252";
+    EXPECT_EQ(LoadCsv("n\n\x80\x92\xe9\n"), "€’é;");
 }
 
 TEST_F(InputTest, DataThatResemblesTotalsIsLoaded) {

@@ -1,0 +1,82 @@
+#include "ingest/date_detection.hpp"
+
+#include <duckdb/function/scalar/strftime_format.hpp>
+
+#include "ingest/csv_inspection.hpp"
+
+namespace splitplan {
+namespace {
+
+/// No locale writes the month first with dots.
+constexpr std::array kDateFormats = {"%d/%m/%Y",  "%m/%d/%Y",  "%d-%m-%Y",     "%m-%d-%Y", "%d.%m.%Y",
+                                     "%Y.%m.%d",  "%d-%b-%Y",  "%d%b%Y",       "%d %b %Y", "%d %B %Y",
+                                     "%b %d, %Y", "%B %d, %Y", "%A, %B %d, %Y"};
+constexpr std::array kTimeFormats = {"", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"};
+
+std::vector<std::string> ListMatchingFormats(const std::string& text) {
+    std::vector<std::string> formats;
+    for (const std::string date_format : kDateFormats) {
+        for (const char* time_format : kTimeFormats) {
+            if (duckdb::StrpTimeFormat::ParseResult result{};
+                duckdb::StrpTimeFormat::TryParse(date_format + time_format, text, result) && !result.is_special) {
+                formats.push_back(date_format + time_format);
+            }
+        }
+    }
+    return formats;
+}
+
+std::string FindFirstValue(const InputFile& file, duckdb::MaterializedQueryResult& first_rows, size_t column_index) {
+    for (size_t row_index = file.has_column_names ? 1 : 0; row_index < first_rows.RowCount(); ++row_index) {
+        if (const auto value = first_rows.GetValue(column_index, row_index); !value.IsNull()) {
+            return value.ToString();
+        }
+    }
+    return "";
+}
+
+}  // namespace
+
+std::map<size_t, std::string> DetectDateFormats(IngestSession& session, const InputFile& file,
+                                                duckdb::MaterializedQueryResult& first_rows) {
+    std::vector<size_t> column_indexes;
+    std::vector<std::string> format_lists;
+    for (size_t index = 0; index < file.column_names.size(); ++index) {
+        std::vector<std::string> candidates;
+        for (const auto& format : ListMatchingFormats(FindFirstValue(file, first_rows, index))) {
+            // %Y also accepts two digits, which could be the day.
+            candidates.push_back(
+                std::format("if(count({0}) = count_if(year(try_strptime({0}, '{1}')) >= 1000), '{1}', NULL)",
+                            GetInputColumnAlias(index), format));
+        }
+        if (!candidates.empty()) {
+            column_indexes.push_back(index);
+            format_lists.push_back(std::format("list_distinct([{}])", JoinSqlList(candidates)));
+        }
+    }
+    if (column_indexes.empty()) {
+        return {};
+    }
+    const auto result =
+        session.RunQuery(std::format("SELECT {} FROM {}", JoinSqlList(format_lists), BuildSampleSql(file)));
+    std::map<size_t, std::string> formats;
+    for (size_t index = 0; index < column_indexes.size(); ++index) {
+        const auto matches = duckdb::ListValue::GetChildren(result->GetValue(index, 0));
+        // "May" fits both %b and %B.
+        if (matches.size() == 1 || (!matches.empty() && matches[0].ToString().find("%m") == std::string::npos)) {
+            formats[column_indexes[index]] = matches[0].ToString();
+        }
+    }
+    return formats;
+}
+
+CsvOptions ApplyDateFormat(const InputFile& file, size_t column_index, CsvOptions options) {
+    for (std::string* format : {&options.date_format, &options.timestamp_format}) {
+        if (format->empty() && file.date_formats.contains(column_index)) {
+            *format = file.date_formats.at(column_index);
+        }
+    }
+    return options;
+}
+
+}  // namespace splitplan
