@@ -29,6 +29,30 @@ The second row is mostly noise: timed alternately on one thread, three medians o
 file were 35.2, 35.4 and 34.6 ms without the extension, and 35.7, 35.2 and 35.2 ms with it.
 The large entry takes 414 MB, since the codec does not dictionary-encode strings.
 
+## The encoded upload
+
+With the file cached, q08 in a new process still took 0.53 to 0.92 s of CPU time to scan and encode 4.6 million rows. The
+cache of uploads was in memory, and a query that parsed the file did not add to it.
+
+- **Store only the digest.** The dictionaries of opaque ids are needed to read the result, and the batches if the cluster has
+  evicted them. Not built.
+- **Store the whole encoded input as another entry (chosen).** It gets the entries' checksums, permissions and eviction. The
+  first query stores it once its scan has published the parsed entry, which proves that the file did not change.
+
+`python -m bench.large_input --query q08 --uplink-mbit 10000`, each query in a new process, at a load of about 250 on 32 cores:
+
+| Round | First, s | Second, s | Ratio | First, CPU s | Second, CPU s | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 14.28 | 0.78 | 18 | 16.44 | 0.095 | 173 |
+| 2 | 11.53 | 0.33 | 35 | 10.78 | 0.059 | 183 |
+| 3 | 7.29 | 0.66 | 11 | 10.53 | 0.090 | 117 |
+
+The second query sends 3 KB instead of 7.5 MB, and the workers use 0.19 to 0.33 s of CPU time for it. As another user, who must
+send the upload, it took 0.78 to 0.87 s, and 0.13 to 0.14 s of CPU time.
+
+The key at first included the serialized expressions as they were. Those hold their offsets in the statement's text, so
+editing the select list missed the cache. A test found that, because `EXPLAIN ANALYZE` stored a second entry.
+
 ## Invalidation
 
 Size and modification time miss an edit within one clock tick, or one that restores the time. Small files are therefore

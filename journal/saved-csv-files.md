@@ -23,3 +23,36 @@ A totals row doubles every sum, and it was loaded silently when its label was in
 row was rejected, because `Total` is an ordinary value in statistical tables. Only the last line with a digit is
 examined, which costs one 64 KiB read, or one more decompression of a compressed file. Unlabelled totals are found by
 arithmetic on the sample; three addends are required, since ids 1, 2, 3 end in their own sum.
+
+That left unlabelled totals in appends and in files beyond the sample, and labelled ones followed by a note. Summing every file
+would parse it twice. Totals usually leave fields empty, so the whole file is summed only if its last line has fewer values
+than nearly all others in the tail.
+
+## Line ends and encodings in `load`
+
+DuckDB's strict reader refuses mixed line ends and lines of spaces.
+
+| Option | Outcome |
+|---|---|
+| `strict_mode = false` | Rejected: it also accepts misplaced quotes. Used only for sniffing, it failed on a valid CRLF file. |
+| Normalize after a failure, and load again | Rejected: a line of spaces in a file of one column causes no failure |
+| A file system that filters while reading | Not built: DuckDB's reader could no longer seek |
+| Scan the lines first, and copy an irregular file (chosen) | A regular file costs one more sequential read |
+
+The first scan ignores quotes, so it needs no delimiter. Only if it finds something does a second one follow the reader's
+quoting rules, because Excel ends rows with CRLF and the lines within a cell with LF. Other encodings are converted by iconv
+first. DuckDB's Latin-1 decoder refused the `€` and `’` of Windows-1252, so no option could load such a file.
+
+## A second set of files
+
+A model wrote about 60 variants of a library's loan list, and loaded each as a new table and as an append.
+
+| Before | Now |
+|---|---|
+| Five forms of totals were appended as data, and three of them also entered a new table | Refused |
+| A blank first line was reported as a repeated header, and `sep=;` as a column | Skipped |
+| ` 1.5 ` and ` true` made a column `VARCHAR` | `DOUBLE` and `BOOLEAN` |
+| `21-Feb-24`, `2/21/24 0:00` and `#DIV/0!` made a column `VARCHAR` | The error names the option |
+| `21/02/2024` needed an option although it has one reading | Detected; a column of ISO dates costs no query |
+
+A title stays an error: `name`, followed by `Smith, John`, could as well be a header and a value. `20240221` stays an integer.

@@ -1,4 +1,4 @@
-# Reading the clients against the S3, etcd and gRPC documentation
+# Reading the clients against the S3, etcd and gRPC documentation, and DuckDB's source
 
 The tests run against Garage and a small etcd, which reach few of the documented limits. The clients were therefore read
 against the S3 API reference (ListObjectsV2, and PutObject, DeleteObjects and CreateBucket as quoted in the SDK's
@@ -44,3 +44,23 @@ etcd's own overhead.
 - A 403 or `NoSuchBucket` is retried for 15 s like any failure, because another endpoint can answer differently.
 - gRPC resolves a name at most every 30 s, so a host whose address changes can be unreachable for that long.
 - A commit is one message. 10,000 partitions of a table with about 1,000 columns would exceed it, after the upload.
+
+## DuckDB 1.4.3
+
+*Read* means that the assumption was checked in the named source file. *Run* means that statements on a library's loans, with
+UUID keys and nested columns, gave plain DuckDB's result or error in Python. The Python module's source was not available.
+
+| Subject | Assumption | Evidence | Finding |
+|---|---|---|---|
+| Catalog | An unknown table is a planning error | Read: `bind_drop.cpp`, `bind_simple.cpp`, and a search of the binder for optional lookups | False with `IF EXISTS`; [fixed](shell-startup.md) |
+| Catalog | No statement treats a remote table as a native one | Run: `duckdb_*`, `pragma_*`, `CHECKPOINT`, `ANALYZE`, indexes, ten kinds of writes | No crash; writes are refused. `storage_info` is empty, and `DROP VIEW IF EXISTS` of a table is no error. |
+| Rebinding | A statement is planned at most twice, first as a copy | Read: `client_context.cpp` | Holds |
+| Transactions | An abandoned autocommit statement is rolled back, which releases its pin | Read: `client_context.cpp` | Holds, at the next statement |
+| Transactions | Uploads see uncommitted rows, and a remote error aborts the block | Run | Holds |
+| Prepared statements | An execution sees new parameters and local rows | Read: `client_context.cpp`. Run: also after `ROLLBACK` and `DETACH` | Holds. After `SET TimeZone`, a remote cast uses the new zone, while DuckDB keeps that of `PREPARE`. |
+| Settings | Those that change results travel | Run: time zone, calendar, collation, order, division, scalar subqueries | Holds |
+| Interrupts | Only the connection and results refer to the context | Read: the holders of `shared_ptr<ClientContext>`, `physical_result_collector.cpp` | So do prepared statements, which only delay cancelling, and the materialized collector; [fixed](python-interrupts.md) |
+| File cache | Serialized expressions identify an input | Run | They also hold text offsets, which caused misses; [fixed](file-cache.md) |
+| File cache | Hive columns and `filename` survive the wrapped reader | Run | Holds |
+| CSV | The header is the first line that is not blank | Run, through `load` | False with `skip = 0`; [fixed](saved-csv-files.md) |
+| CSV | A quote opens only at a field's start | Read: `csv_state_machine_cache.cpp` | Also after one space; the line scan does the same |

@@ -67,6 +67,23 @@ Separately, the extension loaded the AWS SDK without calling it: the linker sati
 libstdc++ with an object of our S3 client. With `--as-needed` and libstdc++ first it loads 100 libraries instead of 127,
 and `sql -c "SELECT 1"` fell from 178 to 148 ms of CPU time.
 
+## Conditional statements and pipes
+
+We also assumed that an unknown table is always an error. `DROP TABLE IF EXISTS` and `ALTER TABLE IF EXISTS` bind without one,
+so a script ignored them for a remote table. They now attach if the binder found no table.
+
+A pipe could not be inspected, because reading it to its end would block a program that waits for each result. If the writer
+closes it within 10 ms, as `echo` and `cat` do, `tee(2)` now copies the script without consuming it. `FROM range(3)` from a pipe
+fell from 204 to 87 ms of CPU time; DuckDB took 88 ms (medians of nine alternating runs on a loaded machine).
+
+## A small load
+
+Appending a 1.3 MB CSV file took 436 ms of CPU time against DuckDB's 212 ms, measured in the same way. `load` started two DuckDB
+instances with 16 threads and every extension each. It now starts one thread per MiB of input, and the encoding instance loads
+only Parquet. Together, and with the new check of line ends, that gives 316 ms; they were not measured separately.
+`splitplan pins`, which only loads the libraries and makes one call, takes 143 ms of that. A separate program without the AWS
+SDK would load fewer libraries, and was not built.
+
 ## Measuring 5%
 
 The machine has no hardware counters, and under load the CPU time of one 2 GB scan varies so much that 30 pairs leave an
