@@ -51,13 +51,15 @@ void ByteKeySet::InsertEntries(uint32_t first_code, size_t count) {
     }
     VectorArray<uint32_t> hashes;
     PrefetchKeys(keys, hashes.data());
+    const uint32_t fingerprint_mask = (fingerprint_bitmap_.size() * 32) - 1;
     for (uint32_t index = 0; index < count; ++index) {
+        hwy::Prefetch(&fingerprint_bitmap_[(hashes[index] & fingerprint_mask) / 32]);
         const uint32_t code = first_code + index;
         entry_numbers_[code] = numbers_.InsertNumber(hashes[index], code, MakeKeyMatcher(*column_, keys[index]));
         key_count_ += entry_numbers_[code] == code ? 1 : 0;
     }
     for (const uint32_t hash : std::span(hashes).first(count)) {
-        SetBit(fingerprint_bitmap_, hash & ((fingerprint_bitmap_.size() * 32) - 1));
+        SetBit(fingerprint_bitmap_, hash & fingerprint_mask);
     }
 }
 

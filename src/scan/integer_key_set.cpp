@@ -32,19 +32,36 @@ IntegerKeySet::IntegerKeySet(ValueRange bounds, uint64_t max_key_count, const Ke
 }
 
 void IntegerKeySet::BuildBitmap(uint64_t max_key_count, const KeySource& source, const BuildScheduler& scheduler) {
-    bitmap_ = MakeFilledVector(((bounds_.GetWidth() + 1) / 32) + 1, RankWord(), scheduler);
-    // GetSortedKeys cannot yield, so it must not have to traverse a large bitmap.
-    const bool lists_keys = bounds_.GetWidth() > kMaxUnsortedRange;
-    sorted_keys_.reserve(lists_keys ? max_key_count : 0);
+    const size_t word_count = ((bounds_.GetWidth() + 1) / 32) + 1;
+    bitmap_.reserve(word_count);
+    const auto extend_bitmap = [&](size_t end_index) {
+        VisitBlocks(end_index - bitmap_.size(), scheduler,
+                    [&](size_t /*offset*/, size_t count) { bitmap_.resize(bitmap_.size() + count); });
+    };
+    size_t ranked_word_count = 0;
+    const auto rank_words = [&](size_t end_index) {
+        VisitBlocks(end_index - ranked_word_count, scheduler, [&](size_t /*offset*/, size_t count) {
+            key_count_ = ComputeRanks(std::span(bitmap_).subspan(ranked_word_count, count), key_count_);
+            ranked_word_count += count;
+        });
+    };
+    // Sorted keys let each word be cleared, set and ranked while it is in the CPU cache. They are also listed now,
+    // because GetSortedKeys cannot yield while it traverses a large bitmap.
+    const bool is_sorted = bounds_.GetWidth() > kMaxUnsortedRange;
+    sorted_keys_.reserve(is_sorted ? max_key_count : 0);
     source([&](std::span<const int64_t> keys) {
+        if (keys.empty()) {
+            return;
+        }
+        extend_bitmap(is_sorted ? ((keys.back() - bounds_.minimum) / 32) + 1 : word_count);
         SetKeyBits(keys, bounds_.minimum, bitmap_);
-        if (lists_keys) {
+        if (is_sorted) {
             sorted_keys_.insert(sorted_keys_.end(), keys.begin(), keys.end());
+            rank_words(bitmap_.size() - 1);
         }
     });
-    VisitBlocks(bitmap_.size(), scheduler, [&](size_t first_index, size_t count) {
-        key_count_ = ComputeRanks(std::span(bitmap_).subspan(first_index, count), key_count_);
-    });
+    extend_bitmap(word_count);
+    rank_words(word_count);
 }
 
 uint32_t IntegerKeySet::CountKeysThrough(int64_t value) const {
@@ -82,7 +99,6 @@ void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler
     sparse_ranks_ = NumberTable(key_count_, scheduler);
     VectorArray<uint32_t> bits;
     VectorArray<uint32_t> hashes;
-    VectorArray<uint32_t> candidates;
     for (size_t first_rank = 0; first_rank < key_count_; first_rank += kVectorSize) {
         scheduler.yield_cpu();
         const auto keys = std::span(sorted_keys_).subspan(first_rank, std::min(kVectorSize, key_count_ - first_rank));
@@ -91,8 +107,8 @@ void IntegerKeySet::BuildHashTable(const KeySource& source, const BuildScheduler
             hashes[index] = HashKey(keys[index]);
             SetBit(bloom_filter_, bits[index]);
         }
-        sparse_ranks_.FindCandidates({hashes.data(), keys.size()}, candidates.data());  // Prefetches the slots.
         for (size_t index = 0; index < keys.size(); ++index) {
+            sparse_ranks_.PrefetchLaterSlot({hashes.data(), keys.size()}, index);
             sparse_ranks_.InsertNumber(hashes[index], first_rank + index, [](uint32_t /*rank*/) { return false; });
         }
     }

@@ -24,12 +24,8 @@ struct KeyedRow {
     uint32_t row = 0;
 };
 
-void AppendEntry(HugePageVector<uint64_t>& entries, KeyedRow entry) {
-    entries.push_back((entry.key_offset << 32) | entry.row);
-}
-void AppendEntry(HugePageVector<hwy::uint128_t>& entries, KeyedRow entry) {
-    entries.push_back({.lo = entry.row, .hi = entry.key_offset});
-}
+void SetEntry(uint64_t& entry, KeyedRow value) { entry = (value.key_offset << 32) | value.row; }
+void SetEntry(hwy::uint128_t& entry, KeyedRow value) { entry = {.lo = value.row, .hi = value.key_offset}; }
 KeyedRow SplitEntry(uint64_t entry) { return {.key_offset = entry >> 32, .row = static_cast<uint32_t>(entry)}; }
 KeyedRow SplitEntry(hwy::uint128_t entry) { return {.key_offset = entry.hi, .row = static_cast<uint32_t>(entry.lo)}; }
 
@@ -62,6 +58,29 @@ struct KeyBytes {
     std::vector<std::string_view> keys;
     std::vector<uint32_t> indexes;
 };
+
+/// Distributes the keys to buckets by their upper bits, and sorts each bucket within the CPU cache.
+/// `visit_keys(visit)` passes every KeyedRow to `visit`.
+template <typename Entry, typename Function>
+HugePageVector<Entry> SortKeys(const Function& visit_keys, uint64_t max_key_offset, const BuildScheduler& scheduler) {
+    constexpr int kBucketBitCount = 10;
+    const int shift = std::bit_width(max_key_offset >> kBucketBitCount);
+    std::array<uint32_t, (1 << kBucketBitCount) + 1> positions{};
+    visit_keys([&positions, shift](KeyedRow key) { ++positions[key.key_offset >> shift]; });
+    std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), 0U);
+    auto entries = MakeFilledVector(positions.back(), Entry(), scheduler);
+    visit_keys([&positions, shift, output = entries.data()](KeyedRow key) {
+        SetEntry(output[positions[key.key_offset >> shift]++], key);
+    });
+    uint32_t begin = 0;
+    for (const uint32_t end : positions) {
+        if (end - begin > 1) {
+            SortDistinctValues(std::span(entries).subspan(begin, end - begin), scheduler);
+        }
+        begin = end;
+    }
+    return entries;
+}
 
 ValueRange GetColumnRange(const EncodedColumn& column) {
     return column.GetEncoding() == ColumnEncoding::kFrameOfReference ? column.GetFrame().GetRange() : ValueRange();
@@ -139,19 +158,19 @@ void KeyIndex::VisitKeyIds(const BuildScheduler& scheduler, const Function& visi
 
 template <typename Entry>
 void KeyIndex::BuildBySorting(ValueRange bounds, const BuildScheduler& scheduler) {
-    HugePageVector<Entry> entries;
-    entries.reserve(GetRowCount());
-    VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
-        IntegerVector buffer;
-        const IntegerVector& keys = ReadPackedKeys(selection, buffer);
-        for (size_t index = 0; index < selection.count; ++index) {
-            if (!keys.IsNull(index)) {
-                AppendEntry(entries, {.key_offset = static_cast<uint64_t>(keys.values[index]) - bounds.minimum,
-                                      .row = selection.rows[index]});
+    const auto visit_keys = [&](const auto& visit) {
+        VisitRows(GetRowCount(), scheduler, [&](RowSelection selection) {
+            IntegerVector buffer;
+            const IntegerVector& keys = ReadPackedKeys(selection, buffer);
+            for (size_t index = 0; index < selection.count; ++index) {
+                if (!keys.IsNull(index)) {
+                    visit({.key_offset = static_cast<uint64_t>(keys.values[index]) - bounds.minimum,
+                           .row = selection.rows[index]});
+                }
             }
-        }
-    });
-    SortDistinctValues(std::span(entries), scheduler);
+        });
+    };
+    const HugePageVector<Entry> entries = SortKeys<Entry>(visit_keys, bounds.GetWidth(), scheduler);
     keyed_row_count_ = entries.size();
     key_rows_.rows.reserve(entries.size() + 1);
     key_rows_.offsets.reserve(entries.size() + 1);

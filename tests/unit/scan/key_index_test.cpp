@@ -11,13 +11,15 @@
 namespace splitplan {
 namespace {
 
-/// Large enough that sorting partitions its entries, and that arrays are filled in several blocks.
+/// Large enough that sorting partitions the bucket that an outlier leaves, and that arrays are filled in several
+/// blocks.
 constexpr uint32_t kRowCount = 600'000;
 
 TEST(KeyIndexTest, FindsTheRowsOfEveryKeyOfALargeInput) {
     duckdb::DuckDB database;
     duckdb::Connection connection(database);
-    for (const char* key : {"n", "n * 7919 % 1000003 * 20", "hash(n) >> 1"}) {
+    for (const char* key :
+         {"n", "n * 7919 % 1000003 * 20", "hash(n) >> 1", "if(n = 5, 7e7, n)", "if(n = 5, -9e18, n)"}) {
         for (const uint32_t key_count : {kRowCount, kRowCount / 3}) {
             const auto result = connection.Query(std::format(
                 "SELECT ({})::BIGINT FROM (SELECT range % {} AS n FROM range({}))", key, key_count, kRowCount));
@@ -40,6 +42,21 @@ TEST(KeyIndexTest, FindsTheRowsOfEveryKeyOfALargeInput) {
                 }
             }
             EXPECT_EQ(match_count, kRowCount) << key << " " << key_count;
+        }
+    }
+}
+
+TEST(NumberTableTest, SeparatesKeysWithEqualHashesAtEveryCapacity) {
+    for (const uint32_t hash : {0U, UINT32_MAX}) {
+        for (uint32_t key_count = 0; key_count <= 17; ++key_count) {
+            NumberTable table(key_count);
+            for (uint32_t key = 0; key < key_count; ++key) {
+                EXPECT_EQ(table.InsertNumber(hash, key, std::bind_front(std::equal_to(), key)), key);
+            }
+            for (uint32_t key = 0; key <= key_count; ++key) {
+                EXPECT_EQ(table.FindNumber(hash, std::bind_front(std::equal_to(), key)),
+                          key < key_count ? key : kNoMatch);
+            }
         }
     }
 }
