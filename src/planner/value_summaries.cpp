@@ -29,12 +29,21 @@ constexpr SummaryFunctions kHistogramFunctions{.summarize_name = "__splitplan_co
                                                .finalize_name = "__splitplan_finalize_median",
                                                .max_distinct_count = 1 << 20};
 
+/// Quadruples a small buffer, whose reallocation costs more than its unused capacity.
+void ReserveIntegers(StateIntegers& buffer, size_t added_count) {
+    constexpr size_t kMaxSmallSize = 96;
+    if (const size_t size = buffer.size() + added_count; size > buffer.capacity() && size <= kMaxSmallSize) {
+        buffer.reserve(std::max(size, 4 * buffer.capacity()));
+    }
+}
+
 /// Its list has each value once, in no particular order. Values are appended and deduplicated in bulk, so that
 /// consecutive rows of different groups do not each miss the CPU cache.
 class ValueSet {
 public:
     void AddValues(Integers values) {
         constexpr size_t kMinBufferedValueCount = 4096;
+        ReserveIntegers(values_, values.size());
         values_.insert(values_.end(), values.begin(), values.end());
         if (values_.size() >= (2 * unique_count_) + kMinBufferedValueCount) {
             RemoveDuplicates();
@@ -174,6 +183,8 @@ private:
         if (!counts_ && short_list_.size() + added_element_count > kMaxShortListLength) {
             counts_ = std::make_unique<ValueCounts>();
             counts_->MergeList(std::exchange(short_list_, {}));
+        } else if (!counts_) {
+            ReserveIntegers(short_list_, added_element_count);
         }
         return !counts_;
     }
@@ -224,17 +235,23 @@ public:
     }
 
 private:
+    /// The pages of a whole vector's states would not stay in the TLB.
+    static constexpr idx_t kPrefetchStateCount = 64;
+
     static Summary& GetState(Vector& states, idx_t index) {
         const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
         return *duckdb::FlatVector::GetData<Summary*>(states)[is_constant ? 0 : index];
     }
 
     /// Overlaps the cache misses of the states, and then those of the buffers that they point to.
-    static void PrefetchStates(Vector& states, idx_t count) {
-        for (idx_t index = 0; index < count; ++index) {
-            __builtin_prefetch(&GetState(states, index));
+    static void PrefetchStates(Vector& states, idx_t first_index, idx_t count) {
+        count = std::min(count, first_index + kPrefetchStateCount);
+        for (idx_t index = first_index; index < count; ++index) {
+            const auto* state = duckdb::const_data_ptr_cast(&GetState(states, index));
+            __builtin_prefetch(state);
+            __builtin_prefetch(state + sizeof(Summary) - 1);  // Most states span two cache lines.
         }
-        for (idx_t index = 0; index < count; ++index) {
+        for (idx_t index = first_index; index < count; ++index) {
             const StateIntegers& buffer = GetState(states, index).GetBuffer();
             __builtin_prefetch(buffer.begin());
             __builtin_prefetch(buffer.end());
@@ -250,8 +267,12 @@ private:
                              idx_t count) {
         Vector flat_states(states);  // A FILTER clause makes `states` a dictionary vector.
         flat_states.Flatten(count);
-        PrefetchStates(flat_states, count);
+        idx_t prefetched_count = 0;
         VisitIntegers(arguments[0], count, [&](idx_t index, Integers integers) {
+            if (index >= prefetched_count) {
+                PrefetchStates(flat_states, index, count);
+                prefetched_count = index + kPrefetchStateCount;
+            }
             std::invoke(kAddIntegers, GetState(flat_states, index), integers);
         });
     }
@@ -269,8 +290,10 @@ private:
                                idx_t offset) {
         const idx_t first_element = duckdb::ListVector::GetListSize(result);
         std::vector<int64_t> elements;
-        PrefetchStates(states, count);
         for (idx_t index = 0; index < count; ++index) {
+            if (index % kPrefetchStateCount == 0) {
+                PrefetchStates(states, index, count);
+            }
             const size_t begin = elements.size();
             GetState(states, index).AppendList(elements);
             duckdb::ListVector::GetData(result)[offset + index] = {first_element + begin, elements.size() - begin};
@@ -283,6 +306,9 @@ private:
 
     static void DestroyStates(Vector& states, AggregateInputData& /*data*/, idx_t count) {
         for (idx_t index = 0; index < count; ++index) {
+            if (index % kPrefetchStateCount == 0) {
+                PrefetchStates(states, index, count);
+            }
             std::destroy_at(&GetState(states, index));
         }
     }

@@ -42,6 +42,24 @@ uint32_t StringTable::InsertEntry(std::string_view bytes, uint32_t hash) {
     return slot.number;
 }
 
+void StringTable::PrefetchEntries(std::span<const uint32_t> hashes) const {
+    constexpr size_t kMaxCachedSlotCount = 1 << 13;
+    if (slots_.size() <= kMaxCachedSlotCount) {
+        return;
+    }
+    const auto get_slot = [&](uint32_t hash) { return &slots_[hash & (slots_.size() - 1)]; };
+    const auto get_offset = [&](uint32_t hash) { return &offsets_[std::min(get_slot(hash)->number, GetEntryCount())]; };
+    for (const uint32_t hash : hashes) {
+        __builtin_prefetch(get_slot(hash));
+    }
+    for (const uint32_t hash : hashes) {
+        __builtin_prefetch(get_offset(hash));
+    }
+    for (const uint32_t hash : hashes) {
+        __builtin_prefetch(heap_.data() + *get_offset(hash));
+    }
+}
+
 size_t StringTable::FindSlot(std::string_view bytes, uint32_t hash) const {
     const size_t mask = slots_.size() - 1;
     size_t index = hash & mask;

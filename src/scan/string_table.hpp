@@ -26,7 +26,8 @@ public:
     [[nodiscard]] uint32_t FindEntry(std::string_view bytes, uint32_t hash) const {
         return slots_[FindSlot(bytes, hash)].number;
     }
-    void PrefetchSlot(uint32_t hash) const { __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]); }
+    /// Loads the slots and the entries that lookups of `hashes` will probably read into the CPU cache.
+    void PrefetchEntries(std::span<const uint32_t> hashes) const;
 
     [[nodiscard]] uint32_t GetEntryCount() const { return offsets_.size() - 1; }
     [[nodiscard]] std::string_view GetEntry(uint32_t number) const {

@@ -27,7 +27,6 @@ void DispatchFieldType(PhysicalType type, const Function& function) {
 }
 
 void NumberStrings(StringTable& table, duckdb::Vector& values, bool adds_strings, std::span<uint32_t> numbers) {
-    constexpr size_t kPrefetchRowCount = 16;
     const auto get_bytes = [strings = duckdb::FlatVector::GetData<duckdb::string_t>(values),
                             &validity = duckdb::FlatVector::Validity(values)](size_t index) {
         return validity.RowIsValid(index) ? std::string_view(strings[index].GetData(), strings[index].GetSize()) : "";
@@ -36,7 +35,10 @@ void NumberStrings(StringTable& table, duckdb::Vector& values, bool adds_strings
         numbers[index] = StringTable::HashBytes(get_bytes(index));
     }
     for (size_t index = 0; index < numbers.size(); ++index) {
-        table.PrefetchSlot(numbers[std::min(index + kPrefetchRowCount, numbers.size() - 1)]);
+        constexpr size_t kPrefetchRowCount = 64;
+        if (index % kPrefetchRowCount == 0) {
+            table.PrefetchEntries(numbers.subspan(index, std::min(kPrefetchRowCount, numbers.size() - index)));
+        }
         numbers[index] = adds_strings ? table.InsertEntry(get_bytes(index), numbers[index])
                                       : table.FindEntry(get_bytes(index), numbers[index]);
     }
