@@ -88,3 +88,36 @@ The sort, the second bit packing, array fills and the growth of a string heap ha
 without branches, yielding every 32,768 values, down to pieces of 2 MiB for the vectorized sort. For 5 million keys, the
 longest CPU time between two yields is 6 to 7 ms for integers (18 ms once in six builds) and 23 to 36 ms for strings, where
 freeing the old heap is the probable cause.
+
+## Third round: smaller slots and fewer passes
+
+Is the broadcast the wrong plan for strings? Cells are the workers' CPU seconds for an inner join with 12 million rows on four
+workers, as medians of three runs (one for the cached upload) at a load average above 200.
+
+| String keys | 500,000 | 1 million | 2 million | 3 million |
+|---|---|---|---|---|
+| Shuffle | 1.2 | 2.9 | 3.6 | 4.8 |
+| Broadcast, new upload | 1.8 | 2.2 | 4.5 | 6.0 |
+| Broadcast, cached upload | 0.4 | 0.7 | 1.1 | 1.4 |
+
+The broadcast repays its excess with the first repeat, so the plan stayed and the build was changed. Cells are the CPU
+milliseconds of building one index outside a cluster: the medians of separate runs, with both versions running at once.
+
+| Change | Keys | Before | After |
+|---|---|---|---|
+| Distribute to 1,024 buckets before sorting, instead of partitioning around pivots | 5 million integers | 291, 326, 374 | 246, 286, 383 |
+| Also clear, set and rank the bitmap in one pass | The same | | 210, 225, 229 |
+| Buckets, and hash slots of 4 bytes instead of 8 | 3 million 63-bit integers | 572, 729, 745 | 352, 420, 456 |
+| Those slots | 3 million strings | 360, 380, 416 | 285, 298, 321 |
+| Also prefetch the fingerprint bitmap | The same | | 249, 251, 283 |
+
+In a cluster the gain is within the noise, because the index is only a part of a worker's cost beside decoding and probing. With 3
+million keys, workers took 2.36 and 2.20 s before and 2.18 and 2.39 s after for integers, and 6.34 and 5.82 against 5.75 and
+5.86 s for strings. The total still grows with the worker count.
+
+Tried and removed:
+
+- Growing a string heap by up to 8 times from the upload's row count, and comparing a string with its predecessor in the vector
+  instead of the heap. Neither changed decoding measurably.
+- Inserting strings in one pass with a rolling prefetch: 321 to 351 ms against 249 to 283. Each duplicate then misses the cache
+  in its comparison.

@@ -73,3 +73,18 @@ Partitions are encoded batches in DuckDB's buffer pool. One that does not fit is
 
 I first refused summaries for grouping sets, which the group table did not support. A `ROLLUP` with a distinct count over
 12 million rows then took 4.9 s of task time, against 0.9 s now that each row is repeated per set with the set's index as a key.
+
+## Many groups, again
+
+The same query on 200,000 groups. Cells are the workers' CPU seconds: medians of three, in two alternating runs at a load average
+of 150 to 370. The two rows ran at different times.
+
+| Change | Before | After |
+|---|---|---|
+| Prefetch both cache lines of a state and the bytes of a string key; quadruple small buffers | 11.2, 11.6 | 9.0, 9.4 |
+| Prefetch 64 rows at a time instead of 2,048 | 9.8, 11.5 | 8.4, 10.6 |
+
+Shuffling rows, forced by writing one median as `quantile_cont`, took 7.4 s just after the first row's runs. The loss therefore fell from
+1.5 times to 1.25 with the first change, and the second takes off another tenth. With 50 groups nothing changed measurably (1.7 and 1.4 s
+against 1.6 and 1.7 s). The first change left the misses on the states although all were prefetched; the probable cause is that a
+vector's pages exceed the TLB.
