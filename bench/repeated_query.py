@@ -9,12 +9,11 @@ from pathlib import Path
 
 import duckdb
 
-from bench.freight.dataset import FreightDataset
 from bench.freight.workload import Request, list_queries
 from bench.reusable_cluster import create_argument_parser, open_freight_cluster
 from bench.testbed import WARM_UP_INTERVAL_SECONDS, WARM_UP_RUN_COUNT, get_cpu_seconds, wait_for_idle_cluster
 from harness.cluster import connect_plain_duckdb, connect_warehouse, get_last_query, quote_literal
-from harness.results import QueryResult, assert_results_equal, fetch_result
+from harness.results import assert_results_equal, fetch_result
 
 
 def append_reference_rows(reference: duckdb.DuckDBPyConnection, paths: list[Path], plan_path: Path) -> None:
