@@ -27,19 +27,27 @@ proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span
     return request;
 }
 
-void SendWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
-                     const QueryRoutes& routes) {
+WarmCall RouteWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
+                          const QueryRoutes& routes) {
     const auto relay = routes.SelectRelay(worker);
     if (relay != worker) {
         request.set_forward_address(worker->GetDescription().address);
     }
-    relay->WarmCache(std::move(request));
+    return {.callee = relay, .request = std::move(request)};
 }
 
+void StartWarmCall(WarmCall call) { call.callee->WarmCache(std::move(call.request)); }
+
 void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now) {
+    for (WarmCall& call : SampleQuery(query, now)) {
+        StartWarmCall(std::move(call));
+    }
+}
+
+std::vector<WarmCall> CacheWarmer::SampleQuery(const ExecutableQuery& query, SchedulerClock::time_point now) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || now < next_sample_time_) {
-        return;
+        return {};
     }
     next_sample_time_ = now + kSampleInterval;
     // A lost worker is unresponsive for seconds before it leaves the membership, which is time to warm the next
@@ -49,7 +57,7 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
     std::erase_if(workers,
                   [&](const auto& worker) { return worker->GetUnresponsiveDuration(now) > kMaxStallDuration; });
     if (workers.size() < 2) {
-        return;
+        return {};
     }
     const QueryRoutes routes(query, worker_pool_.GetGrid(registered_workers));
     const std::vector<uint64_t> previous_hashes = std::exchange(worker_hashes_, ListNameHashes(workers));
@@ -60,43 +68,52 @@ void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerClock::time
         next_reset_time_ = now + (kResetInterval * (1 + (workers.size() / kWorkersPerResetInterval)));
         samples_.clear();
     }
+    std::vector<WarmCall> calls;
     for (const proto::Stage& stage : query.plan.stages()) {
-        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers, routes);
+        CountSample(stage.scan(), query.stage_segments[stage.stage_id()], workers, routes, calls);
     }
+    return calls;
+}
+
+std::set<size_t> CacheWarmer::CountRowGroup(const proto::StageScan& scan, const RowGroupReference& row_group,
+                                            size_t choice_count) {
+    std::set<size_t> worker_indexes;
+    std::optional<WorkerChoices> choices;
+    for (const uint32_t column_id : scan.column_ids()) {
+        ColumnSamples& column_samples = samples_[{row_group.placement_hash, column_id}];
+        for (size_t rank = 0; rank < choice_count; ++rank) {
+            ChoiceSamples& samples = column_samples[rank];
+            if (++samples.count < kHotSampleCount ||
+                std::exchange(samples.membership_version, membership_version_) == membership_version_) {
+                continue;
+            }
+            if (!choices) {
+                choices = RankWorkers(row_group, worker_hashes_);
+            }
+            const uint64_t worker_hash = worker_hashes_[(*choices)[rank]];
+            if (std::exchange(samples.warmed_worker_hash, worker_hash) != worker_hash) {
+                worker_indexes.insert((*choices)[rank]);
+            }
+        }
+    }
+    return worker_indexes;
 }
 
 void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
-                              const QueryRoutes& routes) {
+                              const QueryRoutes& routes, std::vector<WarmCall>& calls) {
     if (segments.size() > kMaxSampledSegmentCount) {
         return;
     }
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
-    for (const RowGroupReference& row_group : ListRowGroups(segments)) {
-        std::vector<ColumnSamples*> unranked_columns;
-        for (const uint32_t column_id : scan.column_ids()) {
-            ColumnSamples& samples = samples_[{row_group.placement_hash, column_id}];
-            if (++samples.count >= kHotSampleCount &&
-                std::exchange(samples.membership_version, membership_version_) != membership_version_) {
-                unranked_columns.push_back(&samples);
-            }
-        }
-        if (unranked_columns.empty()) {
-            continue;
-        }
-        const WorkerChoices choices = RankWorkers(row_group, worker_hashes_);
-        for (size_t rank = 0; rank < kWarmChoiceCount; ++rank) {
-            const uint64_t worker_hash = worker_hashes_[choices[rank]];
-            bool is_new_worker = false;
-            for (ColumnSamples* samples : unranked_columns) {
-                is_new_worker |= std::exchange(samples->warmed_worker_hashes[rank], worker_hash) != worker_hash;
-            }
-            if (is_new_worker) {
-                row_groups_by_worker[choices[rank]].push_back(row_group);
-            }
+    const std::vector<RowGroupReference> scanned_row_groups = ListRowGroups(segments);
+    const size_t choice_count = CountChoices(scanned_row_groups.size(), workers.size());
+    for (const RowGroupReference& row_group : scanned_row_groups) {
+        for (const size_t worker_index : CountRowGroup(scan, row_group, choice_count)) {
+            row_groups_by_worker[worker_index].push_back(row_group);
         }
     }
     for (const auto& [worker_index, row_groups] : row_groups_by_worker) {
-        SendWarmRequest(BuildWarmRequest(scan, row_groups), workers[worker_index], routes);
+        calls.push_back(RouteWarmRequest(BuildWarmRequest(scan, row_groups), workers[worker_index], routes));
     }
 }
 

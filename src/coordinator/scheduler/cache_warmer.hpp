@@ -1,7 +1,9 @@
-// Keeps a second copy of frequently scanned columns, so that a retry or a hedge does not start cold.
+// Keeps copies of frequently scanned columns, so that a moved, retried or hedged task does not start cold.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+
+#include <set>
 
 #include "coordinator/scheduler/executable_query.hpp"
 #include "coordinator/scheduler/split_placement.hpp"
@@ -9,13 +11,19 @@
 
 namespace splitplan {
 
+struct WarmCall {
+    std::shared_ptr<WorkerClient> callee;
+    proto::WarmCacheRequest request;
+};
+
 proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span<const RowGroupReference> row_groups);
+WarmCall RouteWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
+                          const QueryRoutes& routes);
 /// Does not block.
-void SendWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerClient>& worker,
-                     const QueryRoutes& routes);
+void StartWarmCall(WarmCall call);
 
 /// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
-/// sent to the two workers that PlaceRowGroups prefers for it. Thread-safe.
+/// sent to each worker that PlaceRowGroups can choose for it. Thread-safe.
 class CacheWarmer {
 public:
     static constexpr std::chrono::milliseconds kSampleInterval{250};
@@ -23,18 +31,25 @@ public:
 
     explicit CacheWarmer(WorkerPool& worker_pool) : worker_pool_(worker_pool) {}
 
-    /// Does not block.
+    /// Counts `query` if a sample is due. Returns the calls for the columns that became hot.
+    std::vector<WarmCall> SampleQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
+    /// Starts the calls that SampleQuery returns. Does not block.
     void RecordQuery(const ExecutableQuery& query, SchedulerClock::time_point now);
 
 private:
-    struct ColumnSamples {
+    /// The samples whose scans could use one choice of a column.
+    struct ChoiceSamples {
         uint32_t count = 0;
         uint32_t membership_version = 0;  ///< At which the workers were last ranked.
-        std::array<uint64_t, kWarmChoiceCount> warmed_worker_hashes{};
+        uint64_t warmed_worker_hash = 0;
     };
+    using ColumnSamples = std::array<ChoiceSamples, std::tuple_size_v<WorkerChoices>>;
 
+    /// Returns the indexes of the workers that must be sent the columns of `row_group`.
+    std::set<size_t> CountRowGroup(const proto::StageScan& scan, const RowGroupReference& row_group,
+                                   size_t choice_count);
     void CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
-                     const QueryRoutes& routes);
+                     const QueryRoutes& routes, std::vector<WarmCall>& calls);
 
     WorkerPool& worker_pool_;
     std::mutex mutex_;

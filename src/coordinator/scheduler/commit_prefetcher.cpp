@@ -58,7 +58,7 @@ void CommitPrefetcher::PrefetchSegments(uint64_t table_id, std::span<const proto
         if (!placement[index].empty()) {
             proto::WarmCacheRequest request = BuildWarmRequest(scan, placement[index]);
             request.set_loads_into_memory(true);
-            SendWarmRequest(std::move(request), (*workers)[index], routes);
+            StartWarmCall(RouteWarmRequest(std::move(request), (*workers)[index], routes));
         }
     }
 }

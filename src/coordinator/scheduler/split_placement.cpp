@@ -23,9 +23,8 @@ constexpr double kJoinBacklogFactor = 20;
 constexpr std::chrono::seconds kJoinBacklogHalfLife{5};
 /// The load that a worker with half a share starts with, so that even a small scan avoids its queue.
 constexpr double kBacklogWeight = 2'000'000;
-/// The load that a later choice must save to justify a cache miss.
-constexpr double kColdWeight = 8'000'000;
-/// Only small scans use later choices, which bounds the cache space that their copies take.
+/// The load that a third choice must save to justify another copy in memory.
+constexpr double kThirdChoiceWeight = 8'000'000;
 constexpr size_t kMaxSmallScanRowGroupsPerWorker = 2;
 
 /// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
@@ -51,8 +50,7 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
         loads[index] += kBacklogWeight * std::max(0.0, (1 / shares[index]) - 1);
     }
 
-    const bool is_small_scan = row_groups.size() <= kMaxSmallScanRowGroupsPerWorker * shares.size();
-    const size_t choice_count = is_small_scan ? std::tuple_size_v<WorkerChoices> : kWarmChoiceCount;
+    const size_t choice_count = CountChoices(row_groups.size(), shares.size());
 
     // Visiting in hash order makes overlapping scans move mostly the same row groups.
     std::vector<size_t> visit_order(row_groups.size());
@@ -68,7 +66,7 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
         size_t target = workers[0];
         for (size_t rank = 1; rank < choice_count; ++rank) {
             const double load =
-                ((loads[workers[rank]] + weight) / shares[workers[rank]]) + (rank < kWarmChoiceCount ? 0 : kColdWeight);
+                ((loads[workers[rank]] + weight) / shares[workers[rank]]) + (rank == 1 ? 0 : kThirdChoiceWeight);
             if (load < min_load) {
                 min_load = load;
                 target = workers[rank];
@@ -87,6 +85,11 @@ uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash) {
     score = (score ^ (score >> 30U)) * 0xbf58476d1ce4e5b9ULL;
     score = (score ^ (score >> 27U)) * 0x94d049bb133111ebULL;
     return score ^ (score >> 31U);
+}
+
+size_t CountChoices(size_t row_group_count, size_t worker_count) {
+    const bool is_small_scan = row_group_count <= kMaxSmallScanRowGroupsPerWorker * worker_count;
+    return std::min(worker_count, std::tuple_size_v<WorkerChoices> - (is_small_scan ? 0 : 1));
 }
 
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes) {

@@ -32,9 +32,11 @@ void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::
 
 uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash);
 
-using WorkerChoices = std::array<size_t, 4>;
-/// The leading choices, whose copies of a frequently scanned column are kept warm.
-inline constexpr size_t kWarmChoiceCount = 2;
+using WorkerChoices = std::array<size_t, 3>;
+
+/// Returns how many of each row group's choices a scan can use. Only a scan with few row groups per worker uses the
+/// third, which bounds the cache space that third copies take.
+size_t CountChoices(size_t row_group_count, size_t worker_count);
 
 /// Returns the indexes of the workers with the highest rendezvous scores, in descending order. Pads with index 0.
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes);
@@ -42,8 +44,8 @@ WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const ui
 /// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.
 ///
 /// A row group goes to the worker that ranks first by rendezvous hashing, or to the second if the first is above its
-/// share of the scan. The second takes over when the first is lost. If the scan has few row groups per worker and both
-/// have a long backlog, the third or fourth is used.
+/// share of the scan. The second takes over when the first is lost. If both have a long backlog and CountChoices
+/// allows it, the third is used.
 /// If `shares` is empty, every row group goes to its first choice.
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
                                                            std::span<const uint64_t> worker_hashes,

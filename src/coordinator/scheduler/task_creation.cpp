@@ -9,19 +9,6 @@
 namespace splitplan {
 namespace {
 
-/// Omits the workers that receive no row group.
-std::vector<PartAssignment> AssignRowGroups(std::span<const RowGroupReference> row_groups, const WorkerList& workers,
-                                            std::span<const double> shares) {
-    auto placement = PlaceRowGroups(row_groups, ListNameHashes(workers), shares);
-    std::vector<PartAssignment> assignments;
-    for (size_t index = 0; index < workers.size(); ++index) {
-        if (!placement[index].empty()) {
-            assignments.push_back({.worker = workers[index], .row_groups = std::move(placement[index])});
-        }
-    }
-    return assignments;
-}
-
 /// Excludes the inputs of key filters, whose indexes a worker builds once and shares between its tasks.
 uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage) {
     uint64_t row_count = 0;
@@ -59,10 +46,12 @@ std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanne
     const auto shares = is_thrashing && !has_fixed_placement ? std::vector<double>() : ComputeShares(loads);
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    for (const auto& [worker, row_groups] : AssignRowGroups(scanned_row_groups, workers, shares)) {
-        const double backlog = loads[std::ranges::find(workers, worker) - workers.begin()].backlog;
-        auto divisions =
-            DivideRowGroups(row_groups, ChooseParallelism(worker->GetDescription().thread_count, backlog), limits);
+    const auto placement = PlaceRowGroups(scanned_row_groups, ListNameHashes(workers), shares);
+    for (size_t worker_index = 0; worker_index < workers.size(); ++worker_index) {
+        const auto& worker = workers[worker_index];
+        const uint32_t parallelism =
+            ChooseParallelism(worker->GetDescription().thread_count, loads[worker_index].backlog);
+        auto divisions = DivideRowGroups(placement[worker_index], parallelism, limits);
         rounds.resize(std::max(rounds.size(), divisions.size()));
         for (size_t index = 0; index < divisions.size(); ++index) {
             rounds[index].push_back({.row_groups = std::move(divisions[index]), .preferred_worker = worker});
@@ -225,7 +214,14 @@ std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerLis
         return {{.worker = substitutes[(task.preferred_worker->GetNameHash() + task.task_index) % substitutes.size()]}};
     }
     // Balancing would send row groups to their third choices, which do not cache them.
-    return AssignRowGroups(task.row_groups, workers, /*shares=*/{});
+    auto placement = PlaceRowGroups(task.row_groups, ListNameHashes(workers), /*shares=*/{});
+    std::vector<PartAssignment> assignments;
+    for (size_t index = 0; index < workers.size(); ++index) {
+        if (!placement[index].empty()) {
+            assignments.push_back({.worker = workers[index], .row_groups = std::move(placement[index])});
+        }
+    }
+    return assignments;
 }
 
 }  // namespace splitplan

@@ -49,7 +49,7 @@ TEST(SplitPlacementTest, GivesLessToAWorkerWithABacklog) {
     EXPECT_THAT(placement, testing::Each(testing::SizeIs(testing::Le(50))));
 }
 
-TEST(SplitPlacementTest, UsesLaterChoicesOnlyForASmallScanWhoseWarmChoicesHaveLongBacklogs) {
+TEST(SplitPlacementTest, UsesThirdChoiceOnlyForASmallScanWhoseOtherChoicesHaveLongBacklogs) {
     const auto segments = MakeSegments(100, 4);
     const auto row_groups = ListRowGroups(segments);
     const auto worker_hashes = MakeWorkerHashes(100);
