@@ -19,6 +19,7 @@ constexpr double kMinLargeCost = 4;
 // Multiples of the reference service.
 constexpr double kMinTypicalService = 1.0 / 32;
 constexpr double kMaxTypicalService = 4;
+constexpr double kMaxLargeService = 16;
 constexpr int kMinBackgroundService = 64;
 
 template <typename Value>
@@ -177,7 +178,9 @@ double RunQueue::ComputeDelayFactor(const Group& group) const {
     // Where the estimates do not tell queries apart, a cheap one must not wait behind far more expensive ones.
     const double discount = std::pow(std::min(1.0, service / kMinTypicalService), 2);
     const double largeness = std::clamp((cost - kMaxTypicalCost) / (kMinLargeCost - kMaxTypicalCost), 0.0, 1.0);
-    const double cost_factor = std::lerp(discount, options_.large_query_delay_factor, largeness);
+    // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
+    const double cost_factor =
+        std::lerp(discount, options_.large_query_delay_factor, largeness) * std::max(1.0, service / kMaxLargeService);
     // Attained service corrects an estimate that is too low.
     return service > kMaxTypicalService ? std::max(cost_factor, service / kMaxTypicalService) : cost_factor;
 }

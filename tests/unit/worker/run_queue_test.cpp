@@ -96,6 +96,13 @@ TEST_P(RunQueueTest, CorrectsLowEstimateByAttainedService) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "underestimated"));
 }
 
+TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
+    queue_.ChargeService(AddQuery("very large", /*age=*/300, /*cost=*/100), 48 * time_unit_);
+    queue_.ChargeService(AddQuery("large", /*age=*/250, /*cost=*/100), 12 * time_unit_);
+    AddQuery("small", /*age=*/10);
+    EXPECT_THAT(PopAllQueries(), ElementsAre("large", "small", "very large"));
+}
+
 TEST_P(RunQueueTest, GivesBackgroundQueryWithShortSlicesItsShareOfTime) {
     EXPECT_NEAR(MeasureBackgroundShare(AddBackgroundQuery(), 100us), 0.05, 0.003);
 }
