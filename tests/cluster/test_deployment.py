@@ -216,8 +216,3 @@ def test_data_and_revocations_survive_a_crash_of_every_host(deployment):
     hosts[5].token = created["token"]
     with pytest.raises(duckdb.Error, match="UNAUTHENTICATED"):
         assert_hybrid_query_succeeds(hosts[5])
-
-
-def test_deployed_workers_favor_short_queries(deployment):
-    bundle = json.loads(deployment.hosts[3].bundle_path.read_text())
-    assert bundle["topology"]["settings"]["worker"]["large_query_delay_factor"] == 30

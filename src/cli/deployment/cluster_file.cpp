@@ -15,10 +15,6 @@
 namespace splitplan {
 namespace {
 
-/// Above the default for one machine, as a short query waits for the longest of many queues; see
-/// journal/traffic-scheduling.md.
-constexpr uint32_t kLargeQueryDelayFactor = 30;
-
 using proto::Node;
 
 constexpr uint32_t kDefaultBasePort = 7400;
@@ -144,7 +140,6 @@ proto::Topology CreateTopology(const proto::ClusterFile& cluster_file, const pro
     topology.set_garage_rpc_secret(previous_topology.garage_rpc_secret());
     auto& settings = *topology.mutable_settings();
     *settings.mutable_security() = previous_topology.settings().security();
-    settings.mutable_worker()->set_large_query_delay_factor(kLargeQueryDelayFactor);
     settings.MergeFrom(cluster_file.settings());
     if (!settings.has_object_store()) {
         *settings.mutable_object_store() = previous_topology.settings().object_store();
