@@ -47,5 +47,48 @@ A restarted worker has no backlog, so it received the largest share with an empt
 0.8 to 4.1 s. It now counts as having 20 times the mean backlog, halving every 5 s. On 40 workers, the p99 after a restart was
 1.8 s against 1.4 s.
 
-With few row groups per worker, both choices of a hot row group can be saturated, so small scans may use a third or fourth.
-The cache warmer no longer clears its counts when the membership changes. Neither gain was measured by itself.
+With few row groups per worker, both choices of a hot row group can be saturated, so small scans were allowed a third or fourth.
+The cache warmer no longer clears its counts when the membership changes; that gain was not measured.
+
+## Cache misses on 905 workers
+
+Three minutes after a cold start, a third of the short queries still had a cache miss (`many-machines.md`).
+`bench/placement/simulation.cpp` runs the product's placement, backlog estimates and cache warmer in virtual time, with 24
+coordinators and 150 queries in flight:
+
+```sh
+make build TARGETS=placement_simulation
+build/bin/placement_simulation --windows 5 --removed-workers 45 --seed 1
+```
+
+Its costs are assumptions. A task's fixed 6 ms and the object store's rate were estimated from that run, and in each 10 s a new
+5% of the workers is three times slower. It has no relays, shuffles or network. Ranges are over three seeds, and misses are
+shares of the short queries that wait for the object store.
+
+| Choices | Warmed | Queries/s, minute 4 | Misses in minute 3, % | In minute 4 | In minute 5, after 45 workers leave | Cached columns, thousands |
+|---|---|---|---|---|---|---|
+| 2 | 2 | 104 to 129 | 0.0 to 0.4 | 0.0 to 0.1 | | 54 |
+| 4, as before | 2 | 141 to 145 | 20 to 22 | 7.6 to 8.7 | | 64 to 65 |
+| 3 | 0 | 139 to 144 | 13 to 15 | 5.2 to 7.8 | 7.3 to 11 | 59 |
+| 3 | 2 | 140 to 142 | 12 to 15 | 4.9 to 5.6 | | 60 to 61 |
+| **3** | **3** | 142 to 145 | 3.0 to 4.7 | 0.0 to 0.1 | 3.1 to 3.3 | 65 |
+
+Later choices cause the misses. A scan has hundreds of row groups, so some pair of choices is usually slow, and it is a new pair
+every few seconds. But the third choice is worth 9 to 35% of throughput. The fourth adds at most 3%, which warming the third
+recovers, so it was removed. Another 3% of the short queries in minute 4 first read a warmed copy from disk.
+
+The warmer raises throughput by only 1 to 3%. It stays because it removes the misses: after workers leave, the short p99 is 2.6
+to 2.7 s against 2.8 to 3.1 s. Its loads have a price in minute 3, where that p99 is 2.3 to 3.8 s against 2.0 to 2.8 s.
+
+**The simulation does not explain the 54%.** Its 905 workers are 77% busy and as fast as its 40, even with the old placement.
+The real ones were 33% busy, so the main limit is in something that the model omits.
+
+**A wrong first model.** With a constant 0.2 s per miss and fewer slow workers, under 2% of the queries had a miss in minute 3.
+
+**Packing row groups onto fewer workers** was tried with one seed. A worker gave up its task if each of its row groups had another
+choice that already had one, up to 6 million rows. Tasks fell by a fifth to a quarter, but throughput on 905 workers rose by
+at most 4%, because the busiest workers keep theirs, and misses rose from 22 to 28%. It was not adopted.
+
+**The coordinator's own code is not its cost.** With 905 worker names on 8 processes of one loaded machine, and 390 tasks per
+short query, the kernel had 35% of a coordinator's samples, gRPC 28%, libc 14% and our code 11%. `RankWorkers` had 1.0% and
+`CreateTasks` 0.35%, after its quadratic search was removed; that gain was not measured.
