@@ -62,6 +62,38 @@ runs too, so the ratio rose only from 1.2 to 2.2.
 | In the background, by the logarithm of segment age | Chosen. It needs no knowledge of the compaction policy. |
 
 **What remains.** On an idle machine a repeat takes 7 ms without a commit and 16 ms after one, of which tasks are 2.3 ms.
-We did not profile the difference; it includes reading the new segments from the object store, which pushing them to
-workers at commit time would hide. The coordinator's work is still linear in the segments. Comparing the trees of two
+The next section examines the difference. The coordinator's work is still linear in the segments. Comparing the trees of two
 snapshots would remove that, but planning needs the row counts and ranges of all matching segments too.
+
+## The first query after a commit
+
+Timestamps in the client, the coordinator and two workers, for 96 million rows. Cells are milliseconds between median times of
+11 rounds, at a load average of about 100.
+
+| Step | After a commit | Without one |
+|---|---|---|
+| Client: bind, optimize, serialize | 6.4 | 5.3 |
+| Pin the head | 10.9 | 5.0 |
+| Plan the stages and create tasks | 2.2 | 2.0 |
+| Scan the new segments | 27 | 0 |
+| Final merge on a worker | 10 | 7.4 |
+| Client link both ways, and fetching 312 rows into Python | 6.6 | 8.4 |
+
+Two costs belonged to the commit. The scan's task waited for the object store, and the pin listed the commit records to verify a
+head that the same process had verified just before its acknowledgement. Workers now prefetch a small commit from the moment of
+the swap, and the coordinator remembers the last verified head. Both help any first query after a commit.
+
+| Three alternating runs, medians of 7 | Latency, ms | Servers' CPU during the query, ms | First run / repeat |
+|---|---|---|---|
+| Before | 45, 49, 49 | 48, 54 | 1.9, 1.5, 1.9 |
+| After | 31, 29, 33 | 26, 27 | 2.6, 2.7, 2.4 |
+
+The CPU column has the first two runs; the prefetch moves work before the query and does not remove it. The two changes were
+not timed separately, and the later build also holds unrelated scheduling changes.
+
+Prefetching when the `Commit` call arrives would start earlier, but its segment descriptions are not validated yet, and a
+duplicate batch's never are. A wrong column mapping would then stay in the workers' caches.
+
+The profiles of the client and the coordinator during a repeat are flat: the largest parts are DuckDB's binding (23% of the
+client) and stage planning (17% of the coordinator). Running the final merge in the call that scans would save one round trip, and
+was not built. It cannot reach 10x either, because a repeat without any scan is only 3.3 to 3.5 times as fast as the first run.

@@ -14,7 +14,7 @@ TEST(CommitPrefetcherTest, PrefetchesOnlySmallCommitsToRecentlyScannedTables) {
     security.set_cluster_secret("cluster-secret");
     ChannelPool channels(security);
     MockWorker worker(channels, [](auto&, const auto&) {});
-    const auto membership = std::make_shared<std::vector<NodeDescription>>(
+    auto membership = std::make_shared<std::vector<NodeDescription>>(
         1, NodeDescription{.name = "worker", .address = worker.GetAddress()});
     WorkerPool pool([&] { return membership; }, channels);
     CommitPrefetcher prefetcher(pool);
