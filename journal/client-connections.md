@@ -63,3 +63,24 @@ number of uploads. It was not measured by itself.
 
 Uploads just under the 1 MiB threshold remain slow neighbors: beside 35 of 0.9 MB, the query takes 2.1 to 3.5 s, and took
 3.4 to 4.4 s on a single connection.
+
+## Concurrent large uploads
+
+At peak traffic, one session on a 20 Mbit/s link completed none of its 74 queries with 9 MB uploads in 480 s. They shared the
+link equally, so no upload was ever cached, and equal ones were sent several times.
+
+| Option | Outcome |
+|---|---|
+| Lock from the start of the call | Rejected: the coordinator is silent if it has every upload, so the lock would last until the first result |
+| Lock only while writing | Rejected: a waiting call is idle, and would still send an upload that has arrived meanwhile |
+| End the call, queue, and call again with the uploads that are still unsent (chosen) | Queries whose uploads are cached never wait |
+
+Twelve concurrent queries with four distinct uploads of 2.4 MB, at 40 Mbit/s, in three alternating runs:
+
+| | First result, s | Last result, s | Uploaded, MB |
+|---|---|---|--:|
+| Before | 4.5 to 4.9 | 6.2 to 6.4 | 28.8 |
+| Queued | 0.8 | 3.2 to 3.3 | 14.4 |
+
+The minimum is 9.6 MB. The likely cause of the rest is a query that asks just after an equal upload was written, and before the
+coordinator has stored it.

@@ -41,6 +41,22 @@ def test_query_is_not_queued_behind_a_large_upload(cluster):
         assert upload_result.result().fetchall() == [(100000,)]
 
 
+def test_concurrent_large_uploads_give_right_results_without_retries(cluster):
+    row_counts = [300000, 300001, 300000, 300002, 300001]
+    sql = "SELECT count(*) FROM wh.facts RIGHT JOIN (SELECT hash(range) AS id FROM range({})) USING (id)"
+    with (
+        CountingProxy(cluster.endpoint, upload_bits_per_second=40e6) as proxy,
+        connect_warehouse(proxy.endpoint, cluster.create_token("uploader"), threads=1) as connection,
+        ThreadPoolExecutor(len(row_counts)) as executor,
+    ):
+
+        def run_query(cursor, row_count):
+            return cursor.execute(sql.format(row_count)).fetchall(), get_last_query(cursor)["retry_count"]
+
+        results = executor.map(run_query, [connection.cursor() for _ in row_counts], row_counts)
+        assert list(results) == [([(row_count,)], 0) for row_count in row_counts]
+
+
 def test_only_concurrent_queries_open_further_connections(cluster):
     with (
         CountingProxy(cluster.endpoint) as proxy,

@@ -84,7 +84,7 @@ void RemoteQuery::ReceiveWithFailover() {
                 StartCall(channel, endpoint);
             }
             while (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
-                ReceiveResponse();
+                ReceiveResponse(channel, endpoint);
             }
         } catch (const Error&) {
             has_lost_connection = stream_ && stream_->HasLostConnection();
@@ -102,7 +102,8 @@ void RemoteQuery::ReceiveWithFailover() {
     }
 }
 
-void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
+void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
+                            UploadQueue::Digests included_digests) {
     proto::ExecuteRequest request;
     auto& start = *request.mutable_start() = start_;
     start.set_query_id(statistics_.query_id);
@@ -112,9 +113,10 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
     }
     for (const auto& upload : start.uploads()) {
         if (session_->RecordUpload(upload.digest()) && !IsLargeUpload(upload)) {
-            start.add_included_digests(upload.digest());
+            included_digests.insert(upload.digest());
         }
     }
+    start.mutable_included_digests()->Assign(included_digests.begin(), included_digests.end());
 
     stream_ = std::make_unique<ExecuteStream>(channel, endpoint, [this] { return IsInterrupted(); });
     if (SendRequest(request)) {
@@ -152,12 +154,33 @@ void RemoteQuery::SendUploads(const google::protobuf::RepeatedPtrField<std::stri
     }
 }
 
-void RemoteQuery::ReceiveResponse() {
+void RemoteQuery::SendMissingUploads(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
+                                     const google::protobuf::RepeatedPtrField<std::string>& digests) {
+    const auto is_large_and_missing = [&](const proto::Upload& upload) {
+        return IsLargeUpload(upload) && std::ranges::find(digests, upload.digest()) != digests.end();
+    };
+    if (std::ranges::none_of(start_.uploads(), is_large_and_missing)) {
+        SendUploads(digests);
+        return;
+    }
+    UploadQueue::Ticket ticket(session_->GetUploadQueue(), {digests.begin(), digests.end()});
+    if (ticket.IsFirst()) {
+        SendUploads(digests);
+    } else {
+        stream_.reset();     // The coordinator would end a call that sends nothing.
+        --sent_plan_count_;  // It has not run the plan.
+        StartCall(channel, endpoint, ticket.WaitForTurn([this] { return IsInterrupted(); }));
+    }
+    // If the call failed, the coordinator asks the other queries for these uploads again.
+    ticket.MarkSent();
+}
+
+void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
     auto response = stream_->ReadResponse();
     statistics_.bytes_downloaded += kMessageHeaderBytes + response.ByteSizeLong();
     if (!response.missing_uploads().digests().empty()) {
         ++statistics_.round_trip_count;
-        SendUploads(response.missing_uploads().digests());
+        SendMissingUploads(channel, endpoint, response.missing_uploads().digests());
     }
     progress_percent_ = std::max(progress_percent_.load(), response.has_summary() ? 100 : response.progress_percent());
     if (response.has_pin()) {

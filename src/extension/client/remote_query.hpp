@@ -52,10 +52,14 @@ public:
 
 private:
     [[nodiscard]] bool IsInterrupted() const { return is_interrupted_() || is_cancelled_; }
-    void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
+    void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
+                   UploadQueue::Digests included_digests = {});
     bool SendRequest(const proto::ExecuteRequest& request);
     void SendUploads(const google::protobuf::RepeatedPtrField<std::string>& digests);
-    void ReceiveResponse();
+    /// Can replace the call with a new one.
+    void SendMissingUploads(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
+                            const google::protobuf::RepeatedPtrField<std::string>& digests);
+    void ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
     /// Receives responses until one holds batches or the summary.
     void ReceiveWithFailover();
 

@@ -8,6 +8,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "extension/client/upload_queue.hpp"
 #include "proto/query.grpc.pb.h"
 #include "rpc/channel.hpp"
 #include "rpc/unary_call.hpp"
@@ -56,6 +57,7 @@ public:
     /// Returns false if the upload with `digest` was recorded before, so that the cluster probably has it.
     bool RecordUpload(const std::string& digest);
     [[nodiscard]] bool WasUploaded(const std::string& digest) const;
+    UploadQueue& GetUploadQueue() { return upload_queue_; }
 
 private:
     static constexpr std::chrono::seconds kCallTimeout{15};
@@ -66,6 +68,7 @@ private:
     std::shared_ptr<ClusterConnection> large_upload_connection_;
     uint64_t highest_snapshot_id_ = 0;
     std::unordered_set<std::string> upload_digests_;
+    UploadQueue upload_queue_;
 };
 
 }  // namespace splitplan
