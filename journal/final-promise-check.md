@@ -163,3 +163,31 @@ does not change when the CSV file does.
 
 One limit of P4 was undocumented. A query that sends nothing downloaded 85 bytes of keepalive replies per 15 s without TLS.
 With TLS framing, that would reach 64 KiB after about 80 minutes.
+
+## Closing three gaps of the recorder
+
+With default settings, the recorder reached neither relays nor merged cache outputs, and missed a head that was 50 ms stale.
+Each row is one run with default settings, on a machine with a load average of 70 to 300.
+
+| Defect put into the source | Change to the recorder | Before | After |
+|---|---|---|---|
+| A relay's merge omits one of three or more inputs | `--relays --default-settings` starts 52 workers | None, on 3 workers | 16 of P2 in 293 reads and 401 polls |
+| A cache merge omits one output of each group of three or more | The poller's table, on 3 workers | None | 358 of P2 and 1 of P1 |
+| A coordinator reuses a head for 50 ms, unless the session has seen a later one | The poller, on 3 coordinators for 60 s | None | 4 of P3, of which 3 were polls |
+
+A read after `splitplan load` exits is too late for short staleness. But P3's rule needs no acknowledgement: once any read has
+returned a snapshot, every later read must include it. The poller therefore reads throughout each commit.
+
+Two first attempts found nothing:
+
+- One thread that alternated between sessions needs two reads within the stale period, and a read took 30 to 50 ms on that machine.
+  With a thread per session, one suffices. Staleness below one read's latency, 25 ms in the last row, remains invisible.
+- A table that started empty had no merge after 50 appends. The cache key includes the row count rounded to a power of 2, so the
+  entry restarted at each doubling. The table now starts with 3,000 rows.
+
+## A peak run on one machine
+
+`fault.peak` runs the freight traffic and its answer check beside the recorder. Its first two rehearsals did not end in time. In the
+second, the busiest session completed none of its 74 q08 queries in 480 s, while the other 8,545 queries finished. Each q08 uploads
+about 9 MB, and there are only 31 distinct uploads. They shared the session's 20 Mbit/s link equally, so none was complete and cached before the next ones
+started.

@@ -5,9 +5,10 @@ import os
 import random
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -140,10 +141,10 @@ class Writer(Client):
 
 
 class Poller(Writer):
-    """Appends to "ledger" and reads it without pause, on several connections, until the batch is acknowledged.
+    """Appends to "ledger" and reads it without pause, on concurrent connections, until the batch is acknowledged.
 
-    Once a read has returned the new snapshot, the next one, a few milliseconds later, must return it through any
-    coordinator. Each batch also adds cached task outputs, until the partial-result cache merges them.
+    Once a read has returned the new snapshot, every later one must return it, through any coordinator.
+    Each batch also adds cached task outputs, until the partial-result cache merges them.
     """
 
     def __init__(self, options: RecordingOptions, index: int) -> None:
@@ -159,15 +160,19 @@ class Poller(Writer):
         self._write_file(batch)
         with ThreadPoolExecutor() as executor:
             load = executor.submit(self._load_batch, batch)
-            for session in self.generator.choices(self._sessions, k=MAX_POLL_COUNT):
-                is_acknowledged = load.done()
-                session.run_query("poll", "ledger_totals")
-                if is_acknowledged:
-                    break
+            list(executor.map(partial(self._poll_ledger, load), self._sessions))
             load.result()
 
     def read_final_state(self) -> None:
         self._sessions[0].run_final_read("ledger_totals")
+
+    @staticmethod
+    def _poll_ledger(load: Future, session: "Session") -> None:
+        for _ in range(MAX_POLL_COUNT):
+            is_acknowledged = load.done()
+            session.run_query("poll", "ledger_totals")
+            if is_acknowledged:
+                return
 
 
 class Maintainer(Client):

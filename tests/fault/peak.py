@@ -110,7 +110,7 @@ def main() -> int:
         clients = subprocess.Popen(make_command("client", directory, 1, *traffic))
         wait_until((directory / TRAFFIC_FILE_NAME).exists, TRAFFIC_START_TIMEOUT_SECONDS)
         inject_faults(options, hosts)
-        exit_statuses = [clients.wait(OPERATION_TIMEOUT_SECONDS + FAULT_INTERVAL_SECONDS)]
+        exit_statuses = [clients.wait()]  # The load generator has its own timeout.
         writer.terminate()
         exit_statuses.append(writer.wait(OPERATION_TIMEOUT_SECONDS))
     exit_statuses += [print_traffic_report(directory), print_report(options.history_path)]
