@@ -23,7 +23,7 @@ struct SchedulerOptions {
     /// On a saturated worker, a large query waits this many times as long as a typical one.
     uint32_t large_query_delay_factor = 30;
     /// The share of a saturated worker's CPU time that goes to background groups, which prevents starvation.
-    double background_share = 0.05;
+    double background_share = 0.08;
 };
 
 /// What the coordinator knows about a query when it submits tasks.
