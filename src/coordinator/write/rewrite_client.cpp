@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/parallel_loop.hpp"
 #include "proto/compaction.grpc.pb.h"
 #include "rpc/status.hpp"
 
@@ -39,11 +40,7 @@ std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRe
     };
     const size_t first_worker_index = std::random_device()();
     const size_t thread_count = std::min(groups.size(), std::max<size_t>(workers_.ListNodes()->size(), 1));
-    std::vector<std::jthread> threads(thread_count);
-    for (size_t index = 0; index < thread_count; ++index) {
-        threads[index] = std::jthread(run_rewrites, first_worker_index + index);
-    }
-    threads.clear();
+    RunParallelLoop(thread_count, thread_count, [&](size_t index) { run_rewrites(first_worker_index + index); });
     return rewrites;
 }
 
