@@ -19,7 +19,7 @@ void RunParallelLoop(size_t index_count, size_t max_thread_count, const std::fun
     };
     std::vector<std::future<void>> results;
     while (results.size() + 1 < std::min(index_count, max_thread_count)) {
-        results.push_back(std::async(std::launch::async, run_iterations));
+        results.push_back(std::async(run_iterations));
     }
     run_iterations();
     for (auto& result : results) {

@@ -1,6 +1,7 @@
 #include "base/periodic_task.hpp"
 
 #include <spdlog/spdlog.h>
+#include "base/thread.hpp"
 
 namespace splitplan {
 
@@ -8,7 +9,7 @@ PeriodicTask::PeriodicTask(std::string name, std::chrono::milliseconds interval,
     : name_(std::move(name)),
       interval_(interval),
       function_(std::move(function)),
-      thread_([this](const std::stop_token& stop_token) { RunLoop(stop_token); }) {}
+      thread_(StartThread([this](const std::stop_token& stop_token) { RunLoop(stop_token); })) {}
 
 void PeriodicTask::RequestRun() {
     const std::scoped_lock lock(mutex_);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/shutdown_signal.hpp"
+#include "base/thread.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "ingest/loader.hpp"
@@ -88,7 +89,7 @@ void RunLoad(LoadArguments arguments) {
         std::format("repeat it with --batch-id {} to load the rows exactly once", arguments.load.batch_id);
     const TemporaryDirectory directory(arguments.temporary_directory.empty() ? std::filesystem::temp_directory_path()
                                                                              : arguments.temporary_directory);
-    std::thread(ExitOnShutdownSignal, directory.GetPath(), retry_advice).detach();
+    StartThread(ExitOnShutdownSignal, directory.GetPath(), retry_advice).detach();
 
     try {
         ClusterConnection connection(arguments.client);

@@ -15,6 +15,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "base/thread.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "cli/installation.hpp"
@@ -169,7 +170,7 @@ int RunBatchShell(const SqlArguments& arguments) {
     }
     close(error_pipe[1]);
     close(output_pipe[1]);
-    auto is_retryable = std::async(std::launch::async, ForwardErrorMessages, error_pipe[0]);
+    auto is_retryable = StartAsyncTask(ForwardErrorMessages, error_pipe[0]);
     const bool has_output = ForwardOutput(output_pipe[0]);
     is_retryable.wait();
     int wait_status = 0;

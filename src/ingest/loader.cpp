@@ -5,6 +5,7 @@
 #include "base/digest.hpp"
 #include "base/file.hpp"
 #include "base/periodic_task.hpp"
+#include "base/thread.hpp"
 #include "ingest/compressed_input.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
@@ -121,7 +122,7 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     session.SetThreadCount(ChooseThreadCount(paths, resources.thread_count));
     std::packaged_task digest_task(ComputeContentDigest);
     auto content_digest = digest_task.get_future();
-    const std::jthread digest_thread(std::move(digest_task), std::cref(options), std::cref(paths));
+    const std::jthread digest_thread = StartThread(std::move(digest_task), std::cref(options), std::cref(paths));
 
     WriteTransaction transaction(connection, options.table.name);
     std::vector<InputFile> files;

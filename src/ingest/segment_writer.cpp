@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/digest.hpp"
+#include "base/thread.hpp"
 #include "bridge/column_bounds.hpp"
 #include "ingest/parquet_file.hpp"
 #include "ingest/row_group_reader.hpp"
@@ -48,7 +49,7 @@ public:
           plain_encoder_(session_, table, encoder_.GetTypes(), DictionaryEncoding::kDisabled) {}
 
     void AddRowGroup(RowGroupRows rows) {
-        encodings_.push_back(std::async(std::launch::async, [this, rows = std::move(rows)]() mutable {
+        encodings_.push_back(StartAsyncTask([this, rows = std::move(rows)]() mutable {
             // DuckDB's dictionary would merge -0.0 and 0.0.
             ParquetEncoder& encoder = rows.has_negative_zero ? plain_encoder_ : encoder_;
             return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value,
@@ -105,8 +106,7 @@ private:
         file_->WriteFooter();
         file_.reset();
         DrainUploads(std::min<size_t>(kMaxConcurrentUploads, session_.GetResources().thread_count) - 1);
-        uploads_.push_back(
-            std::async(std::launch::async, &SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {})));
+        uploads_.push_back(StartAsyncTask(&SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {})));
     }
 
     proto::Segment StoreSegment(const std::filesystem::path& path, proto::Segment segment) {

@@ -1,12 +1,13 @@
 #include "scan/load_queue.hpp"
 
 #include <algorithm>
+#include "base/thread.hpp"
 
 namespace splitplan {
 
 LoadQueue::LoadQueue(uint32_t thread_count) {
     while (threads_.size() < thread_count) {
-        threads_.emplace_back(std::bind_front(&LoadQueue::RunLoads, this));
+        threads_.push_back(StartThread(std::bind_front(&LoadQueue::RunLoads, this)));
     }
 }
 

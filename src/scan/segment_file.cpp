@@ -19,7 +19,7 @@ void SegmentFile::FetchRange(uint64_t offset, uint64_t byte_count) {
     };
     for (uint64_t index = offset / kChecksumBlockBytes; index * kChecksumBlockBytes < offset + byte_count; ++index) {
         if (!blocks_.contains(index)) {
-            const auto policy = requests.empty() ? std::launch::deferred : std::launch::async;
+            const auto policy = requests.empty() ? std::launch::deferred : std::launch::async | std::launch::deferred;
             requests.emplace(index, std::async(policy, &SegmentFile::GetBlock, this, index));
         }
         if (requests.size() == kMaxParallelRequestCount) {

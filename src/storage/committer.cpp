@@ -155,8 +155,8 @@ std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
 
 proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSnapshot& parent) {
     const LeaseId lease_id = commit.write.lease_id;
-    auto segment_check = std::async(std::launch::async, [&] { CheckSegmentsStored(lease_id, commit.change); });
-    auto verification = std::async(std::launch::async, [&] { database_.VerifyHead(parent.GetRecord()); });
+    auto segment_check = std::async([&] { CheckSegmentsStored(lease_id, commit.change); });
+    auto verification = std::async([&] { database_.VerifyHead(parent.GetRecord()); });
     auto [manifest_content, record] = BuildLayer(database_.GetManifests(), parent, commit.change, lease_id);
     record.set_batch_id(commit.write.batch_id);
     record.set_content_digest(commit.write.content_digest);

@@ -185,8 +185,8 @@ SnapshotPointer Database::ReadHead() {
 
 SnapshotPointer Database::OpenHead(const proto::CommitRecord& record) {
     // A commit through this process has verified its head before the acknowledgement.
-    auto verification = IsVerified(record) ? std::async(std::launch::deferred, [] {})
-                                           : std::async(std::launch::async, [&] { VerifyHead(record); });
+    auto verification =
+        IsVerified(record) ? std::async(std::launch::deferred, [] {}) : std::async([&] { VerifyHead(record); });
     auto hold = std::make_unique<NodePin::Hold>(node_pin_, record.snapshot().snapshot_id());
     std::packaged_task<SnapshotPointer()> open_snapshot(
         [&] { return std::make_shared<PinnedSnapshot>(manifests_, record, std::move(hold)); });

@@ -63,7 +63,7 @@ std::vector<NodePointer> ManifestStore::ReadNodes(const std::vector<const proto:
     for (const auto* reference : references) {
         nodes.push_back(std::static_pointer_cast<const proto::TreeNode>(cache_.FindMessage(reference->digest())));
         if (!nodes.back()) {
-            const auto launch = fetches.empty() ? std::launch::deferred : std::launch::async;
+            const auto launch = fetches.empty() ? std::launch::deferred : std::launch::async | std::launch::deferred;
             fetches.emplace_back(nodes.size() - 1,
                                  std::async(launch, &ManifestStore::FetchNode, this, std::cref(*reference), policy));
         }

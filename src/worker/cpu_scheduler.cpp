@@ -1,8 +1,12 @@
 #include "worker/cpu_scheduler.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "base/error.hpp"
+#include "base/thread.hpp"
 
 namespace splitplan {
 
@@ -59,7 +63,10 @@ LoadPriority ScheduledTask::GetLoadPriority() const {
 }
 
 CpuScheduler::CpuScheduler(const SchedulerOptions& options)
-    : options_(options), run_queue_(options), free_slot_count_(options.slot_count) {}
+    : options_(options), run_queue_(options), free_slot_count_(options.slot_count) {
+    const std::scoped_lock lock(mutex_);
+    AddIdleThread();  // One thread is enough to finish every task.
+}
 
 CpuScheduler::~CpuScheduler() {
     std::unique_lock lock(mutex_);
@@ -141,18 +148,13 @@ void CpuScheduler::RunThread(Thread& thread) {
 
 void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
     while (free_slot_count_ > 0) {
-        ScheduledTask* task = nullptr;
-        if (cancelled_tasks_.empty()) {
-            task = run_queue_.PopTask(started_task_count_, steady_clock::now());
-        } else {
-            task = cancelled_tasks_.front();
-            cancelled_tasks_.pop_front();
-        }
+        ScheduledTask* task = PopRunnableTask();
         if (task == nullptr) {
             return;
         }
         if (task->thread_ == nullptr) {
-            task->thread_ = &AcquireThread();
+            task->thread_ = idle_threads_.back();
+            idle_threads_.pop_back();
             ++started_task_count_;
         }
         if (releasing_thread != nullptr && std::exchange(releasing_thread, nullptr) != task->thread_) {
@@ -165,15 +167,37 @@ void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
     }
 }
 
-CpuScheduler::Thread& CpuScheduler::AcquireThread() {
-    if (idle_threads_.empty()) {
-        Thread& thread = threads_.emplace_back();
-        thread.handle = std::jthread([this, &thread] { RunThread(thread); });
-        return thread;
+ScheduledTask* CpuScheduler::PopRunnableTask() {
+    const bool can_start_task = EnsureIdleThread();
+    const auto position = std::ranges::find_if(
+        cancelled_tasks_, [&](const ScheduledTask* task) { return can_start_task || task->thread_ != nullptr; });
+    if (position == cancelled_tasks_.end()) {
+        return run_queue_.PopTask(can_start_task ? started_task_count_ : options_.max_started_task_count,
+                                  steady_clock::now());
     }
-    Thread& thread = *idle_threads_.back();
-    idle_threads_.pop_back();
-    return thread;
+    ScheduledTask* task = *position;
+    cancelled_tasks_.erase(position);
+    return task;
+}
+
+bool CpuScheduler::EnsureIdleThread() {
+    if (idle_threads_.empty() && steady_clock::now() >= next_thread_creation_time_) {
+        try {
+            AddIdleThread();
+        } catch (const Error& error) {
+            spdlog::warn("tasks are waiting for one of thread_count={}: {}", threads_.size(), error.what());
+            next_thread_creation_time_ = steady_clock::now() + std::chrono::seconds(1);
+        }
+    }
+    return !idle_threads_.empty();
+}
+
+void CpuScheduler::AddIdleThread() {
+    Thread& thread = threads_.emplace_back();
+    absl::Cleanup remove_thread = [this] { threads_.pop_back(); };
+    thread.handle = StartThread([this, &thread] { RunThread(thread); });
+    std::move(remove_thread).Cancel();
+    idle_threads_.push_back(&thread);
 }
 
 void CpuScheduler::ReleaseSlot(ScheduledTask& task) {

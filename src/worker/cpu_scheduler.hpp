@@ -81,7 +81,10 @@ private:
     // The caller of these methods holds `mutex_`.
     /// `releasing_thread` is the calling thread, if it will sleep unless it receives a slot.
     void DispatchTasks(const Thread* releasing_thread = nullptr);
-    Thread& AcquireThread();
+    /// Skips the unstarted tasks while no thread is idle and none can be created.
+    ScheduledTask* PopRunnableTask();
+    bool EnsureIdleThread();
+    void AddIdleThread();
     void ReleaseSlot(ScheduledTask& task);
     void WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock);
 
@@ -95,6 +98,7 @@ private:
     uint32_t started_task_count_ = 0;
     uint32_t stalled_task_count_ = 0;
     bool is_stopping_ = false;
+    std::chrono::steady_clock::time_point next_thread_creation_time_;  ///< Delayed after a failure.
     std::vector<Thread*> idle_threads_;
     std::list<Thread> threads_;
 };

@@ -33,6 +33,7 @@ struct Control {
     _Atomic int64_t rejected_response_percent;
     _Atomic int64_t truncated_response_percent;
     _Atomic int64_t interrupted_send_percent;
+    _Atomic int64_t failed_thread_percent;
     _Atomic int64_t should_stall;
     char fault_point[64];
 };
@@ -173,4 +174,13 @@ ssize_t send(int descriptor, const void* data, size_t byte_count, int flags) {
         return SendAndDisconnect(descriptor, data, 1000);
     }
     return GET_ORIGINAL(send)(descriptor, data, byte_count, flags);
+}
+
+// A process at its thread limit.
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*), void* argument) {
+    if (ShouldTrigger(control->failed_thread_percent)) {
+        return EAGAIN;
+    }
+    return GET_ORIGINAL(pthread_create)(thread, attributes, function, argument);
 }

@@ -18,6 +18,7 @@ class ShimControl(ctypes.Structure):
         ("rejected_response_percent", ctypes.c_int64),
         ("truncated_response_percent", ctypes.c_int64),
         ("interrupted_send_percent", ctypes.c_int64),
+        ("failed_thread_percent", ctypes.c_int64),
         ("should_stall", ctypes.c_int64),
         ("fault_point", ctypes.c_char * 64),
     )

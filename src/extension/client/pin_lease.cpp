@@ -5,13 +5,14 @@
 #include <condition_variable>
 
 #include "base/error.hpp"
+#include "base/thread.hpp"
 
 namespace splitplan {
 
 PinLease::PinLease(std::shared_ptr<RemoteSession> session, proto::Pin pin)
     : session_(std::move(session)),
       pin_(std::move(pin)),
-      thread_([this](const std::stop_token& stop_token) { RenewUntilStopped(stop_token); }) {}
+      thread_(StartThread([this](const std::stop_token& stop_token) { RenewUntilStopped(stop_token); })) {}
 
 void PinLease::RenewUntilStopped(const std::stop_token& stop_token) {
     const auto interval = std::chrono::milliseconds(std::chrono::seconds(std::max(pin_.lease_ttl_seconds(), 1U))) / 4;

@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "base/thread.hpp"
 #include "rpc/upload_size.hpp"
 
 namespace splitplan {
@@ -39,7 +40,7 @@ bool RemoteQuery::PollBatch(std::function<void()> on_ready) {
     reception_ = receive.get_future();
     // The thread cannot be joined: `on_ready` takes a lock of DuckDB's executor, which destroys the query under that
     // lock.
-    std::thread([receive = std::move(receive), on_ready = std::move(on_ready)]() mutable {
+    StartThread([receive = std::move(receive), on_ready = std::move(on_ready)]() mutable {
         receive();
         on_ready();
     }).detach();

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "base/thread.hpp"
 #include "ingest/temporary_directory.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
@@ -54,8 +55,7 @@ grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
         AuthenticateNode(*context, config_.security());
         const std::stop_source stop_source;
         std::atomic<bool> holds_memory = false;
-        auto result =
-            std::async(std::launch::async, [&] { return RunRewrite(*request, stop_source.get_token(), holds_memory); });
+        auto result = StartAsyncTask([&] { return RunRewrite(*request, stop_source.get_token(), holds_memory); });
         std::chrono::milliseconds memory_wait{0};
         while (result.wait_for(kCancellationPollInterval) != std::future_status::ready) {
             const bool delays_users =

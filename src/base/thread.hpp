@@ -1,0 +1,39 @@
+// Thread creation that fails with a retryable error. Work that can instead run on the calling thread uses std::async
+// with its default policy, which defers the work if it cannot create a thread.
+#pragma once
+
+#include <future>
+#include <system_error>
+#include <thread>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+
+[[noreturn]] inline void ThrowThreadCreationError(const std::system_error& error) {
+    throw Error(ErrorCode::kOverloaded,
+                "cannot create a thread: {}; retry later, or raise the process's thread limit (ulimit -u, pids.max)",
+                error.what());
+}
+
+/// Like std::jthread's constructor, but throws OVERLOADED.
+template <typename... Arguments>
+[[nodiscard]] std::jthread StartThread(Arguments&&... arguments) {
+    try {
+        return std::jthread(std::forward<Arguments>(arguments)...);
+    } catch (const std::system_error& error) {
+        ThrowThreadCreationError(error);
+    }
+}
+
+/// Like std::async with std::launch::async, but throws OVERLOADED.
+template <typename... Arguments>
+[[nodiscard]] auto StartAsyncTask(Arguments&&... arguments) {
+    try {
+        return std::async(std::launch::async, std::forward<Arguments>(arguments)...);
+    } catch (const std::system_error& error) {
+        ThrowThreadCreationError(error);
+    }
+}
+
+}  // namespace splitplan
