@@ -8,7 +8,10 @@ namespace {
 // The backoff before the last attempt is 6.3 s and the total is 12 s, which outlasts a worker's restart.
 constexpr uint32_t kMaxFailureCount = 9;
 constexpr std::chrono::milliseconds kBackoffUnit{50};
-constexpr uint32_t kMaxCrashCount = 2;
+constexpr uint32_t kMaxInternalErrorCount = 2;
+constexpr uint32_t kMaxCrashCount = 3;
+/// The connections of workers that fail together close within this time.
+constexpr std::chrono::seconds kCorrelatedFailureWindow{2};
 /// When many workers of a large cluster fail together, some tasks meet several of them by chance.
 constexpr size_t kWorkersPerFurtherCrash = 64;
 constexpr std::chrono::seconds kUnrelatedCrashInterval{10};
@@ -46,37 +49,49 @@ std::optional<RetryCause> FindStall(const Attempt& attempt, SchedulerClock::time
 
 // The tasks of a long scan are in flight for many seconds, so they meet failures that they did not cause. A committed
 // task of similar size shows that the plan can run. See journal/fault-harness.md.
-bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task) {
+bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task, SchedulerClock::time_point now) {
     return !task.row_groups.empty() && stage.CountExecutedTasks() > 0 &&
-           SchedulerClock::now() - task.earliest_start_time > kUnrelatedCrashInterval;
+           now - task.earliest_start_time > kUnrelatedCrashInterval;
 }
 
 }  // namespace
 
-void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost,
-                       size_t worker_count) {
-    // An internal error invalidates the worker's DuckDB instance, so it counts as a crash.
-    const bool is_internal = error.GetCode() == ErrorCode::kInternal;
-    if (is_connection_lost && IsPreviousCrashUnrelated(stage, task)) {
+void RecordWorkerCrash(const StageState& stage, TaskState& task, const Attempt& attempt, const Error& error,
+                       size_t worker_count, SchedulerClock::time_point now) {
+    if (attempt.start_time < task.crash_window_end_time) {
+        return;
+    }
+    if (IsPreviousCrashUnrelated(stage, task, now)) {
         task.crash_count = 0;
     }
-    const size_t max_crash_count = kMaxCrashCount + (is_internal ? 0 : worker_count / kWorkersPerFurtherCrash);
-    if ((is_internal || is_connection_lost) &&
-        ++task.crash_count >= std::min<size_t>(max_crash_count, kMaxFailureCount)) {
-        if (is_internal) {
-            throw Error(error);
-        }
+    const size_t max_crash_count =
+        std::min<size_t>(kMaxCrashCount + (worker_count / kWorkersPerFurtherCrash), kMaxFailureCount);
+    // The worker may have been silent since an earlier failure, so a running hedge gets the chance to finish.
+    if (++task.crash_count >= max_crash_count + (task.running_attempts.size() > 1 ? 1 : 0)) {
         throw Error(ErrorCode::kWorkersCrashed,
                     "{} workers failed in turn while running task_index={}, so the query may be the cause; check the "
                     "worker logs before running it again. The last failure: {}",
                     task.crash_count, task.task_index, error.GetMessage());
+    }
+    // Only the last attempt waits, so that a single failure adds no delay.
+    if (task.crash_count < max_crash_count) {
+        task.crash_window_end_time = task.crash_count + 1 == max_crash_count ? now + kCorrelatedFailureWindow : now;
+    }
+}
+
+void RecordTaskFailure(TaskState& task, const Error& error, SchedulerClock::time_point now) {
+    // An internal error invalidates the worker's DuckDB instance.
+    const bool is_internal = error.GetCode() == ErrorCode::kInternal;
+    if (is_internal && ++task.crash_count >= kMaxInternalErrorCount) {
+        throw Error(error);
     }
     // A worker reports CANCELLED for the tasks that it ends when it shuts down.
     const bool can_retry = is_internal || error.IsRetryable() || error.GetCode() == ErrorCode::kCancelled;
     if (!can_retry || ++task.failure_count >= kMaxFailureCount) {
         throw Error(error);
     }
-    task.earliest_start_time = SchedulerClock::now() + (kBackoffUnit * ((1U << (task.failure_count - 1)) - 1));
+    task.earliest_start_time =
+        std::max(task.crash_window_end_time, now + (kBackoffUnit * ((1U << (task.failure_count - 1)) - 1)));
 }
 
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers) {

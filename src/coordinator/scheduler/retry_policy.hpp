@@ -6,9 +6,13 @@
 
 namespace splitplan {
 
+/// Records that the running `attempt` lost its worker. Throws WORKERS_CRASHED if `task` has lost so many in turn that
+/// it is the likely cause; workers that fail together are not enough. Call RecordTaskFailure next.
+void RecordWorkerCrash(const StageState& stage, TaskState& task, const Attempt& attempt, const Error& error,
+                       size_t worker_count, SchedulerClock::time_point now);
+
 /// Counts a failure of `task` and sets its backoff. Throws if the query must fail instead of retrying.
-void RecordTaskFailure(const StageState& stage, TaskState& task, const Error& error, bool is_connection_lost,
-                       size_t worker_count);
+void RecordTaskFailure(TaskState& task, const Error& error, SchedulerClock::time_point now);
 
 /// Returns the members of `workers` on which a new attempt of `task` can run. It is empty only for a running task.
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers);

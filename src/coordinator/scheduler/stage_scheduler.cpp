@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/thread.hpp"
 #include "bridge/unit_reader.hpp"
 #include "coordinator/scheduler/merge_stages.hpp"
 #include "coordinator/scheduler/retry_policy.hpp"
@@ -261,10 +262,12 @@ void StageScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
     const std::string& text = outcome.result.error();
     const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));
     const bool is_connection_lost = outcome.result.worker_state() == proto::TaskResult::DISCONNECTED;
-    // A relay that is cut off from its group reports a lost connection for every worker, so only one report counts.
-    const bool is_crash =
-        is_connection_lost && failed_worker == part.worker && (outcome.is_call_failure || task.crash_count == 0);
-    RecordTaskFailure(stage, task, error, is_crash, worker_pool_.ListRegisteredWorkers()->size());
+    const auto now = SchedulerClock::now();
+    if (is_connection_lost && failed_worker == part.worker) {
+        RecordWorkerCrash(stage, task, *FindAttempt(task, part.attempt_id), error,
+                          worker_pool_.ListRegisteredWorkers()->size(), now);
+    }
+    RecordTaskFailure(task, error, now);
     task.retry_cause = {.name = error.GetCodeName(), .worker = failed_worker};
     if (outcome.result.worker_state() != proto::TaskResult::RESPONSIVE) {
         task.retry_cause.name = failed_worker == part.worker ? "WORKER_DISCONNECTED" : "RELAY_DISCONNECTED";
@@ -334,7 +337,7 @@ bool StageScheduler::TryFetchOutput(const StageState& stage, TaskState& task, Ba
         // A second thread reads, so that this one can observe a cancellation or a paused worker.
         std::packaged_task<void(const std::stop_token&)> fetch(read_units);
         std::future<void> completion = fetch.get_future();
-        const std::jthread thread(std::move(fetch));
+        const std::jthread thread = StartThread(std::move(fetch));
         while (completion.wait_for(kCheckInterval) != std::future_status::ready) {
             listener_.ReportProgress(progress_);
             if (std::ranges::any_of(task.output, [&](const AttemptPart& part) {
@@ -350,7 +353,7 @@ bool StageScheduler::TryFetchOutput(const StageState& stage, TaskState& task, Ba
         if (error.GetCode() != ErrorCode::kUnitLost) {
             throw;
         }
-        RecordTaskFailure(stage, task, error, /*is_connection_lost=*/false, /*worker_count=*/0);
+        RecordTaskFailure(task, error, SchedulerClock::now());
     }
     DiscardOutputOfWorkers(addresses);
     return false;

@@ -18,13 +18,13 @@ uint64_t CountRows(const std::vector<AttemptPart>& parts) {
     return row_count;
 }
 
+}  // namespace
+
 std::vector<Attempt>::iterator FindAttempt(TaskState& task, uint32_t attempt_id) {
     return std::ranges::find_if(task.running_attempts, [&](const Attempt& attempt) {
         return std::ranges::count(attempt.parts, attempt_id, &AttemptPart::attempt_id) > 0;
     });
 }
-
-}  // namespace
 
 size_t StageState::CountCommittedTasks() const {
     return tasks.size() - pending_task_indexes.size() - running_task_indexes.size();

@@ -50,6 +50,8 @@ struct TaskState {
     WorkerList failed_workers;
     uint32_t failure_count = 0;
     uint32_t crash_count = 0;
+    /// The loss of an attempt that started before this time is part of the last counted crash.
+    SchedulerClock::time_point crash_window_end_time;
     SchedulerClock::time_point earliest_start_time;
 };
 
@@ -121,6 +123,9 @@ private:
     std::vector<StageState> stages_;
     Callbacks callbacks_;
 };
+
+/// Returns the running attempt that contains `attempt_id`, or the end iterator.
+std::vector<Attempt>::iterator FindAttempt(TaskState& task, uint32_t attempt_id);
 
 /// Returns true if `stage` yields the same rows whenever its inputs do.
 bool IsRepeatable(const proto::Stage& stage);

@@ -7,27 +7,92 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void CrashTwice(size_t row_group_count, size_t committed_task_count, SchedulerClock::duration interval,
-                size_t worker_count = 40) {
+class CrashAttributionTest : public testing::Test {
+public:
+    CrashAttributionTest() {
+        stage.tasks.resize(2);
+        stage.running_task_indexes = {0, 1};
+    }
+
+    /// Waits for the task's backoff unless the attempt is a hedge.
+    void StartAttempt() {
+        now = task.running_attempts.empty() ? std::max(now, task.earliest_start_time) : now;
+        task.running_attempts.push_back({.start_time = now});
+    }
+
+    void LoseOldestAttempt(SchedulerClock::duration delay = 1ms) {
+        now += delay;
+        const Error error(ErrorCode::kUnavailable, "connection reset");
+        RecordWorkerCrash(stage, task, task.running_attempts.front(), error, worker_count, now);
+        RecordTaskFailure(task, error, now);
+        task.running_attempts.erase(task.running_attempts.begin());
+    }
+
+    void CrashWorkersInTurn(int crash_count, SchedulerClock::duration run_time = 1ms) {
+        for (int index = 0; index < crash_count; ++index) {
+            StartAttempt();
+            LoseOldestAttempt(run_time);
+        }
+    }
+
+    void ExpectFailureAtCrash(int crash_count, SchedulerClock::duration run_time = 1ms) {
+        CrashWorkersInTurn(crash_count - 1, run_time);
+        EXPECT_THAT([&] { CrashWorkersInTurn(1, run_time); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
+    }
+
     StageState stage;
-    stage.tasks.resize(1 + committed_task_count);
+    TaskState task;
+    size_t worker_count = 40;
+    SchedulerClock::time_point now = SchedulerClock::now();
+};
+
+TEST_F(CrashAttributionTest, DelaysOnlyTheLastAttempt) {
+    CrashWorkersInTurn(1);
+    EXPECT_EQ(task.earliest_start_time, now);
+    CrashWorkersInTurn(1);
+    EXPECT_EQ(task.earliest_start_time, now + 2s);
+    ExpectFailureAtCrash(1);
+}
+
+TEST_F(CrashAttributionTest, CountsConcurrentAttemptsOnce) {
+    for (int index = 0; index < 3; ++index) {
+        StartAttempt();
+    }
+    while (!task.running_attempts.empty()) {
+        LoseOldestAttempt(3s);
+    }
+    ExpectFailureAtCrash(2);
+}
+
+TEST_F(CrashAttributionTest, WaitsForTheHedgeOfTheLastAttempt) {
+    CrashWorkersInTurn(2);
+    StartAttempt();
+    StartAttempt();
+    LoseOldestAttempt();
+    EXPECT_THAT([&] { LoseOldestAttempt(); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
+}
+
+TEST_F(CrashAttributionTest, IgnoresDistantCrashesOfAProgressingScan) {
+    task.row_groups.resize(1);
     stage.running_task_indexes = {0};
-    TaskState& task = stage.tasks.front();
-    task.row_groups.resize(row_group_count);
-    const Error error(ErrorCode::kUnavailable, "connection reset");
-    RecordTaskFailure(stage, task, error, /*is_connection_lost=*/true, worker_count);
-    task.earliest_start_time = SchedulerClock::now() - interval;
-    RecordTaskFailure(stage, task, error, /*is_connection_lost=*/true, worker_count);
+    CrashWorkersInTurn(5, 1min);
+    ExpectFailureAtCrash(2);
 }
 
-TEST(RetryPolicyTest, RetriesOnlyAProgressingScanAfterTwoDistantCrashes) {
-    EXPECT_NO_THROW(CrashTwice(1, 1, 1min));
-    EXPECT_THAT([] { CrashTwice(1, 1, 0s); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
-    EXPECT_THAT([] { CrashTwice(1, 0, 1min); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
-    EXPECT_THAT([] { CrashTwice(0, 1, 1min); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
+TEST_F(CrashAttributionTest, CountsDistantCrashesOfAScanWithoutProgress) {
+    task.row_groups.resize(1);
+    ExpectFailureAtCrash(3, 1min);
 }
 
-TEST(RetryPolicyTest, RetriesAfterTwoCrashesInALargeCluster) { EXPECT_NO_THROW(CrashTwice(0, 0, 0s, 200)); }
+TEST_F(CrashAttributionTest, CountsDistantCrashesOfAPartitionTask) {
+    stage.running_task_indexes = {0};
+    ExpectFailureAtCrash(3, 1min);
+}
+
+TEST_F(CrashAttributionTest, AllowsMoreCrashesInALargeCluster) {
+    worker_count = 200;
+    ExpectFailureAtCrash(6);
+}
 
 }  // namespace
 }  // namespace splitplan

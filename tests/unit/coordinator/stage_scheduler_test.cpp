@@ -43,6 +43,12 @@ public:
         pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels, probe_timeout);
     }
 
+    void ConnectWorkers() {
+        for (const auto& worker : workers) {
+            channels.GetChannel(worker->GetAddress())->WaitForConnected(gpr_inf_future(GPR_CLOCK_MONOTONIC));
+        }
+    }
+
     proto::Stage& AddStage(proto::Stage::Parallelism parallelism) {
         proto::Stage& stage = *query.plan.add_stages();
         stage.set_stage_id(query.stage_segments.size());
@@ -179,14 +185,30 @@ TEST_F(StageSchedulerTest, DoesNotRetryAUserError) {
     EXPECT_EQ(CountTasks(), 1);
 }
 
-TEST_F(StageSchedulerTest, StopsAfterATaskCrashesTwoWorkers) {
+TEST_F(StageSchedulerTest, StopsAfterATaskCrashesThreeWorkers) {
     StartWorkers([](MockWorker& worker, const auto&) { worker.is_crashed = true; });
-    for (const auto& worker : workers) {
-        channels.GetChannel(worker->GetAddress())->WaitForConnected(gpr_inf_future(GPR_CLOCK_MONOTONIC));
-    }
+    ConnectWorkers();
     AddScan(0);
     EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
-    EXPECT_EQ(CountTasks(), 2);
+    EXPECT_EQ(CountTasks(), 3);
+}
+
+TEST_F(StageSchedulerTest, RecoversWhenTheWorkersOfAllAttemptsFailTogether) {
+    probe_timeout = kDefaultProbeTimeout;
+    StartWorkers([&](MockWorker& worker, const auto&) {
+        const int attempt_count = ++event_count;
+        worker.is_paused = attempt_count <= 3;
+        if (attempt_count == 3) {
+            for (const auto& other_worker : workers) {
+                other_worker->is_crashed = other_worker->is_paused.load();
+                other_worker->is_paused = false;
+            }
+        }
+    });
+    ConnectWorkers();
+    AddScan(0);
+    ExpectRecovery();
+    EXPECT_EQ(CountTasks(), 4);
 }
 
 TEST_F(StageSchedulerTest, AvoidsRegisteredWorkersThatAreDown) {
