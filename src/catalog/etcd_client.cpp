@@ -194,6 +194,36 @@ void EtcdClient::SelectLeader() {
     }
 }
 
+bool EtcdClient::ProbeMembers(std::chrono::nanoseconds timeout) {
+    struct Probe {
+        grpc::ClientContext context;
+        etcdserverpb::TxnResponse response;
+        grpc::Status status;
+    };
+    const auto request = EtcdTransaction().CountKeys({.begin = "probe"}).GetRequest();
+    grpc::CompletionQueue queue;
+    std::vector<Probe> probes(members_.size());
+    for (size_t index = 0; index < probes.size(); ++index) {
+        Probe& probe = probes[index];
+        probe.context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
+        probe.context.set_wait_for_ready(true);  // The channel to a restarted member can be in its reconnect backoff.
+        members_[index]
+            .values->AsyncTxn(&probe.context, request, &queue)
+            ->Finish(&probe.response, &probe.status, &probe);
+    }
+    bool has_succeeded = false;
+    void* tag = nullptr;
+    bool is_ok = false;
+    for (size_t finished_count = 0; finished_count < probes.size() && queue.Next(&tag, &is_ok); ++finished_count) {
+        if (static_cast<Probe*>(tag)->status.ok()) {
+            has_succeeded = true;
+            last_success_time_ = std::chrono::steady_clock::now();
+            std::ranges::for_each(probes, &grpc::ClientContext::TryCancel, &Probe::context);
+        }
+    }
+    return has_succeeded;
+}
+
 bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt) {
     const auto deadline = std::chrono::steady_clock::now() + kFailoverTimeout;
     Backoff backoff(25ms, 200ms);
@@ -209,6 +239,7 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         context.AddMetadata("hasleader", "true");  // A member without a leader then fails at once.
         const grpc::Status status = attempt(member, context);
         if (status.ok() || status.error_code() == grpc::StatusCode::NOT_FOUND) {
+            last_success_time_ = std::chrono::steady_clock::now();
             return status.ok();
         }
         if (status.error_code() == grpc::StatusCode::INVALID_ARGUMENT) {

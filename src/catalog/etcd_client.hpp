@@ -81,6 +81,11 @@ public:
     /// Directs later calls to the leader, if one answers, which saves a round trip between members.
     void SelectLeader();
 
+    /// Sends a linearizable read to every member at once. Returns true if one succeeds within `timeout`.
+    bool ProbeMembers(std::chrono::nanoseconds timeout);
+    /// Returns when a call or probe last succeeded, or else the time of construction.
+    [[nodiscard]] std::chrono::steady_clock::time_point GetLastSuccessTime() const { return last_success_time_; }
+
     /// Makes current and later calls fail after one attempt, so that shutdown does not wait for an absent catalog.
     void DisableRetries() { has_retries_ = false; }
 
@@ -95,6 +100,7 @@ private:
     std::vector<Member> members_;
     std::atomic<size_t> current_index_ = 0;
     std::atomic<bool> has_retries_ = true;
+    std::atomic<std::chrono::steady_clock::time_point> last_success_time_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace splitplan

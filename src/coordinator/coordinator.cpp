@@ -1,12 +1,13 @@
 #include "coordinator/coordinator.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/periodic_task.hpp"
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership_service.hpp"
+#include "catalog/partition_detector.hpp"
 #include "coordinator/admin/admin_service.hpp"
+#include "coordinator/client_endpoint.hpp"
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/write/write_service.hpp"
 #include "rpc/server.hpp"
@@ -15,7 +16,22 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kResultMemoryBytes = 256 << 20;
-constexpr std::chrono::seconds kDrainTimeout{5};
+constexpr std::chrono::milliseconds kPartitionCheckInterval{200};
+
+/// Returns after a shutdown signal, once the running calls have drained.
+void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> services,
+                  PartitionDetector& partition_detector, const NodeDirectory& coordinators) {
+    ClientEndpoint endpoint(config, std::move(services));
+    endpoint.OpenPorts();
+    const PeriodicTask partition_check("catalog partition check", kPartitionCheckInterval, [&] {
+        if (partition_detector.DetectPartition(*coordinators.ListNodes())) {
+            endpoint.ClosePorts("the catalog answers another coordinator, but not this one");
+        } else {
+            endpoint.OpenPorts();
+        }
+    });
+    WaitForShutdownSignal();
+}
 
 }  // namespace
 
@@ -53,15 +69,13 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                                           table_id, segments, SchedulerClock::now());
                                                   });
 
-    const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
-                                                     {&upload_service, &registry_service, &membership_service});
-    const auto client_server = StartClientServer(config.coordinator().client_address(), config.security(),
-                                                 {&query_service, write_service.get(), &admin_service});
-    spdlog::info("coordinator is serving: client_address={}", config.coordinator().client_address());
-    WaitForShutdownSignal();
-
+    PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
+    const auto internal_server =
+        StartInternalServer(config.internal_address(), config.security(),
+                            {&upload_service, &registry_service, &membership_service, &partition_detector});
+    ServeClients(config, {&query_service, write_service.get(), &admin_service}, partition_detector,
+                 registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
-    client_server->Shutdown(std::chrono::system_clock::now() + kDrainTimeout);
     internal_server->Shutdown(std::chrono::system_clock::now());
 }
 

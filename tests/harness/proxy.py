@@ -34,6 +34,8 @@ class CountingProxy:
         self._is_stopped = False
         self._lock = threading.Lock()
         self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.is_forwarding = threading.Event()
+        self.is_forwarding.set()
         self.bytes_uploaded = 0
         self.bytes_downloaded = 0
         self.uploaded_streams: list[bytearray] = []
@@ -44,6 +46,7 @@ class CountingProxy:
 
     def __exit__(self, *exception: object) -> None:
         self._is_stopped = True
+        self.is_forwarding.set()
         self._sockets.append(self._listener)
         self.drop_connections()
 
@@ -107,6 +110,7 @@ class CountingProxy:
                     self._wait_for_uplink(len(data))
                 if is_upload and self._upload_delay_seconds:
                     time.sleep(self._upload_delay_seconds)
+                self.is_forwarding.wait()
                 destination.sendall(data)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

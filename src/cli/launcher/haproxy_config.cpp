@@ -4,6 +4,7 @@
 
 #include "cli/launcher/topology.hpp"
 #include "rpc/address.hpp"
+#include "rpc/health_server.hpp"
 
 namespace splitplan {
 namespace {
@@ -18,15 +19,18 @@ constexpr std::string_view kDefaults = R"(defaults
     timeout client-fin 30s
 )";
 
-// Without `timeout check`, `inter` is also a handshake's timeout, which must allow for a saturated coordinator.
+// `inter` is also a check's timeout. The backup servers apply if every check fails, as behind a firewall.
 constexpr std::string_view kLoadBalancerTemplate = R"({}
 listen coordinators
     bind {}
     balance leastconn
     retries 3
     option redispatch 1
-    default-server inter 4s fastinter 100ms downinter 1s fall 2 rise 1 on-marked-down shutdown-sessions
-    default-server check init-addr libc,none{}
+    option allbackups
+    option tcp-check
+    tcp-check expect string {}
+    default-server inter 1500ms fastinter 100ms downinter 500ms fall 2 rise 1 on-marked-down shutdown-sessions
+    default-server init-addr libc,none
 )";
 
 // On a reused connection, Garage's small responses wait 40 ms for a delayed acknowledgement.
@@ -42,13 +46,12 @@ listen object_store
 }  // namespace
 
 std::string FormatLoadBalancerConfig(const proto::Topology& topology, const proto::Node& node) {
-    // The kernel completes a TCP handshake for a paused process, but not a TLS handshake.
-    const bool has_tls = !topology.settings().security().ca_file().empty();
-    std::string config =
-        std::format(kLoadBalancerTemplate, kDefaults, GetListenAddress(GetAddress(node, PortKind::kClient)),
-                    has_tls ? R"( check-ssl check-alpn h2 verify required ca-file "$SPLITPLAN_CA_FILE")" : "");
+    std::string config = std::format(kLoadBalancerTemplate, kDefaults,
+                                     GetListenAddress(GetAddress(node, PortKind::kClient)), kHealthResponse);
     for (const auto& coordinator : ListNodes(topology, proto::Node::coordinator)) {
-        config += std::format("    server {} {}\n", coordinator.name(), GetAddress(coordinator, PortKind::kClient));
+        config += std::format("    server {0} {1} check port {2}\n    server {0}-backup {1} backup\n",
+                              coordinator.name(), GetAddress(coordinator, PortKind::kClient),
+                              ParseAddress(GetAddress(coordinator, PortKind::kHealth)).port);
     }
     return config;
 }
@@ -59,7 +62,7 @@ std::string FormatObjectStoreProxyConfig(const proto::Node& node) {
 }
 
 std::vector<std::string> GetHaproxyEnvironment(const proto::SecurityConfig& security) {
-    return {"SPLITPLAN_CA_FILE=" + security.ca_file(), "SPLITPLAN_CERTIFICATE_FILE=" + security.certificate_file()};
+    return {"SPLITPLAN_CERTIFICATE_FILE=" + security.certificate_file()};
 }
 
 }  // namespace splitplan

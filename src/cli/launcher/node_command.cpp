@@ -31,6 +31,7 @@ Command PrepareServer(const proto::Topology& topology, const proto::Node& node, 
     config.set_metrics_address(GetAddress(node, PortKind::kMetrics));
     if (node.role() == proto::Node::coordinator) {
         config.mutable_coordinator()->set_client_address(GetAddress(node, PortKind::kClient));
+        config.mutable_coordinator()->set_health_address(GetAddress(node, PortKind::kHealth));
     } else {
         config.mutable_security()->clear_token_secret();
     }

@@ -8,8 +8,8 @@
 
 namespace splitplan {
 
-/// The offset of a port from Node.base_port.
-enum class PortKind : uint8_t { kClient, kInternal, kPeer, kMetrics };
+/// The offset of a port from Node.base_port. Only coordinators have kHealth, and they have no kPeer.
+enum class PortKind : uint8_t { kClient = 0, kInternal = 1, kPeer = 2, kHealth = 2, kMetrics = 3 };
 inline constexpr uint32_t kPortsPerNode = 4;
 inline constexpr const char* kTopologyFileName = "topology.json";
 

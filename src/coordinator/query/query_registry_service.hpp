@@ -13,6 +13,8 @@ class QueryRegistryService final : public proto::QueryRegistryService::Service {
 public:
     QueryRegistryService(const proto::NodeConfig& config, QueryRegistry& registry, ChannelPool& channels);
 
+    [[nodiscard]] const NodeDirectory& GetCoordinatorDirectory() const { return coordinators_; }
+
     /// Both skip a coordinator that does not answer, because its clients move their queries to another.
     proto::ListQueriesResponse ListClusterQueries(const Principal& principal);
     proto::CancelQueryResponse CancelClusterQuery(const Principal& principal, const std::string& query_id);

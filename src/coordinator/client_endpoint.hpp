@@ -1,0 +1,33 @@
+// The ports on which a coordinator serves clients and load balancers.
+#pragma once
+
+#include <optional>
+
+#include "rpc/health_server.hpp"
+#include "rpc/server.hpp"
+
+namespace splitplan {
+
+/// Starts closed, and can be opened again after it was closed. Not thread-safe.
+class ClientEndpoint {
+public:
+    ClientEndpoint(const proto::NodeConfig& config, std::vector<grpc::Service*> services)
+        : config_(config), services_(std::move(services)) {}
+    ClientEndpoint(const ClientEndpoint&) = delete;
+    ClientEndpoint& operator=(const ClientEndpoint&) = delete;
+    /// Lets the running calls finish for a few seconds.
+    ~ClientEndpoint();
+
+    /// Does nothing if the ports are open.
+    void OpenPorts();
+    /// Closes the connections too, so clients repeat their calls on another coordinator. Waits for the handlers.
+    void ClosePorts(std::string_view reason);
+
+private:
+    const proto::NodeConfig& config_;
+    std::vector<grpc::Service*> services_;
+    std::unique_ptr<grpc::Server> server_;
+    std::optional<HealthServer> health_server_;
+};
+
+}  // namespace splitplan
