@@ -22,9 +22,8 @@ def cluster(tmp_path_factory):
         yield running_cluster
 
 
-@pytest.fixture
-def config(cluster):
-    return json.loads((cluster.data_directory / "coordinator-0" / "config.json").read_text())
+def read_coordinator_configs(cluster):
+    return [json.loads(path.read_text()) for path in sorted(cluster.data_directory.glob("coordinator-*/config.json"))]
 
 
 def count_open_ports(config):
@@ -36,32 +35,34 @@ def count_open_ports(config):
     return sum(is_port_open(config["coordinator"][name]) for name in ("client_address", "health_address"))
 
 
+def count_calls(config, method):
+    metrics = fetch_metrics(config["metrics_address"]).items()
+    return sum(value for name, value in metrics if "calls_total" in name and method in name)
+
+
 def read_facts(cluster, endpoint):
     with connect_warehouse(endpoint, cluster.token, threads=1) as client:
         return client.execute("FROM wh.facts").fetchall()
 
 
-def test_coordinator_keeps_its_queries_while_no_coordinator_reaches_the_catalog(cluster, config):
-    def count_probes():
-        metrics = fetch_metrics(config["metrics_address"]).items()
-        return sum(value for name, value in metrics if "calls_total" in name and "ProbeCatalog" in name)
-
+def test_coordinator_keeps_its_queries_while_no_coordinator_reaches_the_catalog(cluster):
+    config, peer_config = read_coordinator_configs(cluster)
     with ThreadPoolExecutor(1) as executor:
         try:
             for pid in cluster.list_pids("catalog"):
                 os.killpg(pid, signal.SIGSTOP)
             rows = executor.submit(read_facts, cluster, cluster.endpoint)
-            initial_count = count_probes()
-            wait_until(lambda: count_probes() >= initial_count + 3)
-            for path in cluster.data_directory.glob("coordinator-*/config.json"):
-                assert count_open_ports(json.loads(path.read_text())) == 2
+            initial_count = count_calls(config, "ProbeCatalog")
+            wait_until(lambda: count_calls(config, "ProbeCatalog") >= initial_count + 3)
+            assert count_open_ports(config) == count_open_ports(peer_config) == 2
         finally:
             for pid in cluster.list_pids("catalog"):
                 os.killpg(pid, signal.SIGCONT)
         assert rows.result() == [(42,)]
 
 
-def test_partitioned_coordinator_closes_its_ports_until_the_partition_ends(cluster, config, tmp_path):
+def test_partitioned_coordinator_closes_its_ports_until_the_partition_ends(cluster, tmp_path):
+    config, peer_config = read_coordinator_configs(cluster)
     cluster.kill_process("coordinator-0")
     with CountingProxy(config["catalog"]["endpoints"][0]) as proxy:
         config["catalog"]["endpoints"] = [proxy.endpoint]
@@ -71,6 +72,10 @@ def test_partitioned_coordinator_closes_its_ports_until_the_partition_ends(clust
             try:
                 wait_until(lambda: count_open_ports(config) == 2)
                 assert read_facts(cluster, address) == [(42,)]
+                with connect_warehouse(address, cluster.token, threads=1) as client:
+                    # The peer receives a call once the coordinator has found it in the catalog.
+                    list_queries = client.sql("SELECT count(*) FROM splitplan_queries()")
+                    wait_until(lambda: list_queries.execute().fetchall() and count_calls(peer_config, "ListQueries"))
                 proxy.is_forwarding.clear()
                 assert read_facts(cluster, cluster.endpoint) == [(42,)]
                 wait_until(lambda: count_open_ports(config) == 0)

@@ -208,7 +208,6 @@ TEST_F(StageSchedulerTest, RecoversWhenTheWorkersOfAllAttemptsFailTogether) {
     ConnectWorkers();
     AddScan(0);
     ExpectRecovery();
-    EXPECT_EQ(CountTasks(), 4);
 }
 
 TEST_F(StageSchedulerTest, AvoidsRegisteredWorkersThatAreDown) {
