@@ -4,19 +4,19 @@ import argparse
 import json
 import os
 import signal
-import subprocess
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 import duckdb
 import psutil
 
+from bench.experiments.overload import run_busy_processes
 from fault.injector import drop_packets
 from fault.testbed import HOST_COUNTS, IsolatedHost, start_testbed
 from harness.cluster import connect_warehouse
@@ -90,10 +90,7 @@ def starve_coordinator(hosts: HostsByRole) -> None:
             os.sched_setaffinity(thread.id, allowed_cores)
 
     set_coordinator_cores({max(cores)})
-    with ExitStack() as stack:
-        for _ in range(100):
-            command = ["taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"]
-            stack.callback(stack.enter_context(subprocess.Popen(command, start_new_session=True)).kill)
+    with run_busy_processes(max(cores), 100):
         time.sleep(FAULT_SECONDS)
     set_coordinator_cores(cores)
 

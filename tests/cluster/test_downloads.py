@@ -1,6 +1,7 @@
 """The download guard, backpressure and LIMIT, counted on the client's socket."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
@@ -11,6 +12,7 @@ from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound, fe
 
 ROW_COUNT = 4_000_000
 INCOMPRESSIBLE_BYTES = ROW_COUNT * 32
+KEEPALIVE_BYTES_PER_SECOND = 18
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -95,3 +97,24 @@ def test_limit_stops_remote_work_early(counted_client, proxy, sql):
     assert proxy.bytes_downloaded <= compute_download_bound(result)
     full_scan_row_count = ROW_COUNT * sql.count("wh.documents")
     assert 0 < get_last_query(counted_client)["rows_scanned"] < full_scan_row_count / 2
+
+
+def test_keepalives_of_a_silent_query_are_within_the_promised_rate(cluster, client, counted_client, proxy):
+    def measure_download_rate():
+        start_time = time.monotonic()
+        proxy.reset_counters()
+        time.sleep(3.5)
+        return proxy.bytes_downloaded / (time.monotonic() - start_time)
+
+    cluster.load_query("numbers", "SELECT hash(range) AS id FROM range(100000)", "--create")
+    sql = "SELECT max(hash(a.id, b.id, range)) FROM wh.numbers a, wh.numbers b, range(1000)"
+    cluster.wait_until_idle()
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(counted_client.execute, sql)
+        try:
+            wait_until(lambda: client.execute("FROM splitplan_queries() WHERE completed_task_count > 0").fetchall())
+            # The first intervals can include the call's headers and progress messages.
+            wait_until(lambda: 0 < measure_download_rate() <= KEEPALIVE_BYTES_PER_SECOND)
+        finally:
+            counted_client.interrupt()
+        assert isinstance(result.exception(), duckdb.InterruptException)
