@@ -18,7 +18,7 @@ import psutil
 
 from bench.experiments.overload import run_busy_processes
 from fault.injector import drop_packets
-from fault.testbed import HOST_COUNTS, IsolatedHost, start_testbed
+from fault.testbed import DEFAULT_SETTINGS, HOST_COUNTS, IsolatedHost, start_testbed
 from harness.cluster import connect_warehouse
 from harness.deployment import start_hosts
 from harness.proxy import CountingProxy
@@ -150,8 +150,8 @@ def main() -> None:
     parser.add_argument("log_directory", type=Path)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     arguments = parser.parse_args()
-    HOST_COUNTS.update(worker=8, coordinator=3, object_store=1, load_balancer=1)
-    hosts = start_testbed(arguments.log_directory, uses_default_settings=True)
+    HOST_COUNTS.update(coordinator=3, object_store=1, load_balancer=1)
+    hosts = start_testbed(arguments.log_directory, worker_count=8, settings=DEFAULT_SETTINGS)
     events = f"SELECT range AS id, range % 16 AS shard FROM range({ROW_COUNT})"
     hosts[0].load_query("events", events, "--create", "--partition-by", "shard")
     hosts_by_role = {role: [host for host in hosts if host.role == role] for role in HOST_COUNTS}
