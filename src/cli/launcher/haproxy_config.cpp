@@ -34,7 +34,11 @@ listen coordinators
 )";
 
 // On a reused connection, Garage's small responses wait 40 ms for a delayed acknowledgement.
-constexpr std::string_view kObjectStoreProxyTemplate = R"({}
+// With long polling rounds, a saturated proxy starves TLS handshakes. See journal/object-store-overload.md.
+constexpr std::string_view kObjectStoreProxyTemplate = R"(global
+    tune.maxpollevents 8
+
+{}
 listen object_store
     mode http
     option http-server-close
