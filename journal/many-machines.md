@@ -114,7 +114,7 @@ no other value. Nearly alone on the cluster, q09 took 1.7 s with 320 partitions;
 Task time alone now bounds the ratio at 80%: 1,780 ms per query against four times 357. This run's machines also lost much
 time to other tenants.
 
-Three weaknesses showed and are not fixed:
+Three weaknesses showed. `failover.md` has the fixes for the last two.
 
 - The five-minute queries and the recorder lowered throughput from 86 to 62. The profile gives DuckDB's operators, which those
   queries use, over a fifth of the samples. Background queries get one slice in 20, but a slice ends only at a yield point.

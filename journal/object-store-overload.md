@@ -25,10 +25,23 @@ measured together.
 | Initial limit 2 | 51, 48, not recorded, 168 | 0, 0, 0, 1,538 |
 
 Before, 45 to 87% of the reads failed, so a query that needs thousands could never finish.
-The last run is unexplained. It followed a run of the old version on the same Garage, and did not log its errors. The two runs
-that we added with logging had none.
+The last run did not log its errors, but matches the failure in the last section.
 
 A single node with 16 readers (`--nodes 1`) read 195, 168 and 77 MiB/s, against 208, 91 and 65 before, in alternating runs.
 Slow start adds up to three round trips to the beginning of its cold query; we did not measure that.
 
 The limit cannot fall below one read per process, so a storage node must serve one MiB to each of its clients within 20 s.
+
+## The proxy starved TLS handshakes
+
+About half of later runs had over 1,000 failures at a normal throughput. They came in a burst after 19 s, the sum of four connection
+timeouts, and each failed the 15 other reads of its node. A probe connected in 0.3 ms, but its TLS handshake took 2 s to over 10 s
+while HAProxy served the nodes that had connected first. We first suspected a stall of Garage, but its CPU time grew steadily.
+
+We infer that HAProxy advances few handshakes per polling round, and a round of 200 busy connections is long. The proxy now has
+`tune.maxpollevents 8`. Lowering `tune.runqueue-depth` too gained nothing clear in one run. Seven alternating runs each:
+
+| | Runs with failed reads | Slowest of three probe handshakes per run, s | MiB/s |
+|---|---|---|---|
+| Default | 3 | 0.04 to over 10 | 104 to 146, and one not recorded |
+| 8 events per round | 0 | 0.04 to 1.3 | 104 to 170 |
