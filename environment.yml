@@ -13,6 +13,7 @@ dependencies:
   - libhwy=1.4
   - zstd=1.5
   - xxhash=0.8
+  - libiconv=1.18
   - cli11=2.7
   - spdlog=1.17
   - nlohmann_json=3.12
