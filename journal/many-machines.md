@@ -118,6 +118,7 @@ Three weaknesses showed. `failover.md` has the fixes for the last two.
 
 - The five-minute queries and the recorder lowered throughput from 86 to 62. The profile gives DuckDB's operators, which those
   queries use, over a fifth of the samples. Background queries get one slice in 20, but a slice ends only at a yield point.
+  They now get [a share of the time](traffic-scheduling.md#background-time-instead-of-slices).
 - Three workers killed at once failed 116 queries as `WORKERS_CRASHED`. Their tasks were retried on another of the three, and the
   rule against queries that crash workers cannot tell that from two crashes in turn.
 - A coordinator that is paused, or cannot reach the catalog, holds its queries for about the length of the fault.

@@ -72,7 +72,7 @@ faster between rows, so compare latencies as multiples of M.
 We first chose 20, expecting more throughput than we reached. The peer's long p99 is 7.1 to 8.4 s, and of the values tried only 6 stays
 below it, so that is the default. `large_query_delay_factor` sets it.
 
-Background queries get every twentieth slice. Three of them received 187 CPU seconds in 299 s at peak, which is 8% of
+Background queries first got every twentieth slice. Three of them received 187 CPU seconds in 299 s at peak, which is 8% of
 the cores instead of 5%, probably because their slices run past 2 ms between yield points.
 
 The fairness rule changed too. A user is delayed only with more active queries than there are active users, so the
@@ -87,6 +87,62 @@ A short query waits for the longest of its workers' queues. On 10 machines, one 
 | 6 | 87 | 1.69 | 4.7x | 7.8 |
 | 30, with one worker down | 97 | 0.82 | 2.3x | 9.3 |
 
-No value that we tried meets both targets: 6 keeps the long p99 below the peer's on one machine, and 30 keeps the short p99
-within three times the unloaded one on many. The short p99 is the number that matters, so `splitplan deploy` sets 30. A local
-cluster keeps 6. One machine has since become faster, and its long p99 is half the peer's, so a higher value deserves another run there.
+At that time no value met both targets: 6 kept the long p99 below the peer's on one machine, and 30 kept the short p99 within
+three times the unloaded one on many. So `splitplan deploy` set 30, and a local cluster kept 6.
+
+## One delay factor
+
+The runs from here on have 100 million rows (seed 523), 150 queries in flight, and 2 workers and a coordinator on 4 cores. The
+clients shared cores with other jobs at a load average of 100 to 330. Variants alternated. No query failed, and the 1% of the
+answers that we sampled were right. Each row is three rounds of 2,000 requests at 48 to 52 per second, so M is 3.0 s.
+
+| R | Short p50, s | Short p99, s | Long p99, s | Median long p99 / M |
+|---|---|---|---|---|
+| 6 | 1.90, 1.97, 2.03 | 2.78, 2.50, 2.47 | 22.1, 13.9, 14.3 | 4.7 |
+| 12 | 1.39, 1.43, 1.38 | 1.69, 1.87, 1.86 | 18.9, 20.4, 18.2 | 6.3 |
+| **30** | 0.74, 0.75, 0.75 | 1.75, 1.41, 1.58 | 21.1, 21.9, 22.3 | 7.4 |
+
+A tenth of the queries cannot average more than 10 M, so the step from 12 to 30 costs them little. On the idle machine, M is
+0.77 s and the peer's long p99 is 8.0 s. With 30, that projects a long p99 of 5.7 s, or 1.4 times better than the peer's; the peer
+did not run here. Every cluster now uses 30. Without clustering, the long p99 only matched the peer's with 6, and is probably
+worse than it now.
+
+## Background time instead of slices
+
+Three five-minute queries lowered the throughput of 40 workers from 86 to 62 queries per second. Their slices in DuckDB's
+operators last longer than other queries', so one slice in 20 was far more than 5%. Each background slice now adds a debt of
+service that other queries must attain first. Slices on an otherwise idle slot do not accumulate.
+
+A second cause was the time before a query reaches the background. Its age let it overtake all other large queries, so its delay
+factor now grows with its service from 16 times the typical one.
+
+Each run lasts until three queries with `--scenario-count 70` end, which take 27 to 33 CPU seconds together.
+
+| Policy | Seconds until the last ends | Their share of the 4 cores, % | Queries/s beside them |
+|---|---|---|---|
+| One slice in 20 | 43, 73, 71 | 17, 11, 11 | 39, 54, 51 |
+| 5% of the time | 138, 123, 133 | 5.8, 6.3, 6.0 | 57, 53, 64 |
+| And the growing factor | 104, 201, 241 | 7.2, 3.9, 3.3 | 47, 65, 72 |
+| **And 8%**, on a later commit, not alternated | 174, 156, 24 | 4.3, 5.3, 28 | 66, 74, 54 |
+
+The last column overstates the gain, because a longer run repeats more uploads and has a smaller share of drain time. In the very last
+run the clients apparently stalled, which left the workers idle: commits took up to 7 s, and the long p50 fell from 14 to 2 s.
+
+With 5%, the benchmark's `--scenario-count 400` on 8 cores projects to about ten minutes on this machine, so the share is 8%. That
+still projects to about eight minutes; `--scenario-count 250` should take five.
+
+The run queue alone, in virtual time, separates the gains. It had one slot, a model of the freight mix, background slices of 5 ms and three seeds.
+
+| Policy | Queries/s | Background share, % | Short p99 and maximum, ms |
+|---|---|---|---|
+| No background queries | 160 to 164 | | 272 and 288 |
+| One slice in 20 | 138 to 142 | 13.8 | 320 and 400 |
+| 5% of the time | 149 to 153 | 6.8 | 300 and 397 |
+| And the growing factor | 152 to 155 | 5.2 | 282 and 302 |
+
+## Selecting without a scan
+
+Priorities cross as queries age, so a heap cannot hold them. Queries with equal delay factors never cross. The queue therefore
+rounds factors to 4 significant bits, keeps each class ordered by start time, and compares only the oldest of each class. In the
+model above, throughput and the p99 did not change. A slice cost 1.1 to 1.8 µs instead of 3.0 to 4.8 with 150 queries, and 2.0 to 6.1 µs
+instead of 6.6 to 11.6 with 500. The cluster at 150 in flight showed no clear gain: 58, 61 and 58 queries per second against 76, 56 and 56.
