@@ -1,7 +1,7 @@
 # A coordinator that amplifies its own overload
 
-**The fix below was not repeated on 1,000 machines.** One machine shows fewer false retries with it, but did not reproduce
-the collapse, so nothing proves that the collapse is gone.
+**The fixes below were not repeated on 1,000 machines.** One machine reproduces a collapse with the same symptoms, and the
+fixes remove it there. That experiment slows only the coordinator, so a second cause in the workers or the network would not show.
 
 ## Problem
 
@@ -16,7 +16,7 @@ second for 130 s, and 984 requests failed with retryable connection errors. 105 
 4. HAProxy's checks timed out, with about 120 DOWN events per load balancer. Each closed a coordinator's sessions, and the
    restarted queries added more load.
 
-## Changes
+## First changes
 
 | Change | Reason | Cost |
 |---|---|---|
@@ -33,13 +33,13 @@ Options rejected without a measurement:
 - **More failed checks before HAProxy closes sessions.** A client's own pings give up after 13 s anyway.
 
 Raising `inter` alone would not have been enough: with `timeout check` set, HAProxy limits a check's connection to the smaller
-of `inter` and `timeout connect`. The coordinators' section now has no `timeout check`.
+of `inter` and `timeout connect`. A [separate health port](failover.md#a-paused-coordinator) later replaced the handshake.
 
-## Measurements
+## An experiment that did not collapse
 
-`python -m bench.experiments.overload --data-directory DIR` registers 32 worker processes under 860 names, on 3 cores and without
-TLS or HAProxy. One coordinator on a fourth core is paused for 300 ms after every 30 ms. Each session runs a sum over 64 small
-segments, and checks the answer. A preloaded library reported one core to gRPC. Other jobs kept the machine's load average at
+The first version of `bench.experiments.overload` registered 32 worker processes under 860 names, on 3 cores and without
+TLS or HAProxy. One coordinator on a fourth core was paused for 300 ms after every 30 ms. Each session ran a sum over 64 small
+segments, and checked the answer. A preloaded library reported one core to gRPC. Other jobs kept the machine's load average at
 150 to 290, so times are unreliable. Runs alternated, and the admission limit and the timeout extension were not measured separately.
 
 | Sessions, queries | Retries, before | After | Coordinator CPU s, before | After | Wall s, before | After |
@@ -57,7 +57,57 @@ that each of the 12 slots spends most of its time in a pause. Up to 8 overdue re
 made 135,000 retries and had not finished 124 queries after 4.5 minutes. That was not the same failure: the workers could create no
 more threads, on a machine that allows 32,768, and at least two of them aborted. The run was not repeated with the fix.
 
+## Reproducing the collapse
+
+That experiment lacked the feedback. Names of one process shared a channel, so a hedge never needed a connection, and a pause
+delays a process without making its threads compete. `python -m bench.experiments.overload` now has TLS, HAProxy and a channel for
+each name, on 20 or 32 worker processes. The coordinator shares its core with 15 busy processes, which leaves it a sixteenth.
+
+It runs 6, 186 and again 6 sessions for 60 s each, and checks every answer. 186 is more than the queue's 30 s can hold, so
+`OVERLOADED` is the correct outcome for some. With 6 sessions, every version finished 96 to 257 queries in the first phase. The
+machine's load average was 70 to 450. The table has the second phase, one value per run; rows with the same mark alternated.
+
+| Workers | Version | Finished in 60 s | Task retries | Failures other than `OVERLOADED` | Finished in the third phase |
+|---|---|---|---|---|---|
+| 860 | Without the first changes (a) | 3, 0, 0 | 7,147, 3,468, 4,454 | 372, 372, 367 | 0, 18, 39 |
+| 860 | First changes | 94 | 3 | 0 | 114 |
+| 860 | Throughput limit, at least 12 | 114 | 4 | 0 | 130 |
+| 860 | **Throughput limit, at least 4 per core** (a) | 157, 152, 119 | 0, 0, 1 | 0, 0, 0 | 230, 142, 189 |
+| 40 | First changes, of which only HAProxy's applies (b) | 38, 0 | 10,393, 16,373 | 237, 163 | 175, 64 |
+| 40 | Delay limit alone | 15 | 1,370 | 0 | 98 |
+| 40 | Throughput limit, at least 12 | 125, 126 | 95, 107 | 0, 0 | 198, 162 |
+| 40 | **Throughput limit, at least 4 per core** (b) | 174, 185, 174 | 5, 6, 20 | 0, 0, 0 | 185, 251, 214 |
+
+The first row has the symptoms of the 1,000 machines: mostly `RELAY_STALLED`, 260 to 450 new connections, closed sessions, and
+no recovery when the load ends. The fifth was a surprise: **a cluster without relays collapsed too.** Its third run was stopped
+after ten minutes and 26,000 retries, and two earlier ones finished 4 queries each.
+
+With a thirty-second of a core, 860 workers and 120 s, the first changes failed as well. Queries then took over 10 s, stopped
+counting as recent, and accumulated. One run each:
+
+| Version | Finished | Task retries | Failures other than `OVERLOADED` |
+|---|---|---|---|
+| First changes | 8 | 516 | 490 |
+| Delay limit alone | 56 | 44 | 106 |
+| Throughput limit, at least 12 | 13 | 183 | 558 |
+| **Throughput limit, at least 4 per core**, with 20 worker processes instead of 32 | 60 | 21 | 0 |
+
+## A limit that follows throughput
+
+Constants per core cannot know that a core is shared, or that a query costs more than expected. Two measured signals were tried.
+
+**The delay of a gRPC timer.** The number of running queries could grow while a timer's callback was under 200 ms late. We expected
+the delay to follow the queue, but it was mostly noise: samples of 12 to 100 ms still occurred with 74 queries running, shortly before
+one of 9.6 s. The limit crept up between spikes.
+
+**Completions.** By Little's law, running as many queries as ended in the last 2 s keeps their run time near 2 s, whatever the
+bottleneck. Alone, that would refuse a burst of long queries on an idle cluster. So it applies only while the delay is above 50 ms,
+and such a strict threshold is now affordable, because a false alarm leaves a fast coordinator a high limit.
+
+The costs are a timer 20 times a second, and that a burst starts at 4 queries per core every 50 ms. A query that fails quickly also
+counts as ended. The limit on recent queries stays, because it also bounds the calls on workers, which the delay does not show.
+
 ## Not solved
 
-A worker that cannot create a thread can abort on an uncaught `std::system_error`. Hedges of stalled tasks have no rate limit, so
-probe delays above 5 s can still start the same feedback.
+Hedges of stalled tasks have no rate limit. A coordinator that becomes much slower while hundreds of queries are already running can
+therefore start the same feedback; we did not test that order of events.
