@@ -191,3 +191,24 @@ Two first attempts found nothing:
 second, the busiest session completed none of its 74 q08 queries in 480 s, while the other 8,545 queries finished. Each q08 uploads
 about 9 MB, and there are only 31 distinct uploads. They shared the session's 20 Mbit/s link equally, so none was complete and cached before the next ones
 started.
+
+A session now sends its large uploads one at a time (cd9a4cb). All of the following ran on one machine, at a load average of 160
+to 300. The last check on separate machines remains the one at c791aa3.
+
+| Commit, workers, rows | Freight queries | Failed | Slowest, s | Reads and polls | Violations |
+|---|---|---|---|---|---|
+| 79573eb, 8, 10 million | 23,249 | 50 with `WORKERS_CRASHED` | 276 | 2,132 and 7,203 | 0 |
+| 08c4bfd, 12, 20 million | 12,487 | 0 | 276 | 1,599 and 4,891 | 0 |
+| 08c4bfd, 52, 20 million | 11,703 | 0 | 304 | 1,646 and 4,304 | 0 |
+| 08c4bfd, 8, 10 million, with the busiest session's proxy in its own process | 22,617 | 0 | 62 | Not checked | Not checked |
+
+Every checked freight answer of the first three runs was correct, but each run exceeded the limit of 180 s, which we left unchanged.
+We first blamed the 20 Mbit/s link. The busiest session used only 3.6 to 4.7 of them, and an upload took 36 to 125 s while its
+other queries ran, but 6 s afterwards. Its proxy is a set of threads in the Python process that also runs a fifth of all queries.
+The last row moved only that proxy, with a patch that is not committed because it loses the socket byte counts. Until the proxy has its
+own process, `fault.peak` can fail on a loaded machine, and `bench.scale.client` can overstate q08's latency. The same effect probably
+contributed to the rehearsals' result, so the gain of the upload queue was not isolated.
+
+The fuzzer's seeds 52000 to 52023 gave no mismatch at 08c4bfd. Reading the source changes since ada6220 found no defect. Two uncommitted
+scripts compared the riskiest with plain DuckDB: 936 shuffled joins with transferred key ranges, and 180 queries on stored uploads
+across file edits and new DuckDB instances. None differed.
