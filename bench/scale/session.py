@@ -7,12 +7,11 @@ from pathlib import Path
 import duckdb
 
 from bench.load_generator import Response
+from bench.scale.proxy_process import start_session_proxy
 from bench.scale.records import Record, append_record
 from harness.cluster import connect_warehouse, get_last_query
-from harness.proxy import CountingProxy
 from harness.results import fetch_result
 
-UPLINK_BITS_PER_SECOND = 20_000_000
 RECORDED_STATISTICS = (
     "snapshot_id",
     "bytes_uploaded",
@@ -43,8 +42,8 @@ class RecordingSession:
 
     def __init__(self, session_index: int, endpoint: str, token: str, record_path: Path) -> None:
         self._session_index = session_index
-        self._proxy = CountingProxy(endpoint, upload_bits_per_second=UPLINK_BITS_PER_SECOND).__enter__()
-        self.connection = connect_warehouse(self._proxy.endpoint, token, threads=1)
+        self._proxy = start_session_proxy(endpoint)
+        self.connection = connect_warehouse(self._proxy.get_endpoint(), token, threads=1)
         self._record_path = record_path
 
     def run_request(self, response: Response) -> None:
@@ -64,7 +63,7 @@ class RecordingSession:
                 record |= self._describe_result(cursor, response)
             except duckdb.Error as error:
                 record |= {"end_time": time.time(), "error": str(error)}
-        record["session_socket_bytes"] = [self._proxy.bytes_uploaded, self._proxy.bytes_downloaded]
+        record["session_socket_bytes"] = self._proxy.get_byte_counts()
         append_record(self._record_path, record)
 
     def _describe_result(self, cursor: duckdb.DuckDBPyConnection, response: Response) -> Record:
