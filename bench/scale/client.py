@@ -107,7 +107,11 @@ def main() -> None:
             dataclasses.replace(arrival, session_index=sessions.index(arrival.session_index))
             for arrival in (itertools.cycle(arrivals) if options.cycle_requests else arrivals)
         )
-        generator.run_closed_loop(itertools.takewhile(lambda _: time.time() < end_time, local_arrivals), concurrency)
+        timed_arrivals = itertools.takewhile(lambda _: time.time() < end_time, local_arrivals)
+        responses = generator.run_closed_loop(timed_arrivals, concurrency)
+    # RecordingSession records query errors, so Response.error is a failure of the benchmark, such as a proxy's exit.
+    if errors := [response.error for response in responses if response.error is not None]:
+        raise RuntimeError(f"{len(errors)} requests have no record in {record_path}; the first error was {errors[0]!r}")
 
 
 if __name__ == "__main__":
