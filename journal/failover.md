@@ -61,7 +61,7 @@ of this has run on separate machines.
 A silent query received 13.0 bytes per second with TLS over 120 s, and 17.7 inside `BEGIN`, where it also renews a pin. The 64 KiB
 of P4 thus last about an hour. Detecting a silent coordinator in constant time needs a constant rate, and gRPC fixes a connection's
 ping interval, so the interval cannot grow with a query's age. Without pings, a client that has no load balancer would wait for a
-paused coordinator indefinitely. The promise now states the rate.
+paused coordinator indefinitely.
 
 ## A node that cannot create a thread
 

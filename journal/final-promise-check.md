@@ -205,10 +205,38 @@ to 300. The last check on separate machines remains the one at c791aa3.
 Every checked freight answer of the first three runs was correct, but each run exceeded the limit of 180 s, which we left unchanged.
 We first blamed the 20 Mbit/s link. The busiest session used only 3.6 to 4.7 of them, and an upload took 36 to 125 s while its
 other queries ran, but 6 s afterwards. Its proxy is a set of threads in the Python process that also runs a fifth of all queries.
-The last row moved only that proxy, with a patch that is not committed because it loses the socket byte counts. Until the proxy has its
-own process, `fault.peak` can fail on a loaded machine, and `bench.scale.client` can overstate q08's latency. The same effect probably
+The last row moved only that proxy, with a patch that was not committed because it lost the socket byte counts. Since 55dd6c6, every proxy runs
+[outside the client processes](#proxies-in-separate-processes). Earlier runs of `bench.scale.client` can overstate q08's latency. The same effect probably
 contributed to the rehearsals' result, so the gain of the upload queue was not isolated.
 
 The fuzzer's seeds 52000 to 52023 gave no mismatch at 08c4bfd. Reading the source changes since ada6220 found no defect. Two uncommitted
 scripts compared the riskiest with plain DuckDB: 936 shuffled joins with transferred key ranges, and 180 queries on stored uploads
 across file edits and new DuckDB instances. None differed.
+
+## Proxies in separate processes
+
+55dd6c6 gives each client process a second process for its sessions' proxies. We repeated each of the two failed runs once, with the
+same source (08c4bfd), seeds, workload, faults and limit. They ran concurrently on 24 cores of one machine, at a load average of 78 to
+359 with a median of about 300. Both exited with status 0.
+
+| Seed, workers | Freight queries | Failed | Slowest q08 and other query, s | Reads and polls | Violations |
+|---|---|---|---|---|---|
+| 2, 12 | 16,157 | 0 | 86 and 11 | 1,379 and 4,124 | 0 |
+| 3, 52 | 16,510 | 0 | 85 and 14 | 1,483 and 3,963 | 0 |
+
+Every checked freight answer was correct. The closed loop completed 29% and 41% more queries than in the failed runs, probably because
+a waiting q08 holds one of its 150 slots; the machine's other load also differed. The busiest session uploaded 8.1 and 6.6 Mbit/s on
+average, and 15 in its best 20 s interval. The cap alone therefore may not explain the remaining 86 s, which we did not break down.
+
+Another model checked that the test is as strict as before:
+
+| Property | Check | Result |
+|---|---|---|
+| Uplink cap | Two sessions in one proxy process, each with two connections that send 5 MB | 19.7 to 19.9 Mbit/s per session |
+| Byte counts | The same transfer | Exact in both directions |
+| Workload | Both runs' records against the seeded requests, by session, query and date shift | Equal |
+| No leaked process | A client process that exits, one that is killed, and the 48 proxy processes of the runs | All ended; those of the runs before their PID namespace did |
+| A proxy's failure fails the run | One proxy process killed under `bench.scale.client` | **Exit status 0, and no recorded error** |
+
+In the last case, reading the byte counts raised an exception before the request was recorded, and the client ignored the load generator's
+errors. It now exits with status 1 in that case. This fix followed the two runs, whose records were complete.
