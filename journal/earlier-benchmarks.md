@@ -1,0 +1,63 @@
+# Comparisons between commits
+
+[The benchmark page](../docs/benchmarks.md) has the current figures and the method.
+
+## `08c4bfd` against `25efff4`
+
+The two did not alternate. They ran on different idle machines of the same size, with seeds 523 and 419, and the default delay
+factor rose from 6 to 30 between them. Cells are medians of three rounds.
+
+| | `25efff4` | `08c4bfd` |
+|---|---|---|
+| Queries per second at peak | 196 (163 to 199) | 180 (166 to 183) |
+| Short p99 at peak, ms | 637 (631 to 842) | 352 (341 to 407) |
+| Long p99 at peak, ms | 3,874 (3,808 to 5,389) | 6,907 (6,428 to 7,418) |
+| The peer's long p99 at peak, ms | 8,037 (7,859 to 8,631) | 7,289 (7,168 to 7,725) |
+| Long p99 at peak without clustering, ms | 7,173 (6,546 to 7,583) | 9,676 (9,391 to 10,002) |
+| Short p99 under steady load, ms | 77 (71 to 85) | 84 (79 to 89) |
+| Client CPU per query at peak, ms | 32 (28 to 34) | 20 (20 to 28) |
+| Weighted CPU time of a query alone, ms | 46.5 | 43.7 |
+
+We had [projected](traffic-scheduling.md#one-delay-factor) a long p99 of 5.7 s with a factor of 30, 1.4 times better than the peer's.
+It was 1.12 times better, and worse than the peer's in both first rounds after a restart. With a factor of 20, on another machine, it
+was 5.7 s at a short p99 of 375 ms. That machine also ran 199 queries per second with 30, at a long p99 of 5.8 s in shorter rounds. So
+these runs establish neither a loss of throughput nor that 20 is better; both need alternating runs.
+
+## `25efff4` against release 0.1.0
+
+The two builds alternated for three runs, each on a restarted cluster and with the same requests. No query failed, and the
+141 sampled answers of each run were right. `SPLITPLAN_BUILD_DIRECTORY` selects the build.
+
+```sh
+python -m bench.traffic --seed 419 --skip-peer --round-count 1 --load-factors --request-count 3000 \
+    --checked-share 0.05 --cluster-copy $SPLITPLAN_BUILD_DIRECTORY/loaded
+```
+
+| At peak | Queries per second | Server CPU, ms | Client CPU, ms | Short p99, ms | Long p99, ms |
+|---|---|---|---|---|---|
+| `824e0f1` | 151 (140 to 152) | 52 (51 to 56) | 38 (37 to 38) | 827 (817 to 900) | 5,363 (5,352 to 5,650) |
+| `25efff4` | 186 (184 to 201) | 42 (39 to 42) | 34 (32 to 35) | 676 (576 to 679) | 4,059 (3,376 to 4,080) |
+
+## `af75e92` against the baseline
+
+The [baseline](baseline.md) is the first commit that ran the workload. It and `af75e92` alternated for three
+runs of `python -m bench.single_query --seed 73 --repeat-count 3`, with the client on the servers' 8 cores. Other jobs
+used the other cores, and CPU times were about 1.6 times those of the idle machine. Cells are CPU milliseconds.
+
+| Query | Baseline `6ee051b` | `af75e92` | Gain, where the ranges do not overlap |
+|---|---|---|---|
+| q01 | 54 (53 to 57) | 34 (33 to 49) | 1.6x |
+| q02 | 103 (97 to 109) | 65 (64 to 73) | 1.6x |
+| q03 | 25 (19 to 30) | 26 (26 to 31) | |
+| q04 | 30 (22 to 44) | 29 (25 to 29) | |
+| q05 | 152 (152 to 174) | 31 (30 to 37) | 4.9x |
+| q06 | 360 (254 to 361) | 60 (58 to 63) | 6.0x |
+| q07 | 335 (311 to 335) | 93 (83 to 100) | 3.6x |
+| q08 | 3,074 (2,851 to 3,416) | 668 (667 to 723) | 4.6x |
+| q09 | 732 (730 to 779) | 172 (163 to 182) | 4.2x |
+| q10 | 1,415 (1,376 to 1,490) | 670 (595 to 672) | 2.1x |
+| Weighted by share | 208 (202 to 223) | 71 (70 to 76) | 2.9x |
+| Weighted latency, ms | 113 (106 to 113) | 51 (50 to 54) | 2.2x |
+
+The baseline's benchmark does not wait for the second cached copy of each column, so its CPU time includes some of that
+one-time work. This overstates the gains, probably most for q05 and q06.
