@@ -58,3 +58,10 @@ The encoder transposed all byte planes before it found the constant ones, and se
 finds constant planes in one pass, and gives up to 255 inline strings one-byte codes. In alternating runs, q09 with a forced shuffle
 took 360 and 356 ms of task CPU time before, and 297 and 351 ms after (medians of nine, on a loaded machine). That is within the
 noise, and the two changes were not timed apart. By calculation, a shuffled claim takes 8 bytes instead of 14.5.
+
+## A version for the exchange
+
+Workers of release 0.1.0 cannot read those codes, so a cluster of mixed releases failed with `INVALID_BATCH`. Raising the protocol
+version would have named the cause, but would also have refused released clients, which never receive the codes. Nodes therefore
+have a separate exchange version, and a mismatch fails the query with `VERSION_MISMATCH`. The cost is that queries fail during a
+rolling upgrade. Scheduling only on workers of the coordinator's version would shorten that outage; it was not built.

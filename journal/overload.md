@@ -66,6 +66,7 @@ each name, on 20 or 32 worker processes. The coordinator shares its core with 15
 It runs 6, 186 and again 6 sessions for 60 s each, and checks every answer. 186 is more than the queue's 30 s can hold, so
 `OVERLOADED` is the correct outcome for some. With 6 sessions, every version finished 96 to 257 queries in the first phase. The
 machine's load average was 70 to 450. The table has the second phase, one value per run; rows with the same mark alternated.
+All versions predate the [health port](failover.md#a-paused-coordinator); the one in bold is `23a9345`'s admission code.
 
 | Workers | Version | Finished in 60 s | Task retries | Failures other than `OVERLOADED` | Finished in the third phase |
 |---|---|---|---|---|---|
