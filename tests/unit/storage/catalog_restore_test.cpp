@@ -5,12 +5,15 @@
 namespace splitplan {
 namespace {
 
-struct CatalogRestoreTest : DatabaseFixture {
-    CatalogRestoreTest() {
+struct TwoCommitFixture : DatabaseFixture {
+    TwoCommitFixture() {
         node.AppendRows("a", 1);
         node.AppendRows("b", 2);
     }
+};
 
+/// `new_node` starts after the commits, because it initializes its catalog in the background if there are none.
+struct CatalogRestoreTest : TwoCommitFixture {
     RestoreResult RestoreNewCatalog() { return RestoreCatalog(new_node.database.GetCatalog(), store); }
 
     EtcdServer new_server;
