@@ -126,8 +126,9 @@ std::set<LeaseId> Catalog::ListWriters() {
 }
 
 WriteState Catalog::ReadWriteState(const std::string& batch_id, LeaseId writer_lease_id) {
-    return std::make_from_tuple<WriteState>(
-        ReadRecordAndLease(kBatchPrefix + batch_id, MakeWriterKey(writer_lease_id)));
+    auto [record, is_writer_alive, raft_term] =
+        ReadRecordAndLease(kBatchPrefix + batch_id, MakeWriterKey(writer_lease_id));
+    return {.committed_batch = std::move(record), .is_writer_alive = is_writer_alive};
 }
 
 bool Catalog::CreatePin(const PinKey& pin, const std::string& holder) {
@@ -170,13 +171,13 @@ void Catalog::ApplyInBatches(std::span<const proto::CommitRecord> records, const
     }
 }
 
-std::pair<std::optional<proto::CommitRecord>, bool> Catalog::ReadRecordAndLease(const std::string& record_key,
-                                                                                const std::string& leased_key) {
+std::tuple<std::optional<proto::CommitRecord>, bool, uint64_t> Catalog::ReadRecordAndLease(
+    const std::string& record_key, const std::string& leased_key) {
     const auto response =
         client_.RunTransaction(EtcdTransaction().ReadRange({.begin = record_key}).ReadRange({.begin = leased_key}));
     const auto& records = response.responses().at(0).response_range().kvs();
     return {records.empty() ? std::nullopt : std::optional(ParseRecord(records[0])),
-            !response.responses().at(1).response_range().kvs().empty()};
+            !response.responses().at(1).response_range().kvs().empty(), response.header().raft_term()};
 }
 
 }  // namespace splitplan

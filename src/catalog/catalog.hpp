@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "catalog/etcd_client.hpp"
@@ -29,6 +30,7 @@ struct PinEntry {
 struct HeadState {
     std::optional<proto::CommitRecord> head;  ///< Absent if the catalog is empty.
     bool has_pin = false;
+    uint64_t raft_term = 0;  ///< Changes with every election, and so with every restart of the whole catalog.
 };
 
 struct WriteState {
@@ -83,9 +85,9 @@ private:
     using RecordOperation = std::function<void(EtcdTransaction&, const proto::CommitRecord&)>;
 
     void ApplyInBatches(std::span<const proto::CommitRecord> records, const RecordOperation& add_operations);
-    /// Returns the record at `record_key` and whether `leased_key` exists.
-    std::pair<std::optional<proto::CommitRecord>, bool> ReadRecordAndLease(const std::string& record_key,
-                                                                           const std::string& leased_key);
+    /// Returns the record at `record_key`, whether `leased_key` exists, and the Raft term.
+    std::tuple<std::optional<proto::CommitRecord>, bool, uint64_t> ReadRecordAndLease(const std::string& record_key,
+                                                                                      const std::string& leased_key);
 
     EtcdClient client_;
     std::chrono::seconds lease_ttl_;

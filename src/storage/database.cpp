@@ -173,9 +173,13 @@ SnapshotPointer Database::ReadHead() {
         } else if (!state.has_pin) {
             node_pin_.ReplaceLostPin(pin_key);
         } else {
-            if (!head_ || is_catalog_stale_ ||
+            // A catalog that restarts with an old disk can repeat a head that was verified before later commits.
+            const bool is_new_term = state.raft_term != head_raft_term_;
+            if (!head_ || is_new_term || is_catalog_stale_ ||
                 head_->GetReference().manifest_key() != state.head->snapshot().manifest_key()) {
-                head_ = OpenHead(*state.head);
+                // A commit through this process has verified its head before the acknowledgement.
+                head_ = OpenHead(*state.head, !is_new_term && IsVerified(*state.head));
+                head_raft_term_ = state.raft_term;
                 is_catalog_stale_ = false;
             }
             return head_;
@@ -183,10 +187,9 @@ SnapshotPointer Database::ReadHead() {
     }
 }
 
-SnapshotPointer Database::OpenHead(const proto::CommitRecord& record) {
-    // A commit through this process has verified its head before the acknowledgement.
+SnapshotPointer Database::OpenHead(const proto::CommitRecord& record, bool is_verified) {
     auto verification =
-        IsVerified(record) ? std::async(std::launch::deferred, [] {}) : std::async([&] { VerifyHead(record); });
+        is_verified ? std::async(std::launch::deferred, [] {}) : std::async([&] { VerifyHead(record); });
     auto hold = std::make_unique<NodePin::Hold>(node_pin_, record.snapshot().snapshot_id());
     std::packaged_task<SnapshotPointer()> open_snapshot(
         [&] { return std::make_shared<PinnedSnapshot>(manifests_, record, std::move(hold)); });

@@ -62,7 +62,7 @@ public:
 
 private:
     SnapshotPointer ReadHead();
-    SnapshotPointer OpenHead(const proto::CommitRecord& record);
+    SnapshotPointer OpenHead(const proto::CommitRecord& record, bool is_verified);
     bool IsVerified(const proto::CommitRecord& record);
     /// Throws UNAVAILABLE unless the catalog's head has reached `position`.
     void CheckCatalogReached(const LogPosition& position);
@@ -76,6 +76,7 @@ private:
     CommitLog commit_log_;
     NodePin node_pin_;
     SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
+    uint64_t head_raft_term_ = 0;  ///< Of the read that `head_` was opened for.
     std::atomic<bool> is_catalog_stale_ = false;
     std::mutex verification_mutex_;
     std::string verified_head_;  ///< The serialized record that last passed VerifyHead.

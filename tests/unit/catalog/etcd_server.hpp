@@ -18,11 +18,30 @@ namespace splitplan {
 class EtcdServer {
 public:
     /// `quota_bytes` 0 selects etcd's default.
-    explicit EtcdServer(uint64_t quota_bytes = 0) : channels_(MakeSecurityConfig()) {
+    explicit EtcdServer(uint64_t quota_bytes = 0) : quota_bytes_(quota_bytes), channels_(MakeSecurityConfig()) {
+        config_.add_endpoints(client_port_.GetAddress());
+        StartProcess();
+    }
+
+    ~EtcdServer() {
+        KillProcess();
+        std::filesystem::remove_all(directory_);
+    }
+
+    void RestartProcess() {
+        KillProcess();
+        StartProcess();
+    }
+
+    [[nodiscard]] const proto::CatalogConfig& GetConfig() const { return config_; }
+    ChannelPool& GetChannels() { return channels_; }
+
+private:
+    void StartProcess() {
         const std::string client_url = "http://" + client_port_.GetAddress();
         const std::string peer_url = "http://" + peer_port_.GetAddress();
         const std::string cluster = "default=" + peer_url;
-        const std::string quota = std::to_string(quota_bytes);
+        const std::string quota = std::to_string(quota_bytes_);
         pid_ = fork();
         if (pid_ < 0) {
             ThrowSystemError("fork", "etcd");
@@ -36,26 +55,21 @@ public:
                    "--log-outputs=/dev/null", "--quota-backend-bytes", quota.c_str(), nullptr);
             _exit(1);
         }
-        config_.add_endpoints(client_port_.GetAddress());
         EtcdClient(config_, channels_).GetValue("ready");
     }
 
-    ~EtcdServer() {
+    void KillProcess() const {
         kill(pid_, SIGKILL);
         waitpid(pid_, nullptr, 0);
-        std::filesystem::remove_all(directory_);
     }
 
-    [[nodiscard]] const proto::CatalogConfig& GetConfig() const { return config_; }
-    ChannelPool& GetChannels() { return channels_; }
-
-private:
     static proto::SecurityConfig MakeSecurityConfig() {
         proto::SecurityConfig security;
         security.set_cluster_secret(GenerateRandomId());
         return security;
     }
 
+    uint64_t quota_bytes_;
     std::filesystem::path directory_ = std::filesystem::temp_directory_path() / ("etcd-" + GenerateRandomId());
     ReservedPort client_port_;
     ReservedPort peer_port_;

@@ -56,6 +56,14 @@ TEST_F(CatalogRestoreTest, OutdatedCatalogCannotOverwriteRecord) {
     EXPECT_EQ(CollectGarbage(new_node.database, {}).horizon_snapshot_id, 0);
 }
 
+TEST_F(CatalogRestoreTest, CachedHeadIsNotServedAfterCatalogRestartsWithOldDisk) {
+    // `new_server` stands for the lost disk, which had one commit that `node` never read.
+    new_node.database.GetCatalog().InitializeHead(node.database.PinHead()->GetRecord(), 0);
+    new_node.AppendRows("c", 4);
+    server.RestartProcess();
+    EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
 TEST_F(CatalogRestoreTest, FencedCatalogDoesNotAcknowledge) {
     InjectAction("commit.before_swap", [&] { RestoreNewCatalog(); });
     EXPECT_THAT([&] { node.AppendRows("c", 4); }, ThrowsErrorCode(ErrorCode::kCommitResultUnknown));
