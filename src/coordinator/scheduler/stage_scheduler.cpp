@@ -97,7 +97,7 @@ proto::QuerySummary StageScheduler::RunQuery() {
 
 std::shared_ptr<const WorkerList> StageScheduler::WaitForWorkers() {
     const auto deadline = SchedulerClock::now() + kWorkerRegistrationTimeout;
-    auto workers = worker_pool_.ListRegisteredWorkers();
+    auto workers = worker_pool_.ListCompatibleWorkers();
     while (workers->empty()) {
         if (SchedulerClock::now() >= deadline) {
             throw Error(ErrorCode::kUnavailable, "no worker registered within timeout={}; start a worker",
@@ -105,10 +105,7 @@ std::shared_ptr<const WorkerList> StageScheduler::WaitForWorkers() {
         }
         listener_.ReportProgress(progress_);
         std::this_thread::sleep_for(kCheckInterval);
-        workers = worker_pool_.ListRegisteredWorkers();
-    }
-    for (const auto& worker : *workers) {
-        CheckExchangeVersion(worker->GetDescription().name, worker->GetDescription().exchange_version);
+        workers = worker_pool_.ListCompatibleWorkers();
     }
     return workers;
 }

@@ -213,7 +213,7 @@ std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerLis
         const WorkerList& substitutes = group.empty() ? workers : group;
         return {{.worker = substitutes[(task.preferred_worker->GetNameHash() + task.task_index) % substitutes.size()]}};
     }
-    // Balancing would send row groups to their third choices, which do not cache them.
+    // Balancing would send row groups to their third choices, which cache only those of small scans.
     auto placement = PlaceRowGroups(task.row_groups, ListNameHashes(workers), /*shares=*/{});
     std::vector<PartAssignment> assignments;
     for (size_t index = 0; index < workers.size(); ++index) {

@@ -72,6 +72,18 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
     return workers_;
 }
 
+std::shared_ptr<const WorkerList> WorkerPool::ListCompatibleWorkers() {
+    auto workers = ListRegisteredWorkers();
+    const std::scoped_lock lock(mutex_);
+    if (workers != compatible_workers_) {
+        for (const auto& worker : *workers) {
+            CheckExchangeVersion(worker->GetDescription().name, worker->GetDescription().exchange_version);
+        }
+        compatible_workers_ = workers;
+    }
+    return workers;
+}
+
 std::shared_ptr<const WorkerGrid> WorkerPool::GetGrid(const std::shared_ptr<const WorkerList>& workers) {
     const std::scoped_lock lock(mutex_);
     if (std::exchange(grid_workers_, workers) != workers) {

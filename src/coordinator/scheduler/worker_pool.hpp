@@ -20,6 +20,8 @@ public:
                std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout, size_t max_fan_out = SIZE_MAX);
 
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
+    /// Like ListRegisteredWorkers, but throws VERSION_MISMATCH if a worker has another exchange version.
+    std::shared_ptr<const WorkerList> ListCompatibleWorkers();
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
     std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
     /// Extends every probe timeout for a while if a cluster with relays has many overdue probes. The delay is then the
@@ -37,6 +39,7 @@ private:
     std::mutex mutex_;
     Membership membership_;
     std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();
+    std::shared_ptr<const WorkerList> compatible_workers_;  ///< The last list that passed the version check.
     std::shared_ptr<const WorkerList> grid_workers_;
     std::shared_ptr<const WorkerGrid> grid_;
     SchedulerClock::time_point hedge_refill_time_;  ///< When the budget of hedges is full again.
