@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
 #include "planner/moments.hpp"
+#include "planner/plan_builder.hpp"
 #include "planner/value_summaries.hpp"
 
 namespace splitplan {
@@ -117,6 +118,16 @@ duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& su
     input->types = subtree.types;
     input->SetEstimatedCardinality(subtree.estimated_cardinality);
     return input;
+}
+
+std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan) {
+    std::set<uint32_t> input_ids;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            input_ids.insert(input->input_id);
+        }
+    });
+    return input_ids;
 }
 
 void RegisterPlanLeaves(duckdb::DatabaseInstance& database) {

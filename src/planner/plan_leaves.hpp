@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "proto/plan.pb.h"
@@ -61,6 +62,8 @@ public:
 
 /// Returns a LogicalInput with the bindings, types and estimated cardinality of `subtree`.
 duckdb::unique_ptr<LogicalInput> MakeInputForSubtree(duckdb::LogicalOperator& subtree, uint32_t input_id);
+
+std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan);
 
 /// Enables `database` to deserialize and copy plans that contain the leaves or decomposed aggregates.
 void RegisterPlanLeaves(duckdb::DatabaseInstance& database);

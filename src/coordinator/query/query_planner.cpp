@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kPlanningMemoryBytes = 1ULL << 30U;
 
 /// Returns the number of integers between the least and the greatest bound of a column, if it has integer bounds.
+/// As an estimate, it skips the segments without bounds, which make the result of FindColumnRange unbounded.
 std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t column_id) {
     int64_t minimum = INT64_MAX;
     int64_t maximum = INT64_MIN;

@@ -6,8 +6,8 @@
 #include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
 #include "planner/placement/anonymous_plan.hpp"
-#include "planner/placement/input_reduction.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {

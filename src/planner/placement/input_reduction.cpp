@@ -17,16 +17,6 @@ bool ReadsOuterRows(const duckdb::LogicalOperator& node) {
 
 }  // namespace
 
-std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan) {
-    std::set<uint32_t> input_ids;
-    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
-            input_ids.insert(input->input_id);
-        }
-    });
-    return input_ids;
-}
-
 std::optional<LocalExecution> PlanLocalExecution(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
                                                  uint32_t input_id) {
     LocalExecution plans{.result = CopyPlan(context, plan)};

@@ -1,16 +1,12 @@
 // Plans that avoid uploading some or all of the rows of a large local input.
 #pragma once
 
-#include <set>
-
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
 
 /// In the local plan of a rewrite, the input that holds the result of its remote plan.
 inline constexpr uint32_t kDownloadedInputId = UINT32_MAX;
-
-std::set<uint32_t> ListInputIds(duckdb::LogicalOperator& plan);
 
 /// If `plan` only tests the input `input_id` for matches, returns a local plan that yields its distinct rows. Otherwise
 /// returns nullptr.

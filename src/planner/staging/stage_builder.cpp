@@ -210,10 +210,8 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
     stage.set_plan(SerializePlan(plan));
     stage.set_is_deterministic(IsDeterministic(plan));
     stage.set_estimated_row_count(RoundRowCount(row_count));
-    std::set<uint32_t> input_ids;
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
-            input_ids.insert(input->input_id);
             if (input->is_partitioned) {
                 stage.set_parallelism(proto::Stage::PARTITIONS);
             }
@@ -222,6 +220,7 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
             *stage.mutable_scan() = DescribeScan(*scan);
         }
     });
+    std::set<uint32_t> input_ids = ListInputIds(plan);
     for (const auto& filter : stage.scan().key_filters()) {
         input_ids.insert(filter.input_id());
     }
