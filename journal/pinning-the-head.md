@@ -59,6 +59,24 @@ on clocks and a paused coordinator would stall commits, so it was not built.
 - The design relies on linearizable reads. Some later etcd 3.4 releases can return a stale read after a process pause,
   so check for that defect before changing the version.
 
+## A cached head after the catalog loses commits
+
+A coordinator compared a head with the commit records only when the head changed, and every 2 s. A
+[flaky test](flaky-tests.md) showed a node that served its cached head although another catalog had committed since. The fixture was
+wrong, but a deployment can reach the same state: a paused coordinator misses a commit, and the whole catalog restarts with disks
+that end at that coordinator's head. A test of this read a stale snapshot in 10 of 10 runs. We had assumed that an old disk always
+changes the head that a coordinator sees.
+
+| Option | Outcome |
+|---|---|
+| List the commit records for every read | Not built. It adds an object store round trip to every query. |
+| Verify again when etcd's Raft term changes | 0 of 40 runs were stale. But a cold backup starts in the same term as the disk that it replaces, and a test of that was stale in 4 of 10 runs. |
+| Also verify after 1 s without a successful read | Chosen. Coordinators read every 200 ms, so this costs nothing without a fault. |
+
+Our first version measured that second from the start of the previous read. One verification of over 1 s would then have caused the
+next, for as long as the object store was slow. A catalog that returns within 1 s, with the same head and the same term, is still
+noticed only by the periodic check.
+
 ## A pin that outlives its call
 
 An autocommit query was protected only by its coordinator's pin, which advances when the call ends. A test that breaks

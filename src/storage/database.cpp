@@ -174,14 +174,16 @@ SnapshotPointer Database::ReadHead() {
             node_pin_.ReplaceLostPin(pin_key);
         } else {
             // A catalog that restarts with an old disk can repeat a head that was verified before later commits.
-            const bool is_new_term = state.raft_term != head_raft_term_;
-            if (!head_ || is_new_term || is_catalog_stale_ ||
+            const bool may_have_restarted = state.raft_term != last_read_raft_term_ ||
+                                            std::chrono::steady_clock::now() - last_read_end_time_ > kMaxHeadReadGap;
+            if (!head_ || may_have_restarted || is_catalog_stale_ ||
                 head_->GetReference().manifest_key() != state.head->snapshot().manifest_key()) {
                 // A commit through this process has verified its head before the acknowledgement.
-                head_ = OpenHead(*state.head, !is_new_term && IsVerified(*state.head));
-                head_raft_term_ = state.raft_term;
+                head_ = OpenHead(*state.head, !may_have_restarted && IsVerified(*state.head));
                 is_catalog_stale_ = false;
             }
+            last_read_raft_term_ = state.raft_term;
+            last_read_end_time_ = std::chrono::steady_clock::now();  // A slow verification must not cause another.
             return head_;
         }
     }

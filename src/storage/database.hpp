@@ -15,6 +15,9 @@
 
 namespace splitplan {
 
+/// A longer time without a catalog read makes Database verify its cached head again.
+inline constexpr std::chrono::seconds kMaxHeadReadGap{1};
+
 /// Initializes an empty catalog on first use if the object store holds no commit records. Methods throw UNAVAILABLE
 /// if the catalog lacks a commit that has a record. Thread-safe.
 class Database {
@@ -76,7 +79,8 @@ private:
     CommitLog commit_log_;
     NodePin node_pin_;
     SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
-    uint64_t head_raft_term_ = 0;  ///< Of the read that `head_` was opened for.
+    uint64_t last_read_raft_term_ = 0;
+    std::chrono::steady_clock::time_point last_read_end_time_;
     std::atomic<bool> is_catalog_stale_ = false;
     std::mutex verification_mutex_;
     std::string verified_head_;  ///< The serialized record that last passed VerifyHead.

@@ -28,8 +28,10 @@ public:
         std::filesystem::remove_all(directory_);
     }
 
-    void RestartProcess() {
+    /// Calls `while_stopped` with the data directory.
+    void RestartProcess(const std::function<void(const std::filesystem::path&)>& while_stopped = [](const auto&) {}) {
         KillProcess();
+        while_stopped(directory_);
         StartProcess();
     }
 

@@ -1,5 +1,7 @@
 #include "storage/catalog_restore.hpp"
 
+#include <thread>
+
 #include "unit/storage/database_fixture.hpp"
 
 namespace splitplan {
@@ -15,6 +17,12 @@ struct TwoCommitFixture : DatabaseFixture {
 /// `new_node` starts after the commits, because it initializes its catalog in the background if there are none.
 struct CatalogRestoreTest : TwoCommitFixture {
     RestoreResult RestoreNewCatalog() { return RestoreCatalog(new_node.database.GetCatalog(), store); }
+
+    /// Acknowledges a commit after the head that `node` has cached, which `server` lacks as if its disk were old.
+    void AppendLostCommit() {
+        new_node.database.GetCatalog().InitializeHead(node.database.PinHead()->GetRecord(), 0);
+        new_node.AppendRows("c", 4);
+    }
 
     EtcdServer new_server;
     TestNode new_node{new_server, store};
@@ -56,11 +64,23 @@ TEST_F(CatalogRestoreTest, OutdatedCatalogCannotOverwriteRecord) {
     EXPECT_EQ(CollectGarbage(new_node.database, {}).horizon_snapshot_id, 0);
 }
 
-TEST_F(CatalogRestoreTest, CachedHeadIsNotServedAfterCatalogRestartsWithOldDisk) {
-    // `new_server` stands for the lost disk, which had one commit that `node` never read.
-    new_node.database.GetCatalog().InitializeHead(node.database.PinHead()->GetRecord(), 0);
-    new_node.AppendRows("c", 4);
+TEST_F(CatalogRestoreTest, CachedHeadIsVerifiedInANewTerm) {
+    AppendLostCommit();
     server.RestartProcess();
+    EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
+TEST_F(CatalogRestoreTest, CachedHeadIsVerifiedAfterAnOutageThatRepeatsTheTerm) {
+    const auto backup_directory = std::filesystem::temp_directory_path() / GenerateRandomId();
+    server.RestartProcess([&](const auto& directory) {
+        std::filesystem::copy(directory, backup_directory, std::filesystem::copy_options::recursive);
+    });
+    AppendLostCommit();
+    server.RestartProcess([&](const auto& directory) {
+        std::filesystem::remove_all(directory);
+        std::filesystem::rename(backup_directory, directory);
+        std::this_thread::sleep_for(kMaxHeadReadGap);
+    });
     EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
 }
 
