@@ -15,7 +15,7 @@ for the rows marked *source*; the other rows rest on those queries or on reading
 | `fill(v) OVER (ORDER BY local_column)` gave 145 for 143 | A window's sort key was uploaded as ranks, but `fill` interpolates along its values | Fixed: the values are uploaded |
 | `stddev` of equal values gave 1.3e-17 for 0; `var_pop` of values near 1e308, or of one NaN, gave NaN for 0; NaN among several values gave NaN for an error | Each task's mean came from `avg`, which sums. DuckDB updates a running mean, returns 0 for one row and rejects an infinite result (*source*) | Fixed: tasks exchange DuckDB's own state and merge it with its `Combine`. One aggregate replaces three, and relays can merge it |
 | `struct > ALL (two rows)` was wrong for 592 of 6,000 rows | DuckDB's nested loop mark join; see [duckdb-join-defects.md](duckdb-join-defects.md) | Fixed |
-| `chr(p.code)` fails on a local row that the join would drop | An expression moves to the client if DuckDB labels it infallible. Of 180 overloads that we could make fail, 58 have that label, among them the JSON functions on `VARCHAR`, `substring` and `to_timestamp` | Kept, and documented with `TRY(...)`. Not moving them would upload a whole JSON document or string instead of an id |
+| `chr(p.code)` fails on a local row that the join would drop | An expression moves to the client if DuckDB labels it infallible. Of 180 overloads that we could make fail, 58 have that label, among them the JSON functions on `VARCHAR`, `substring` and `to_timestamp` | Kept at first, because not moving them would upload a whole JSON document or string instead of an id. Fixed [later](independent-sql-check.md) by deferring the error |
 | `bitstring_agg(x)` fails and asks for bounds | It reads them from column statistics, which remote tables withhold | Kept; the message gives the remedy |
 | `hour(ts)` as a group key is NULL for an infinite timestamp; plain DuckDB gave 0 and split the group | Not examined further. NULL is the function's value | The cluster is right |
 

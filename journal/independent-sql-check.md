@@ -85,3 +85,39 @@ to 225, so only large differences mean anything.
 
 All 60 results, semi joins included, were exact, and no download exceeded 2,600 bytes. With 20 million keys each worker
 held 2 to 3 GB.
+
+## Second check: the code after c791aa3
+
+This time we read the code first: placement, staging, key indexes, join filters, summaries, and the file, upload and
+partial-result caches. Each doubtful assumption became a query, about 220 in all. Results were compared as text with plain
+DuckDB on two clusters, one with default settings and one that shuffles every join. For 23 queries we searched the decoded
+socket for private text instead. Every fault was in placement or on the client; the new join and index code had none.
+
+| Query | Fault | Cause and fix |
+|---|---|---|
+| `TRY(p.payload ->> 'n')` on a local Parquet file | One group of empty strings instead of three groups | DuckDB evaluates a function that it labels infallible on the whole dictionary, and reuses the unfinished output after `TRY` catches the error. Above a hash join's build side it sees flat vectors; moving the call to the scan exposed the defect. The moved copy is now labelled fallible. The manual had recommended this very form. |
+| `CASE WHEN json_valid(p.j) THEN (p.j ->> 'n')::INTEGER END`, `TRY((p.j ->> 'n')::INTEGER)`, `chr(p.code)` with an invalid unmatched row | An error where DuckDB has a result | The call moved out of its guard. Its error is now deferred; see below. |
+| A prepared join, executed after `SET TimeZone` | `hour(local) = hour(remote)` held for 0 of 30,000 equal instants | Local operators kept the bound zone, and the cluster received the current one. `Calendar`, `default_collation`, `default_order` and `ieee_floating_point_ops` also differed from DuckDB. The fragment now keeps its settings, except `scalar_subquery_error_on_multiple_rows`, which DuckDB reads during execution. |
+| `WHERE udf(code) AND code::INTEGER > 5` | A conversion error | The cast ran in the cluster, before its guard. A later cast of a string now stays on the client. |
+| `PIVOT` on a local column inside a materialized CTE | Labels in the plan, even under `keys_only` | A CTE reference serializes its column names. They are removed like aliases. |
+| `coalesce(p.enum_column, 'none')` as a group key | Values uploaded, and all labels in the plan | A bare cast was never moved to the client. One from an `ENUM` now is. |
+
+**Deferring errors.** There were three options. Leaving such calls in the cluster uploads a whole JSON document instead of an id.
+`TRY` alone turns a required error into NULL. We chose `TRY` plus a failure flag, which the cluster checks where the call stood,
+so joins, `CASE` and `TRY` guard it as in DuckDB. The call is evaluated twice, so a list of common functions that cannot fail
+is exempt. 100,000 failing rows took 2.8 s in one run on a busy machine, because `TRY` throws once per row.
+
+**Guards by UDFs.** Keeping every predicate that `CanThrow` on the client would also keep `shipped_at::DATE = ...` there, and
+download the table. Only casts of strings stay, so an overflow that a UDF would have guarded still fails.
+
+| Checked without a finding | Inputs |
+|---|---|
+| Key indexes, key ranges, shuffle filters | 600,000 remote and 315,000 local rows; 12 kinds of key and 3 composites, with both ends of `BIGINT`, `UBIGINT`, `DECIMAL(38)`, `UUID`, NaN, -0.0, infinite dates, NUL and NULL; inner, full and anti joins |
+| Summaries | Medians and distinct counts at both ends of `BIGINT`, with `FILTER`, `ROLLUP` and empty input |
+| Partial-result cache | Six queries after each of seven settings, a variable, local updates, appends to the joined table and an added column; 119 of 180 runs had hits |
+| File cache | A prepared statement after its file changed; block ranges on `UINTEGER`, `DECIMAL`, `TIMESTAMP_NS` and `TIMETZ` |
+| Opaque ids | `ENUM`, `BIGNUM`, `BIT`, `UNION`, collated strings, window frames, recursive CTEs with `USING KEY` |
+| `load` | Padded integers of 17 and 20 digits are exact or refused; `--no-header --keep-empty-rows` keeps an empty first row |
+
+**Not fixed.** An `ENUM` that is uploaded as a value, as for `lag` or an inequality join, brings all its labels, including those
+of filtered rows; `keys_only` refuses these. `typeof(p.enum_column)` is folded into a literal that lists them, which it allows.

@@ -135,7 +135,8 @@ bool IsVolatile(const duckdb::Expression& expression) {
     bool is_volatile = false;
     ForEachSubexpression(const_cast<duckdb::Expression&>(expression), [&](const duckdb::Expression& node) {
         const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&node);
-        is_volatile |= call != nullptr && call->function.stability == duckdb::FunctionStability::VOLATILE;
+        is_volatile |= call != nullptr && call->function.stability == duckdb::FunctionStability::VOLATILE &&
+                       call->function.name != "error";
     });
     return is_volatile;
 }

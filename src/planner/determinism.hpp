@@ -9,7 +9,7 @@ namespace splitplan {
 bool IsDeterministic(duckdb::LogicalOperator& plan);
 
 /// Returns true if `expression`, such as random(), must be evaluated exactly once per row. Unlike
-/// Expression::IsVolatile, it examines the bodies of lambda functions.
+/// Expression::IsVolatile, it examines the bodies of lambda functions, and is false for error().
 bool IsVolatile(const duckdb::Expression& expression);
 
 /// Returns true if an expression of `node` itself, such as random(), can differ between two evaluations on one row.

@@ -97,11 +97,16 @@ ExpressionPointer MakeComparison(duckdb::ExpressionType type, ExpressionPointer 
     return duckdb::make_uniq<duckdb::BoundComparisonExpression>(type, std::move(left), std::move(right));
 }
 
+ExpressionPointer MakeUnaryOperator(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
+                                    ExpressionPointer operand) {
+    auto result = duckdb::make_uniq<duckdb::BoundOperatorExpression>(type, return_type);
+    result->children.push_back(std::move(operand));
+    return result;
+}
+
 ExpressionPointer MakeIsNotNull(ExpressionPointer operand) {
-    auto test = duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL,
-                                                                   duckdb::LogicalTypeId::BOOLEAN);
-    test->children.push_back(std::move(operand));
-    return test;
+    return MakeUnaryOperator(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL, duckdb::LogicalTypeId::BOOLEAN,
+                             std::move(operand));
 }
 
 ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value) {

@@ -38,6 +38,8 @@ ExpressionPointer MakeColumnReference(const duckdb::LogicalType& type, duckdb::C
 ExpressionList MakeOutputReferences(duckdb::LogicalOperator& plan);
 ExpressionPointer MakeConstant(duckdb::Value value);
 ExpressionPointer MakeComparison(duckdb::ExpressionType type, ExpressionPointer left, ExpressionPointer right);
+ExpressionPointer MakeUnaryOperator(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
+                                    ExpressionPointer operand);
 ExpressionPointer MakeIsNotNull(ExpressionPointer operand);
 /// Returns `CASE WHEN condition THEN value END`.
 ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value);

@@ -22,6 +22,7 @@
 namespace splitplan {
 namespace {
 
+constexpr const char* kExecutionSettingName = "scalar_subquery_error_on_multiple_rows";
 /// The settings that DuckDB reads while it rebinds or executes an optimized plan.
 constexpr std::array kPlanSettingNames = {"TimeZone",
                                           "Calendar",
@@ -30,7 +31,7 @@ constexpr std::array kPlanSettingNames = {"TimeZone",
                                           "default_null_order",
                                           "ieee_floating_point_ops",
                                           "old_implicit_casting",
-                                          "scalar_subquery_error_on_multiple_rows"};
+                                          kExecutionSettingName};
 
 class OptimizerDisabler final : public duckdb::ExtensionCallback {
 public:
@@ -130,6 +131,15 @@ PlanSettings CapturePlanSettings(duckdb::ClientContext& context) {
         }
     }
     return settings;
+}
+
+PlanSettings RefreshExecutionSettings(duckdb::ClientContext& context, PlanSettings bound_settings) {
+    if (duckdb::Value value; context.TryGetCurrentSetting(kExecutionSettingName, value)) {
+        bound_settings[kExecutionSettingName] = value.ToString();
+    } else {
+        bound_settings.erase(kExecutionSettingName);
+    }
+    return bound_settings;
 }
 
 void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& settings) {

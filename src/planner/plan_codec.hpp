@@ -33,6 +33,9 @@ duckdb::vector<duckdb::LogicalType> DeserializeTypes(std::string_view bytes);
 /// Returns the client's settings that affect a plan's result, such as TimeZone.
 PlanSettings CapturePlanSettings(duckdb::ClientContext& context);
 
+/// Returns `bound_settings` with the current values of the settings that DuckDB reads during execution.
+PlanSettings RefreshExecutionSettings(duckdb::ClientContext& context, PlanSettings bound_settings);
+
 /// Applies the output of CapturePlanSettings to the session `context`. Throws INVALID_PLAN for any other setting.
 void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& settings);
 

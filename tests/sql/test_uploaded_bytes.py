@@ -123,6 +123,24 @@ def test_keys_of_locally_filtered_rows_are_not_sent(client, proxy):
     assert traffic.find_text(PRIVATE_TEXT) == set()
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """WITH shared AS MATERIALIZED (
+               FROM (PIVOT 'accounts.csv' ON manager USING count(*) GROUP BY customer_id)
+               SEMI JOIN wh.orders USING (customer_id))
+           FROM shared a JOIN shared b USING (customer_id)""",
+        """CREATE TYPE manager_name AS ENUM (SELECT manager FROM 'accounts.csv' WHERE manager IS NOT NULL);
+           CREATE TABLE accounts AS SELECT customer_id, manager::manager_name AS manager FROM 'accounts.csv';
+           SELECT DISTINCT coalesce(manager, 'none') FROM wh.orders LEFT JOIN accounts USING (customer_id)""",
+    ],
+    ids=["pivot_in_cte", "enum"],
+)
+def test_column_names_and_types_carry_no_private_text(client, proxy, sql):
+    assert client.execute(sql).fetchall()
+    assert decode_traffic(proxy).find_text(PRIVATE_TEXT) == set()
+
+
 @pytest.mark.parametrize("source", ["salaries", "'salaries.parquet'"])
 @pytest.mark.parametrize("distinct_count", [1, 50])
 @pytest.mark.parametrize(

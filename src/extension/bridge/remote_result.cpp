@@ -23,7 +23,7 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     proto::StartQuery start;
     *start.mutable_snapshot() = RemoteTransaction::Get(context, catalog).GetSnapshotSelector(context);
     start.set_plan(SerializeAnonymousPlan(plan));
-    *start.mutable_settings() = CapturePlanSettings(context);
+    *start.mutable_settings() = RefreshExecutionSettings(context, fragment.settings);
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
     start.set_local_consumer(fragment.local_reason);

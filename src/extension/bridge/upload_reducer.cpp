@@ -201,6 +201,10 @@ private:
 
 SharedRows ReduceLargeUploads(duckdb::ClientContext& context, const RemoteFragment& fragment, FragmentRunner& runner,
                               std::vector<SharedUpload>& uploads) {
+    // The strategies copy the plan, which binds its functions again under the current settings.
+    if (!std::ranges::is_permutation(fragment.settings, CapturePlanSettings(context))) {
+        return nullptr;
+    }
     // Measuring for one input can upload the others, so the largest goes first.
     std::vector<uint32_t> input_ids(uploads.size());
     std::iota(input_ids.begin(), input_ids.end(), 0);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/operator/logical_cteref.hpp>
 
 #include <set>
 
@@ -20,12 +21,13 @@ bool ReadsArgumentNames(const duckdb::Expression& expression) {
 }  // namespace
 
 std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan) {
-    std::vector<std::pair<duckdb::Expression*, std::string>> removed_aliases;
-    const absl::Cleanup restore_aliases = [&] {
-        for (auto& [expression, alias] : removed_aliases) {
-            expression->alias = std::move(alias);
+    std::vector<std::pair<std::string*, std::string>> removed_names;
+    const absl::Cleanup restore_names = [&] {
+        for (auto& [field, name] : removed_names) {
+            *field = std::move(name);
         }
     };
+    const auto remove_name = [&](std::string& name) { removed_names.emplace_back(&name, std::exchange(name, {})); };
     std::set<const duckdb::Expression*> named_arguments;
     const auto remove_alias = [&](duckdb::Expression& expression) {
         if (ReadsArgumentNames(expression)) {
@@ -34,10 +36,15 @@ std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan) {
             }
         }
         if (expression.HasAlias() && !named_arguments.contains(&expression)) {
-            removed_aliases.emplace_back(&expression, std::exchange(expression.alias, {}));
+            remove_name(expression.alias);
         }
     };
-    VisitOperators(plan, [&](duckdb::LogicalOperator& node) { ForEachSubexpression(node, remove_alias); });
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        ForEachSubexpression(node, remove_alias);
+        if (auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(&node)) {
+            std::ranges::for_each(reader->bound_columns, remove_name);
+        }
+    });
     return SerializePlan(plan);
 }
 

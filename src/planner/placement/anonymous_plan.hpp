@@ -7,8 +7,9 @@
 
 namespace splitplan {
 
-/// Like SerializePlan, but omits aliases, which can hold local values: PIVOT names its columns after data, and an
-/// expression that the client computes is named after its SQL text. Not thread-safe for one `plan`.
+/// Like SerializePlan, but omits aliases and the column names of CTEs, which can hold local values: PIVOT names its
+/// columns after data, and an expression that the client computes is named after its SQL text. Not thread-safe for one
+/// `plan`.
 std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan);
 
 }  // namespace splitplan

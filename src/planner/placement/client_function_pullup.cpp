@@ -1,5 +1,6 @@
 #include "planner/placement/client_function_pullup.hpp"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
@@ -24,13 +25,25 @@ bool IsClientFilter(duckdb::ClientContext& context, LogicalOperator& node) {
     return node.type == LOGICAL_FILTER && FindLocalReason(context, node) && ContainsRemoteTable(node);
 }
 
-/// Moves the predicates of `filter` that the cluster can evaluate into a new filter below it.
+bool HasFallibleStringCast(duckdb::Expression& expression) {
+    bool has_cast = false;
+    ForEachSubexpression(expression, [&](duckdb::Expression& node) {
+        const auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&node);
+        has_cast |= cast != nullptr && !cast->try_cast &&
+                    cast->child->return_type.id() == duckdb::LogicalTypeId::VARCHAR &&
+                    cast->return_type.id() != duckdb::LogicalTypeId::VARCHAR;
+    });
+    return has_cast;
+}
+
+/// Moves the predicates of `filter` that the cluster can evaluate into a new filter below it, except for casts that an
+/// earlier predicate can guard, as in `is_number(code) AND code::INTEGER > 5`.
 void SplitFilter(duckdb::ClientContext& context, LogicalOperator& filter) {
     auto remote_filter = duckdb::make_uniq<duckdb::LogicalFilter>();
     for (auto& predicate : std::exchange(filter.expressions, {})) {
-        auto& predicates =
-            FindClientOnlyFunction(context, *predicate) ? filter.expressions : remote_filter->expressions;
-        predicates.push_back(std::move(predicate));
+        const bool is_local = FindClientOnlyFunction(context, *predicate) ||
+                              (!filter.expressions.empty() && HasFallibleStringCast(*predicate));
+        (is_local ? filter.expressions : remote_filter->expressions).push_back(std::move(predicate));
     }
     if (!remote_filter->expressions.empty()) {
         remote_filter->AddChild(std::move(filter.children[0]));

@@ -1,5 +1,6 @@
 #include "planner/placement/local_expressions.hpp"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
@@ -12,6 +13,7 @@
 #include "planner/determinism.hpp"
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
+#include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -42,7 +44,10 @@ bool IsMovable(Expression& expression) {
     bool hides_operands = false;
     ForEachSubexpression(expression, [&](Expression& node) {
         if (node.type == ExpressionType::OPERATOR_CAST) {
-            can_fail = can_fail || !IsInfallibleCast(node.Cast<duckdb::BoundCastExpression>());
+            const auto& cast = node.Cast<duckdb::BoundCastExpression>();
+            can_fail = can_fail || !IsInfallibleCast(cast);
+            // The type of an ENUM lists all its labels, even those of rows that are not uploaded.
+            hides_operands |= duckdb::TypeVisitor::Contains(cast.child->return_type, duckdb::LogicalTypeId::ENUM);
         } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) &&
                    node.type != ExpressionType::BOUND_COLUMN_REF && node.type != ExpressionType::OPERATOR_COALESCE) {
             hides_operands = true;
@@ -73,23 +78,58 @@ public:
         }
     }
 
+    /// Call it last, because an expression that reads a checked value cannot be moved.
+    void InsertFailureChecks() {
+        VisitOperators(*fragment_.plan, [&](LogicalOperator& node) {
+            duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+                node, [&](ExpressionPointer* expression) { InsertFailureChecks(*expression); });
+        });
+    }
+
 private:
     /// Moves the largest subexpressions that can be moved. The output columns of `node` are unchanged.
     void MoveSubexpressions(LogicalOperator& node, ExpressionPointer& expression) {
         if (!expression->IsAggregate() && IsMovable(*expression)) {
             const auto output_bindings = node.GetColumnBindings();
-            if (const auto binding = AddColumn(*node.children[0], *expression)) {
-                auto reference = MakeColumnReference(expression->return_type, *binding);
+            auto reference = TryMoveExpression(*node.children[0], *expression);
+            if (auto* map = FindProjectionMap(node, 0); map != nullptr && node.GetColumnBindings() != output_bindings) {
+                *map = MakeProjectionMap(node.children[0]->GetColumnBindings(), output_bindings);
+            }
+            if (reference) {
                 reference->alias = expression->GetName();
                 expression = std::move(reference);
-                if (auto* map = FindProjectionMap(node, 0)) {
-                    *map = MakeProjectionMap(node.children[0]->GetColumnBindings(), output_bindings);
-                }
                 return;
             }
         }
         duckdb::ExpressionIterator::EnumerateChildren(
             *expression, [&](ExpressionPointer& child) { MoveSubexpressions(node, child); });
+    }
+
+    /// Returns a reference to a new output column of `node` that equals `expression`, or nullptr.
+    ExpressionPointer TryMoveExpression(LogicalOperator& node, Expression& expression) {
+        const auto function_name = FindFallibleFunction(expression);
+        const auto binding = AddColumn(node, *(function_name ? MakeTry(expression.Copy()) : expression.Copy()));
+        auto reference = binding ? MakeColumnReference(expression.return_type, *binding) : nullptr;
+        if (!reference || !function_name) {
+            return reference;
+        }
+        const auto flag = AddColumn(node, *MakeFailureFlag(expression));
+        if (!flag) {
+            return nullptr;
+        }
+        failure_checks_[reference.get()] = MakeFailureCheck(
+            binder_.context, MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, *flag), *function_name);
+        return reference;
+    }
+
+    void InsertFailureChecks(ExpressionPointer& expression) {
+        duckdb::ExpressionIterator::EnumerateChildren(*expression,
+                                                      [&](ExpressionPointer& child) { InsertFailureChecks(child); });
+        if (auto check = failure_checks_.extract(expression.get())) {
+            const std::string alias = expression->alias;
+            expression = MakeValueOrNull(std::move(check.mapped()), std::move(expression));
+            expression->alias = alias;
+        }
     }
 
     /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt,
@@ -136,6 +176,7 @@ private:
                 const bool is_added = reference.binding.table_index == input.bindings.back().table_index;
                 return is_added ? local_input->expressions[reference.binding.column_index]->Copy() : reference.Copy();
             }));
+        MarkFallibleFunctions(*local_input->expressions.back());
         fragment_.uploads[input.input_id].push_back(
             {.name = ColumnNames(*local_input).GetName(input.bindings.back()), .type = expression.return_type});
         return input.bindings.back();
@@ -206,6 +247,7 @@ private:
     duckdb::vector<OperatorPointer>& local_inputs_;
     /// The table index of the projection that computes the new columns, by input_id.
     std::map<uint32_t, duckdb::idx_t> projection_indexes_;
+    std::map<const Expression*, ExpressionPointer> failure_checks_;  ///< By the reference that each one guards.
 };
 
 }  // namespace
@@ -213,7 +255,9 @@ private:
 void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
                                duckdb::vector<OperatorPointer>& local_inputs) {
     if (!local_inputs.empty()) {
-        ExpressionMover(binder, fragment, local_inputs).VisitOperator(*fragment.plan);
+        ExpressionMover mover(binder, fragment, local_inputs);
+        mover.VisitOperator(*fragment.plan);
+        mover.InsertFailureChecks();
     }
 }
 

@@ -9,8 +9,8 @@
 namespace splitplan {
 
 /// Moves expressions such as `upper(p.label)` from the projections, aggregates and filters of `fragment` into new
-/// columns of `local_inputs`. An expression that can fail is not moved, because it would also see the rows that a join
-/// drops.
+/// columns of `local_inputs`. A moved expression also sees the rows that a join drops, so one that DuckDB labels as
+/// fallible is not moved, and the errors of the others are deferred.
 void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
                                duckdb::vector<OperatorPointer>& local_inputs);
 

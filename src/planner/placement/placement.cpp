@@ -134,6 +134,7 @@ private:
     Plan MakeBridge(Plan plan, duckdb::LogicalOperator* consumer, bool is_deduplicated) {
         FragmentParts parts;
         parts.fragment.catalog_name = sites_.GetSite(*plan);
+        parts.fragment.settings = CapturePlanSettings(binder_.context);
         parts.fragment.local_reason = DescribeConsumer(consumer);
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "planner/plan_codec.hpp"
+
 namespace splitplan {
 
 /// What the cluster learns about a local column. Each level reveals at least as much as the preceding one.
@@ -59,6 +61,7 @@ struct RemoteFragment {
     std::string catalog_name;
     /// Its leaves are LogicalRemoteScan, LogicalInput and readers of its own delim joins and CTEs.
     duckdb::unique_ptr<duckdb::LogicalOperator> plan;
+    PlanSettings settings;  ///< When `plan` was bound. A prepared statement can run after they have changed.
     std::vector<std::vector<UploadColumn>> uploads;  ///< By input_id.
     std::vector<DownloadColumn> downloads;
     /// Why the operator that consumes the download runs on the client. Empty if it is the query's result.

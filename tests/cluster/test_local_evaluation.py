@@ -1,0 +1,108 @@
+"""Evaluating an expression on the client, or binding it again in the cluster, changes no result and no error."""
+
+import duckdb
+import pytest
+
+from harness.cluster import get_last_query
+from harness.results import assert_results_equal, fetch_result
+
+EVENTS_SQL = """
+    SELECT i % 100 AS site_id, i % 3 AS weight, if(i % 2 = 0, i::VARCHAR, 'none') AS tag,
+           TIMESTAMPTZ '2026-01-01 00:00:00Z' + to_hours(i % 100) AS occurred_at
+    FROM range(5000) source(i)"""
+# `payload` and `code` are invalid only in rows without an event, and `mixed` in every second row.
+SITES_SQL = """
+    SELECT i AS site_id, if(i < 100, '{"n":' || i % 4 || '}', 'secret') AS payload,
+           if(i % 2 = 0, payload, 'secret') AS mixed, if(i < 100, 65 + i % 5, -1)::INTEGER AS code,
+           TIMESTAMPTZ '2026-01-01 00:00:00Z' + to_hours(i) AS opened_at
+    FROM range(50, 5000) source(i)"""
+JOIN = "wh.events JOIN sites USING (site_id)"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_events(cluster):
+    cluster.load_query("events", EVENTS_SQL, "--create")
+
+
+@pytest.fixture
+def connections(client, plain_duckdb, tmp_path):
+    """The hybrid connection and the reference. The former reads `sites` from Parquet dictionaries."""
+    path = tmp_path / "sites.parquet"
+    plain_duckdb.execute(f"COPY ({SITES_SQL}) TO '{path}'")
+    plain_duckdb.execute(f"ATTACH ':memory:' AS wh; CREATE TABLE wh.events AS {EVENTS_SQL}")
+    plain_duckdb.execute(f"CREATE VIEW sites AS {SITES_SQL}")
+    return client.execute(f"CREATE VIEW sites AS FROM '{path}'"), plain_duckdb
+
+
+def assert_equal_to_plain_duckdb(connections, sql):
+    assert_results_equal(*(fetch_result(connection, sql) for connection in connections), is_ordered=False)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT chr(code), payload ->> 'n', count(*) FROM {JOIN} GROUP BY ALL",
+        f"SELECT TRY(mixed ->> 'n'), count(*) FROM {JOIN} GROUP BY ALL",
+        f"SELECT max(chr(code)), count(payload ->> 'missing') FROM {JOIN}",
+        f"SELECT weight, CASE WHEN events.site_id % 2 = 0 THEN mixed ->> 'n' END FROM {JOIN}",
+        f"SELECT lower(c), n FROM (SELECT chr(code) AS c, count(*) AS n FROM {JOIN} GROUP BY 1) ORDER BY 1 LIMIT 3",
+        "SELECT chr(code), weight FROM wh.events LEFT JOIN sites USING (site_id)",
+    ],
+)
+def test_excluded_invalid_value_fails_nothing_and_stays_private(connections, sql):
+    connections[0].execute("SET splitplan_upload_policy = 'keys_only'")
+    assert_equal_to_plain_duckdb(connections, sql)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["TRY((mixed ->> 'n')::INTEGER * weight)", "CASE WHEN json_valid(mixed) THEN (mixed ->> 'n')::INTEGER END"],
+)
+def test_remote_guard_covers_a_local_subexpression(connections, expression):
+    assert_equal_to_plain_duckdb(connections, f"SELECT sum({expression}) FROM {JOIN}")
+    assert_equal_to_plain_duckdb(connections, f"SELECT count(*) FROM {JOIN} WHERE {expression} = 2 OR weight = 1")
+
+
+def test_client_function_guards_a_later_cast(connections):
+    for connection in connections:
+        connection.create_function("is_number", lambda text: text.isdigit(), ["VARCHAR"], "BOOLEAN")
+    sql = "SELECT site_id FROM wh.events WHERE is_number(tag) AND tag::INTEGER > 50 AND weight = 1"
+    assert_equal_to_plain_duckdb(connections, sql)
+    assert get_last_query(connections[0])["rows_downloaded"] == 1667
+
+
+@pytest.mark.parametrize("select_list", ["mixed ->> 'n'", "count(mixed ->> 'n')", "DISTINCT mixed ->> 'n'"])
+def test_used_invalid_value_fails(connections, select_list):
+    with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
+        connections[0].execute(f"SELECT {select_list} FROM {JOIN}").fetchall()
+
+
+@pytest.mark.parametrize(
+    ("setting", "sql"),
+    [
+        ("TimeZone = 'Asia/Tokyo'", f"SELECT DISTINCT hour(opened_at), hour(occurred_at) FROM {JOIN}"),
+        ("ieee_floating_point_ops = false", "SELECT min((weight + 1) / 0) FROM wh.events"),
+        (
+            "scalar_subquery_error_on_multiple_rows = false",
+            "SELECT sum((SELECT e.site_id + 1 FROM wh.events e WHERE e.site_id = sites.site_id)) FROM sites",
+        ),
+    ],
+)
+def test_prepared_statement_after_a_setting_changes(connections, setting, sql):
+    for connection in connections:
+        # A statement that reads a file is bound again for each execution.
+        connection.execute(f"DROP VIEW sites; CREATE TABLE sites AS {SITES_SQL}")
+        connection.execute(f"SET TimeZone = 'UTC'; PREPARE statement AS {sql}; SET {setting}")
+    assert_equal_to_plain_duckdb(connections, "EXECUTE statement")
+
+
+def test_prepared_statement_with_a_large_upload_keeps_its_time_zone(connections):
+    for connection in connections:
+        connection.execute("""
+            CREATE TABLE large AS SELECT i AS site_id, hash(i) AS amount FROM range(50000) source(i);
+            SET TimeZone = 'UTC';
+            PREPARE statement AS SELECT hour(occurred_at), sum(amount)
+            FROM (FROM wh.events WHERE site_id + weight < 3) JOIN large USING (site_id) GROUP BY 1""")
+    connections[0].execute("SET splitplan_large_upload_bytes = 1000; EXECUTE statement").fetchall()
+    assert get_last_query(connections[0])["upload_strategy"] == "local_join"
+    assert_equal_to_plain_duckdb(connections, "SET TimeZone = 'Asia/Tokyo'; EXECUTE statement")
