@@ -79,7 +79,12 @@ bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRec
         .PutValue(kHeadKey, record.SerializeAsString())
         .DeleteRange({.begin = MakeWriterKey(writer_lease_id)});
     PutRecord(transaction, record);
-    return client_.RunTransaction(transaction).succeeded();
+    if (client_.RunTransaction(transaction).succeeded()) {
+        return true;
+    }
+    // An attempt that timed out can have been applied, which fails the conditions of the next attempt.
+    const auto stored_record = FindRecord(record.snapshot().snapshot_id());
+    return stored_record && stored_record->SerializeAsString() == record.SerializeAsString();
 }
 
 void Catalog::ClearDatabase() {
@@ -151,12 +156,12 @@ std::vector<PinEntry> Catalog::ListPins() {
 
 uint64_t Catalog::ReadHorizon() { return std::stoull(client_.GetValue(kHorizonKey).value_or("0")); }
 
-bool Catalog::AdvanceHorizon(uint64_t horizon) {
+void Catalog::AdvanceHorizon(uint64_t horizon) {
     EtcdTransaction transaction;
     transaction.RequireValue(kHorizonKey, Compare::LESS, EncodeId(horizon))
         .RequireAbsent({.begin = kPinPrefix, .end = kPinPrefix + EncodeId(horizon)})
         .PutValue(kHorizonKey, EncodeId(horizon));
-    return client_.RunTransaction(transaction).succeeded();
+    client_.RunTransaction(transaction);
 }
 
 void Catalog::ApplyInBatches(std::span<const proto::CommitRecord> records, const RecordOperation& add_operations) {

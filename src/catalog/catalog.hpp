@@ -52,7 +52,7 @@ public:
     /// Sets the head and the horizon, unless the catalog already has a head.
     void InitializeHead(const proto::CommitRecord& head, uint64_t horizon);
     /// Makes `record` the head if `parent` is the head, its batch id is absent and the writer is registered.
-    /// Deregisters the writer. A false result can follow a successful attempt whose reply was lost.
+    /// Deregisters the writer. Returns whether the history holds `record`, so a repeated call returns true.
     bool SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id);
     /// Deletes everything that this class stores.
     void ClearDatabase();
@@ -78,8 +78,8 @@ public:
     std::vector<PinEntry> ListPins();
 
     uint64_t ReadHorizon();
-    /// Returns false if a pin lies below `horizon` or the horizon has already reached it.
-    bool AdvanceHorizon(uint64_t horizon);
+    /// Does nothing if a pin lies below `horizon` or the horizon has already reached it.
+    void AdvanceHorizon(uint64_t horizon);
 
 private:
     using RecordOperation = std::function<void(EtcdTransaction&, const proto::CommitRecord&)>;

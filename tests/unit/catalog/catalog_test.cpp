@@ -78,6 +78,20 @@ TEST_F(CatalogTest, SwapRequiresParentAbsentBatchAndLiveWriter) {
     EXPECT_FALSE(catalog.SwapHead(second, MakeRecord(3, "c"), writer));
 }
 
+TEST_F(CatalogTest, RepeatedSwapSucceedsOnlyForTheAppliedRecord) {
+    const auto first = MakeRecord(1, "a");
+    auto second = MakeRecord(2, "b");
+    catalog.InitializeHead(first, 0);
+    const LeaseId writer = CreateWriter();
+    ASSERT_TRUE(catalog.SwapHead(first, second, writer));
+    ASSERT_TRUE(catalog.SwapHead(second, MakeRecord(3, "c"), CreateWriter()));
+
+    EXPECT_TRUE(catalog.SwapHead(first, second, writer));
+    EXPECT_EQ(catalog.ReadHead().head.value_or(first).batch_id(), "c");
+    second.mutable_snapshot()->set_manifest_key("of another writer");
+    EXPECT_FALSE(catalog.SwapHead(first, second, CreateWriter()));
+}
+
 TEST(EtcdClientTest, ExceededQuotaNamesItsRemedyAndAllowsReadsAndDeletions) {
     EtcdServer server(1 << 20);
     EtcdClient client(server.GetConfig(), server.GetChannels());
@@ -94,15 +108,18 @@ TEST_F(CatalogTest, HorizonAndPinsExcludeEachOther) {
     catalog.InitializeHead(MakeRecord(20, "a"), 0);
     const LeaseId lease_id = client.GrantLease(60s);
     ASSERT_TRUE(catalog.CreatePin({.snapshot_id = 9, .lease_id = lease_id}, "user:test"));
+    const auto advance_horizon = [&](uint64_t horizon) {
+        catalog.AdvanceHorizon(horizon);
+        return catalog.ReadHorizon();
+    };
 
-    EXPECT_FALSE(catalog.AdvanceHorizon(10));
-    EXPECT_TRUE(catalog.AdvanceHorizon(9));
-    EXPECT_FALSE(catalog.AdvanceHorizon(8));
+    EXPECT_EQ(advance_horizon(10), 0);
+    EXPECT_EQ(advance_horizon(9), 9);
+    EXPECT_EQ(advance_horizon(8), 9);
     EXPECT_FALSE(catalog.CreatePin({.snapshot_id = 8, .lease_id = lease_id}, "user:test"));
     client.RevokeLease(lease_id);
     EXPECT_FALSE(client.RenewLease(lease_id));
-    EXPECT_TRUE(catalog.AdvanceHorizon(10));
-    EXPECT_EQ(catalog.ReadHorizon(), 10);
+    EXPECT_EQ(advance_horizon(10), 10);
 }
 
 TEST_F(CatalogTest, HistoryExceedsTransactionAndPageLimits) {
