@@ -7,11 +7,6 @@
 namespace splitplan {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr auto kPinAdvanceInterval = 200ms;
-constexpr auto kVerificationInterval = 2s;
-
 /// A malformed pin_id gives a key that does not exist.
 PinKey ParsePinKey(const proto::Pin& pin) {
     LeaseId lease_id = 0;
@@ -34,7 +29,7 @@ proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record) {
 }  // namespace
 
 Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
-                   const std::string& node_name)
+                   const std::string& node_name, const DatabaseIntervals& intervals)
     : holder_(kNodeHolderPrefix + node_name),
       catalog_(config, channels),
       object_store_(object_store),
@@ -42,8 +37,8 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
       head_call_([this] { return ReadHead(); }),
-      pin_task_("pin advance", kPinAdvanceInterval, [this] { AdvancePin(); }),
-      verification_task_("head verification", kVerificationInterval, [this] {
+      pin_task_("pin advance", intervals.pin_advance, [this] { AdvancePin(); }),
+      verification_task_("head verification", intervals.head_verification, [this] {
           catalog_.GetClient().SelectLeader();
           const proto::CommitRecord head = PinHead()->GetRecord();
           VerifyHead(head);

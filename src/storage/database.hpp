@@ -18,12 +18,18 @@ namespace splitplan {
 /// A longer time without a catalog read makes Database verify its cached head again.
 inline constexpr std::chrono::seconds kMaxHeadReadGap{1};
 
+/// The periods of Database's background tasks.
+struct DatabaseIntervals {
+    std::chrono::milliseconds pin_advance{200};
+    std::chrono::milliseconds head_verification{2000};
+};
+
 /// Initializes an empty catalog on first use if the object store holds no commit records. Methods throw UNAVAILABLE
 /// if the catalog lacks a commit that has a record. Thread-safe.
 class Database {
 public:
     Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
-             const std::string& node_name = "coordinator");
+             const std::string& node_name = "coordinator", const DatabaseIntervals& intervals = {});
     ~Database();
 
     /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read,

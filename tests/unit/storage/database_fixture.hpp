@@ -34,9 +34,14 @@ struct PreparedWrite {
     TableChange change;
 };
 
+/// A background task holds the head, initializes an empty catalog and stores a missing record at arbitrary times.
+inline constexpr DatabaseIntervals kNoBackgroundTasks{.pin_advance = std::chrono::days(1),
+                                                      .head_verification = std::chrono::days(1)};
+
 /// The storage half of one coordinator.
 struct TestNode {
-    TestNode(EtcdServer& server, ObjectStore& store) : database(server.GetConfig(), server.GetChannels(), store) {}
+    TestNode(EtcdServer& server, ObjectStore& store, const DatabaseIntervals& intervals = kNoBackgroundTasks)
+        : database(server.GetConfig(), server.GetChannels(), store, "test", intervals) {}
 
     /// Begins a write to table "t" and stores one segment.
     PreparedWrite PrepareAppend(const std::string& batch_id, uint32_t row_count) {

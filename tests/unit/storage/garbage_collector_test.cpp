@@ -1,3 +1,4 @@
+#include "base/polling.hpp"
 #include "unit/storage/database_fixture.hpp"
 
 namespace splitplan {
@@ -35,7 +36,7 @@ TEST_F(GarbageCollectorTest, KeepsForeignObjects) {
 }
 
 TEST_F(GarbageCollectorTest, SnapshotOfAnotherCoordinatorIsKeptUntilReleased) {
-    TestNode reader(server, store);
+    TestNode reader(server, store, DatabaseIntervals());
     SnapshotPointer snapshot = reader.database.PinHead();
     CompactTable();
     reader.database.AdvancePin();
@@ -135,7 +136,7 @@ TEST_F(GarbageCollectorTest, ConcurrentReadersWritersAndCollectorsLoseNothing) {
     constexpr int kAppendCount = 60;
     const auto start_loop = [&](const std::function<void(TestNode&)>& step) {
         return std::jthread([this, step](const std::stop_token& stop_token) {
-            TestNode peer(server, store);
+            TestNode peer(server, store, DatabaseIntervals());
             while (!stop_token.stop_requested()) {
                 EXPECT_NO_THROW(step(peer));
                 peer.database.AdvancePin();
@@ -149,9 +150,11 @@ TEST_F(GarbageCollectorTest, ConcurrentReadersWritersAndCollectorsLoseNothing) {
             node.AppendRows(std::to_string(index), 1);
             CompactTable();
             node.database.AdvancePin();
+            if (index == kAppendCount / 2) {
+                EXPECT_TRUE(WaitUntil([&] { return node.database.GetCatalog().ReadHorizon() > 1; }, 60s));
+            }
         }
     }
-    EXPECT_GT(node.database.GetCatalog().ReadHorizon(), 1);
     EXPECT_EQ(node.CountRows(), 1 + kAppendCount);
     node.CollectAllGarbage();
     ExpectOnlyHeadObjects();
