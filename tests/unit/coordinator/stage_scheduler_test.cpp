@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "coordinator/scheduler/retry_policy.hpp"
 #include "unit/coordinator/mock_worker.hpp"
 #include "unit/error_matchers.hpp"
 
@@ -42,6 +43,9 @@ public:
         }
         pool = std::make_unique<WorkerPool>([descriptions] { return descriptions; }, channels, probe_timeout);
     }
+
+    /// Exhausts the hedge budget, so that a stalled thread does not cause additional attempts.
+    void DisableStragglerHedges() const { pool->TryReserveHedge(SchedulerClock::now() + std::chrono::days(1)); }
 
     void ConnectWorkers() {
         for (const auto& worker : workers) {
@@ -150,6 +154,7 @@ TEST_F(StageSchedulerTest, RefusesAWorkerWithAnotherExchangeVersionUntilItsUpgra
 
 TEST_F(StageSchedulerTest, CoversEachRowGroupOnceWithOneCallPerWorker) {
     StartWorkers();
+    DisableStragglerHedges();
     AddScan(10);
     EXPECT_EQ(RunQuery().row_count(), expected_rows.size() * MockWorker::kRowsPerBatch);
     EXPECT_EQ(rows, expected_rows);
@@ -231,6 +236,21 @@ TEST_F(StageSchedulerTest, HedgesAScanOnAResponsiveButSlowWorker) {
     event_count.notify_all();
 }
 
+TEST_F(StageSchedulerTest, HedgesAStragglerOnlyAfterItsDelayAndWithinTheBudget) {
+    using namespace std::chrono_literals;
+    StartWorkers();
+    const auto worker = pool->ListRegisteredWorkers()->front();
+    const auto start_time = SchedulerClock::now();
+    StageState stage{.tasks = std::vector<TaskState>(2), .running_task_indexes = {0}, .max_task_duration = 100ms};
+    TaskState& task = stage.tasks[0];
+    task.row_groups.resize(1);
+    task.running_attempts.push_back({.start_time = start_time, .parts = {{.worker = worker, .relay = worker}}});
+    EXPECT_FALSE(FindHedgeCause(stage, task, *pool, start_time + 1399ms));
+    EXPECT_TRUE(FindHedgeCause(stage, task, *pool, start_time + 1401ms));
+    DisableStragglerHedges();
+    EXPECT_FALSE(FindHedgeCause(stage, task, *pool, start_time + 1401ms));
+}
+
 TEST_F(StageSchedulerTest, WithdrawsDeliveredRowsWhenANondeterministicStageRunsAgain) {
     StartWorkers();
     proto::Stage& scan = AddScan(10);
@@ -246,6 +266,7 @@ TEST_F(StageSchedulerTest, WithdrawsDeliveredRowsWhenANondeterministicStageRunsA
 
 TEST_F(StageSchedulerTest, RowLimitSkipsMostTasks) {
     StartWorkers();
+    DisableStragglerHedges();
     proto::Stage& scan = AddScan(500);
     scan.set_row_limit(12 * MockWorker::kRowsPerBatch);
     AddConsumer(proto::Stage::SINGLE, {&scan});
@@ -257,6 +278,7 @@ TEST_F(StageSchedulerTest, RowLimitSkipsMostTasks) {
 
 TEST_F(StageSchedulerTest, RunsAtMostOneWindowAheadOfTheClient) {
     StartWorkers();
+    DisableStragglerHedges();
     AddScan(200);
     before_append = [&] { EXPECT_LE(CountTasks(), ++event_count + (4 * 2 * kWorkerCount)); };
     RunQuery();
@@ -272,6 +294,7 @@ TEST_F(StageSchedulerTest, CancellationReleasesRetainedUnits) {
             throw Error(ErrorCode::kCancelled, "no output");
         }
     });
+    DisableStragglerHedges();
     AddConsumer(proto::Stage::SINGLE, {&AddScan(10)});
     EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kCancelled));
     for (const auto& worker : workers) {

@@ -30,8 +30,12 @@ public:
     explicit ScriptedServer(std::vector<std::string> responses) {
         listen(port_.GetDescriptor(), SOMAXCONN);
         thread_ = std::jthread([this, responses = std::move(responses)] {
-            for (const auto& response : responses) {
-                ServeRequest(response);
+            while (requests_.size() < responses.size()) {
+                const int connection = accept(port_.GetDescriptor(), nullptr, nullptr);
+                if (connection < 0) {
+                    return;
+                }
+                ServeConnection(connection, responses[requests_.size()]);
             }
         });
     }
@@ -54,12 +58,8 @@ public:
     }
 
 private:
-    void ServeRequest(const std::string& response) {
-        const int connection = accept(port_.GetDescriptor(), nullptr, nullptr);
-        if (connection < 0) {
-            return;
-        }
-        std::string& request = requests_.emplace_back();
+    void ServeConnection(int connection, const std::string& response) {
+        std::string request;
         for (char byte = 0; recv(connection, &byte, 1, 0) == 1;) {
             request += byte;
             if (request.ends_with("\r\n\r\n")) {
@@ -68,6 +68,10 @@ private:
             }
         }
         close(connection);
+        // A client that stalls beyond its connect timeout closes the connection without sending a request.
+        if (!request.empty()) {
+            requests_.push_back(std::move(request));
+        }
     }
 
     ReservedPort port_;
