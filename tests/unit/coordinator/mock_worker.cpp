@@ -44,19 +44,20 @@ private:
 
 MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task, std::chrono::milliseconds probe_timeout)
     : channels_(channels), before_task_(std::move(before_task)), exchange_(std::make_unique<Exchange>(*this)) {
-    int port = 0;
     server_ = grpc::ServerBuilder()
-                  .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                  .AddListeningPort(port_.GetAddress(), grpc::InsecureServerCredentials())
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
                   .RegisterService(this)
                   .RegisterService(exchange_.get())
                   .BuildAndStart();
     const std::scoped_lock lock(mutex_);
-    address_ = std::format("127.0.0.1:{}", port);
+    address_ = port_.GetAddress();
     relay_ = std::make_unique<TaskRelay>(channels, address_, probe_timeout);
 }
 
-MockWorker::~MockWorker() { server_->Shutdown(std::chrono::system_clock::now()); }
+MockWorker::~MockWorker() { StopServer(); }
+
+void MockWorker::StopServer() { server_->Shutdown(std::chrono::system_clock::now()); }
 
 size_t MockWorker::CountRetainedUnits() {
     const std::scoped_lock lock(mutex_);
@@ -82,7 +83,7 @@ grpc::Status MockWorker::RunTasks(grpc::ServerContext* context, const proto::Run
         } catch (const Error& error) {
             result.set_error(error.what());
         }
-        if (!WaitUntilRunnable(*context)) {
+        if (!WaitUntilRunnable(*context) || fails_task_calls) {
             return MakeBrokenConnectionStatus();
         }
         writer->Write(result);

@@ -11,6 +11,7 @@
 #include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
 #include "rpc/channel.hpp"
+#include "unit/reserved_port.hpp"
 
 namespace splitplan {
 
@@ -31,6 +32,8 @@ public:
     [[nodiscard]] const std::string& GetAddress() const { return address_; }
     size_t CountRetainedUnits();
     void DiscardUnits();
+    /// The port stays reserved and refuses connections.
+    void StopServer();
 
     grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
@@ -41,8 +44,9 @@ public:
     grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
                            proto::WarmCacheResponse* response) override;
 
-    std::atomic<bool> is_paused = false;   ///< Calls block until they are cancelled.
-    std::atomic<bool> is_crashed = false;  ///< Calls end with the status of a broken connection.
+    std::atomic<bool> is_paused = false;         ///< Calls block until they are cancelled.
+    std::atomic<bool> is_crashed = false;        ///< Calls end with the status of a broken connection.
+    std::atomic<bool> fails_task_calls = false;  ///< Like is_crashed, but only for RunTasks.
     std::atomic<bool> inlines_scan_output = false;
     std::atomic<int> call_count = 0;
     std::atomic<int> task_count = 0;
@@ -60,6 +64,7 @@ private:
 
     ChannelPool& channels_;
     TaskHook before_task_;
+    ReservedPort port_;
     std::string address_;
     std::mutex mutex_;
     std::map<std::pair<uint32_t, uint32_t>, std::vector<std::string>> units_;  ///< By attempt_id and partition_index.

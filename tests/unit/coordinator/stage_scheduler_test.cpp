@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/polling.hpp"
 #include "coordinator/scheduler/retry_policy.hpp"
 #include "unit/coordinator/mock_worker.hpp"
 #include "unit/error_matchers.hpp"
@@ -191,7 +192,8 @@ TEST_F(StageSchedulerTest, DoesNotRetryAUserError) {
 }
 
 TEST_F(StageSchedulerTest, StopsAfterATaskCrashesThreeWorkers) {
-    StartWorkers([](MockWorker& worker, const auto&) { worker.is_crashed = true; });
+    // A probe that fails before the call does would cause a hedge.
+    StartWorkers([](MockWorker& worker, const auto&) { worker.fails_task_calls = true; });
     ConnectWorkers();
     AddScan(0);
     EXPECT_THAT([&] { RunQuery(); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
@@ -217,9 +219,9 @@ TEST_F(StageSchedulerTest, RecoversWhenTheWorkersOfAllAttemptsFailTogether) {
 
 TEST_F(StageSchedulerTest, AvoidsRegisteredWorkersThatAreDown) {
     StartWorkers();
-    workers[1].reset();
-    workers[2].reset();
-    workers[3].reset();
+    workers[1]->StopServer();
+    workers[2]->StopServer();
+    workers[3]->StopServer();
     AddScan(10);
     ExpectRecovery();
 }
@@ -338,10 +340,8 @@ TEST_F(StageSchedulerTest, ProbesAWorkerThroughTheRelayThatReportedIt) {
     const auto worker = std::make_shared<WorkerClient>(pool->ListRegisteredWorkers()->at(1)->GetDescription(),
                                                        unused_channels, probe_timeout);
     worker->MarkUnresponsive(pool->ListRegisteredWorkers()->at(0));
-    while (!worker->IsResponsive(SchedulerClock::now())) {
-        worker->StartProbe(SchedulerClock::now());
-        std::this_thread::yield();
-    }
+    worker->StartProbe(SchedulerClock::now());
+    EXPECT_TRUE(WaitUntil([&] { return worker->IsResponsive(SchedulerClock::now()); }, std::chrono::minutes(1)));
     EXPECT_FALSE(worker->IsConnected());
 }
 
@@ -356,6 +356,7 @@ TEST_F(StageSchedulerTest, MergeTasksReadOnlyTheirGroupWhileAWorkerIsUnresponsiv
         }
     };
     StartWorkers(check_inputs);
+    DisableStragglerHedges();
     const auto clients = pool->ListRegisteredWorkers();
     for (const auto& client : *clients) {
         group_indexes[client->GetDescription().address] = pool->GetGrid(clients)->GetGroupIndex(*client);

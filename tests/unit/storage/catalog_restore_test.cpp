@@ -14,7 +14,7 @@ struct TwoCommitFixture : DatabaseFixture {
     }
 };
 
-/// `new_node` starts after the commits, because it initializes its catalog in the background if there are none.
+/// `new_node` starts after the commits, because a node initializes an empty catalog if there are none.
 struct CatalogRestoreTest : TwoCommitFixture {
     RestoreResult RestoreNewCatalog() { return RestoreCatalog(new_node.database.GetCatalog(), store); }
 
@@ -32,6 +32,7 @@ TEST_F(CatalogRestoreTest, EmptyCatalogNeitherServesNorCollects) {
     EXPECT_THAT([&] { new_node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
     EXPECT_THAT([&] { new_node.CollectAllGarbage(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
     EXPECT_THAT([&] { new_node.AppendRows("c", 1); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    EXPECT_FALSE(new_node.database.GetCatalog().ReadHead().head);
 }
 
 TEST_F(CatalogRestoreTest, RefusesCurrentCatalog) {
@@ -109,6 +110,7 @@ TEST_F(CatalogRestoreTest, CrashAtEachStepIsCompletedByNextRestore) {
     for (const char* point : {"restore.before_listing", "restore.before_record", "restore.before_head"}) {
         InjectCrash(point);
         EXPECT_THROW(RestoreNewCatalog(), SimulatedCrash);
+        EXPECT_THAT([&] { node.AppendRows("fenced", 4); }, ThrowsErrorCode(ErrorCode::kUnavailable));
         EXPECT_THAT([&] { new_node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
     }
     RestoreNewCatalog();
