@@ -98,7 +98,7 @@ socket for private text instead. Every fault was in placement or on the client; 
 | `TRY(p.payload ->> 'n')` on a local Parquet file | One group of empty strings instead of three groups | DuckDB evaluates a function that it labels infallible on the whole dictionary, and reuses the unfinished output after `TRY` catches the error. Above a hash join's build side it sees flat vectors; moving the call to the scan exposed the defect. The moved copy is now labelled fallible. The manual had recommended this very form. |
 | `CASE WHEN json_valid(p.j) THEN (p.j ->> 'n')::INTEGER END`, `TRY((p.j ->> 'n')::INTEGER)`, `chr(p.code)` with an invalid unmatched row | An error where DuckDB has a result | The call moved out of its guard. Its error is now deferred; see below. |
 | A prepared join, executed after `SET TimeZone` | `hour(local) = hour(remote)` held for 0 of 30,000 equal instants | Local operators kept the bound zone, and the cluster received the current one. `Calendar`, `default_collation`, `default_order` and `ieee_floating_point_ops` also differed from DuckDB. The fragment now keeps its settings, except `scalar_subquery_error_on_multiple_rows`, which DuckDB reads during execution. |
-| `WHERE udf(code) AND code::INTEGER > 5` | A conversion error | The cast ran in the cluster, before its guard. A later cast of a string now stays on the client. |
+| `WHERE udf(code) AND code::INTEGER > 5` | A conversion error | The cast ran in the cluster, before its guard. Only the client now raises the error of a later cast of a string. |
 | `PIVOT` on a local column inside a materialized CTE | Labels in the plan, even under `keys_only` | A CTE reference serializes its column names. They are removed like aliases. |
 | `coalesce(p.enum_column, 'none')` as a group key | Values uploaded, and all labels in the plan | A bare cast was never moved to the client. One from an `ENUM` now is. |
 
@@ -108,7 +108,10 @@ so joins, `CASE` and `TRY` guard it as in DuckDB. The call is evaluated twice, s
 is exempt. 100,000 failing rows took 2.8 s in one run on a busy machine, because `TRY` throws once per row.
 
 **Guards by UDFs.** Keeping every predicate that `CanThrow` on the client would also keep `shipped_at::DATE = ...` there, and
-download the table. Only casts of strings stay, so an overflow that a UDF would have guarded still fails.
+download the table. Our first fix kept only casts of strings there, but that has the same fault: `udf(x) AND code::INTEGER = 8`
+downloaded every row, which violates P4. The cluster now runs such a predicate under `TRY` and keeps the rows on which it is true or
+fails, and the client repeats it after the UDF. Other predicates are not wrapped, because `TRY` would hide them from the scan's
+ranges and kernels, so an overflow that a UDF would have guarded still fails.
 
 | Checked without a finding | Inputs |
 |---|---|

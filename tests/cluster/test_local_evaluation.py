@@ -8,6 +8,7 @@ from harness.results import assert_results_equal, fetch_result
 
 EVENTS_SQL = """
     SELECT i % 100 AS site_id, i % 3 AS weight, if(i % 2 = 0, i::VARCHAR, 'none') AS tag,
+           '{"n":' || tag || '}' AS document, if(i % 2 = 0, '{"n":' || weight || '}', tag) AS weight_document,
            TIMESTAMPTZ '2026-01-01 00:00:00Z' + to_hours(i % 100) AS occurred_at
     FROM range(5000) source(i)"""
 # `payload` and `code` are invalid only in rows without an event, and `mixed` in every second row.
@@ -63,12 +64,29 @@ def test_remote_guard_covers_a_local_subexpression(connections, expression):
     assert_equal_to_plain_duckdb(connections, f"SELECT count(*) FROM {JOIN} WHERE {expression} = 2 OR weight = 1")
 
 
-def test_client_function_guards_a_later_cast(connections):
-    for connection in connections:
-        connection.create_function("is_number", lambda text: text.isdigit(), ["VARCHAR"], "BOOLEAN")
-    sql = "SELECT site_id FROM wh.events WHERE is_number(tag) AND tag::INTEGER > 50 AND weight = 1"
-    assert_equal_to_plain_duckdb(connections, sql)
-    assert get_last_query(connections[0])["rows_downloaded"] == 1667
+@pytest.mark.parametrize(
+    ("predicate", "downloaded_rows"),
+    [
+        ("tag::INTEGER > 4000 AND weight = 1", "weight = 1 AND coalesce(TRY_CAST(tag AS INTEGER) > 4000, true)"),
+        ("(document ->> 'n')::INTEGER > 4000", "coalesce(TRY_CAST(tag AS INTEGER) > 4000, true)"),
+        ("(weight_document ->> 'n')::INTEGER = 1", "weight = 1 OR tag = 'none'"),
+        ("nullif(tag, 'none')::INTEGER = 8", "tag = '8'"),
+    ],
+)
+def test_cast_after_a_client_function_downloads_only_matching_and_invalid_rows(connections, predicate, downloaded_rows):
+    client, reference = connections
+    client.create_function("is_number", lambda text: text.isdigit(), ["VARCHAR"], "BOOLEAN")
+    actual = fetch_result(client, f"SELECT tag FROM wh.events WHERE is_number(tag) AND {predicate}")
+    expected = fetch_result(reference, f"SELECT tag FROM wh.events WHERE if(tag = 'none', false, {predicate})")
+    assert_results_equal(actual, expected, is_ordered=False)
+    ((row_count,),) = reference.execute(f"SELECT count(*) FROM wh.events WHERE {downloaded_rows}").fetchall()
+    assert get_last_query(client)["rows_downloaded"] == row_count
+
+
+def test_cast_fails_on_a_row_that_the_client_function_accepts(client):
+    client.create_function("is_text", lambda text: True, ["VARCHAR"], "BOOLEAN")
+    with pytest.raises(duckdb.ConversionException):
+        client.execute("SELECT tag FROM wh.events WHERE is_text(tag) AND tag::INTEGER = 8").fetchall()
 
 
 @pytest.mark.parametrize("select_list", ["mixed ->> 'n'", "count(mixed ->> 'n')", "DISTINCT mixed ->> 'n'"])

@@ -8,6 +8,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/placement/column_references.hpp"
+#include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -36,14 +37,29 @@ bool HasFallibleStringCast(duckdb::Expression& expression) {
     return has_cast;
 }
 
-/// Moves the predicates of `filter` that the cluster can evaluate into a new filter below it, except for casts that an
-/// earlier predicate can guard, as in `is_number(code) AND code::INTEGER > 5`.
+/// Returns a condition that is true if `predicate` is true or fails.
+ExpressionPointer MakeTrueOrFailedTest(const duckdb::Expression& predicate) {
+    using enum duckdb::ExpressionType;
+    auto is_true =
+        MakeComparison(COMPARE_NOT_DISTINCT_FROM, predicate.Copy(), MakeConstant(duckdb::Value::BOOLEAN(true)));
+    return MakeComparison(COMPARE_DISTINCT_FROM, MakeTry(std::move(is_true)),
+                          MakeConstant(duckdb::Value::BOOLEAN(false)));
+}
+
+/// Moves the predicates of `filter` that the cluster can evaluate into a new filter below it. If an earlier predicate
+/// can guard a cast, as in `is_number(code) AND code::INTEGER > 5`, the client repeats the cast and alone raises its
+/// errors.
 void SplitFilter(duckdb::ClientContext& context, LogicalOperator& filter) {
     auto remote_filter = duckdb::make_uniq<duckdb::LogicalFilter>();
     for (auto& predicate : std::exchange(filter.expressions, {})) {
-        const bool is_local = FindClientOnlyFunction(context, *predicate) ||
-                              (!filter.expressions.empty() && HasFallibleStringCast(*predicate));
-        (is_local ? filter.expressions : remote_filter->expressions).push_back(std::move(predicate));
+        if (FindClientOnlyFunction(context, *predicate)) {
+            filter.expressions.push_back(std::move(predicate));
+        } else if (!filter.expressions.empty() && HasFallibleStringCast(*predicate) && !IsVolatile(*predicate)) {
+            remote_filter->expressions.push_back(MakeTrueOrFailedTest(*predicate));
+            filter.expressions.push_back(std::move(predicate));
+        } else {
+            remote_filter->expressions.push_back(std::move(predicate));
+        }
     }
     if (!remote_filter->expressions.empty()) {
         remote_filter->AddChild(std::move(filter.children[0]));
