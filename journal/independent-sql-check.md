@@ -106,6 +106,8 @@ socket for private text instead. Every fault was in placement or on the client; 
 `TRY` alone turns a required error into NULL. We chose `TRY` plus a failure flag, which the cluster checks where the call stood,
 so joins, `CASE` and `TRY` guard it as in DuckDB. The call is evaluated twice, so a list of common functions that cannot fail
 is exempt. 100,000 failing rows took 2.8 s in one run on a busy machine, because `TRY` throws once per row.
+Grouping by `j ->> 'n'` on 2 million local rows took 906, 836 and 807 ms of client CPU time, against 555, 529 and 461 ms before
+(three alternations, medians of 7, busy machine). The exempt `left(j, 6)` took 294 to 349 ms, against 271 to 334 ms.
 
 **Guards by UDFs.** Keeping every predicate that `CanThrow` on the client would also keep `shipped_at::DATE = ...` there, and
 download the table. Our first fix kept only casts of strings there, but that has the same fault: `udf(x) AND code::INTEGER = 8`
