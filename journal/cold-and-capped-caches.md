@@ -77,3 +77,74 @@ checked rounds on an idle machine. A cap of a quarter for memory and disk togeth
 No change to cold loads exceeds the noise, in CPU or in latency. The profile of workers and Garage is flat: the kernel
 takes 41% (clearing new pages 7%), zstd 11%, copies 6%, and our own code 10%. Parsed footers were cached after these runs,
 and that change was not measured.
+
+## Retries in cold rounds
+
+**Problem.** Cold peak rounds of `bench.capped_caches` had 2 to 385 retries without an injected fault. We found the causes and
+built a fix for the largest. It slowed capped workers, so **the source is unchanged and that defect remains.**
+
+Setup: commit `e977868`, seed 6301, 2 workers of 8 threads. The servers had 8 cores to themselves. The clients shared the
+other 24 with other jobs, at a load average of up to 100, and throughput was about 60% of an idle machine's. In the later runs the
+coordinator also logged each probe's latency and each task's error. No query failed, and all sampled answers were right.
+
+| `cause` | Retries in a cold round | When | Reason |
+|---|---|---|---|
+| `WORKER_STALLED` | 119 to 354, in 7 of 20 rounds | In bursts at the start | A probe takes up to 1.5 s, and every task of a healthy worker is hedged. A defect. |
+| `UNAVAILABLE` | Most often 2, at most 95 | The first calls | The benchmark restarts the workers under a running coordinator, which omits the block checksums that it sent before. The worker refuses the call before it does any work. Intended. |
+| `STRAGGLER` | Usually 0, at most 11 | After 3 to 10 s | The worker finished no task for over a second. Intended, and rate-limited. |
+
+**Wrong guesses.** We expected hedges of tasks that wait for the object store; those are at most the last row. No retry came from
+memory, an object store error or a lost connection. We also expected the retries to explain the short p99 with the ramp-up, but
+the one round without any retry had 10.7 s. The first 150 queries wait for 2 to 3 GB to be downloaded and transcoded.
+
+**Cost.** Uncapped rounds of 2,000 requests read 2.9, 3.1 and 3.1 GB with a burst of hedges, and 2.7 GB twice without one. Worker CPU
+time (80 to 85 ms per query against 79 and 88) and that p99 (7.9 to 9.0 s against 6.4 and 10.7) showed no difference.
+
+### Why probes are late
+
+We sampled the state and `wchan` of the workers' threads about ten times a second. For the first seconds, many are
+blocked on the kernel's `mmap_lock`, half of them in `mprotect`. They include gRPC's handler and event threads, which a probe needs.
+glibc calls `mprotect` for each extension of a malloc arena, and a new worker extends all of them at once.
+
+A worker also has about 250 arenas, not the 32 that `ConfigureMalloc` requests. glibc fixes its limit once more than 8 exist, and
+the worker has started dozens of threads before that call. The limit in [worker-memory.md](worker-memory.md) thus has no effect today.
+
+| Set through `GLIBC_TUNABLES`; alternating cold rounds of 200 or 400 requests | Rounds | Blocked thread-seconds | Slowest probe, ms | Rounds with `WORKER_STALLED` |
+|---|---|---|---|---|
+| Nothing | 7 | 37 to 50 | 489 to 803 (4 rounds) | 2 |
+| A 4 GB cache of thread stacks, because parallel reads start threads | 3 | 44 to 54 | Not measured | 0 |
+| 32 arenas | 4 | 24 to 29 | 6 to 645 | 1 |
+| `top_pad` of 64 MiB, which makes a new arena wholly writable | 3 | 3 to 10 | Not measured | 0 |
+| `top_pad` and the stack cache | 3 | 2 to 4 | Not measured | 0 |
+| `top_pad` and 32 arenas | 4 | 4 to 7 | 31 to 151 | 0 |
+
+A permanent `top_pad` is unsafe, because each arena could then keep 64 MiB of free memory resident.
+
+### The rejected fix
+
+Before starting any other thread, the worker set the limit of 4 arenas per thread, created them all with a `top_pad` of 64 MiB,
+and restored the default. Old and new alternated. Uncapped rounds had 2,000 new requests each; capped rounds repeated the same 1,000.
+
+| Caches | Measure | Old | New |
+|---|---|---|---|
+| Uncapped, cold | `WORKER_STALLED` retries | 335, 119, 0 | 0, 0, 0 |
+| | Slowest probe, ms | 1,530, 403, 241 | 100, 10, 76 |
+| | Blocked thread-seconds | 54, 34, 41 | 3, 5, 3 |
+| | Queries per second | 67, 71, 75 | 68, 84, 74 |
+| | Short p99 with the ramp-up, s | 9.0, 8.0, 6.4 | 7.5, 4.4, 8.5 |
+| Uncapped, warm | Queries per second | 118, 114, 114 | 123, 108, 125 |
+| | Peak resident memory, GiB | 5.9, 5.8, 5.4 | 5.3, 5.1, 5.1 |
+| Capped, cold | `WORKER_STALLED` retries | 0, 0, 0 | 0, 0, 0 |
+| | Slowest probe, ms | 897, 975, 421 | 40, 284, 405 |
+| | Queries per second | 52, 51, 40 | 54, 48, 46 |
+| Capped, warm | Queries per second | **84, 89, 69** | **66, 67, 64** |
+| | Worker CPU per query, ms | 74, 70, 86 | 91, 92, 94 |
+| | Short p99, s | 1.6, 1.5, 1.5 | 2.1, 1.5, 2.1 |
+| | Peak resident memory, GiB | 3.7, 3.7, 3.8 | 3.0, 2.9, 2.9 |
+
+Two earlier capped pairs with 2,000 new requests agreed: 81 and 78 warm queries a second against 70 and 62. We blamed the order of the
+variants and their different requests, and the repeated requests disproved that. A fifth of the throughput of capped workers is
+worth more than a burst of hedges after a restart.
+
+The cause of the loss was not profiled. We suspect the smaller number of arenas, so making the limit effective needs a capped run
+even by itself. Not tried: creating the arenas in advance without lowering their number, and a longer probe timeout for a new worker.
