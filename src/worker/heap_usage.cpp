@@ -34,6 +34,8 @@ uint64_t GetAnonymousResidentBytes() {
 int64_t GetThreadHeapBytes() { return thread_heap_bytes; }
 
 void ConfigureMalloc(uint32_t thread_count) {
+    // glibc ignores this limit if more than 8 arenas already exist. Setting it earlier was part of a change that slowed
+    // workers with small caches; see journal/cold-and-capped-caches.md.
     mallopt(M_ARENA_MAX, static_cast<int>(4 * thread_count));
     mallopt(M_MMAP_THRESHOLD, 4 << 20);
     mallopt(M_TRIM_THRESHOLD, 8 << 20);
