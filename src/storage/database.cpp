@@ -29,22 +29,27 @@ proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record) {
 }  // namespace
 
 Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
-                   const std::string& node_name, const DatabaseIntervals& intervals)
-    : holder_(kNodeHolderPrefix + node_name),
+                   const std::string& node_name, const DatabaseOptions& options)
+    : retries_at_shutdown_(options.retries_at_shutdown),
+      holder_(kNodeHolderPrefix + node_name),
       catalog_(config, channels),
       object_store_(object_store),
       manifests_(object_store),
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
       head_call_([this] { return ReadHead(); }),
-      pin_task_("pin advance", intervals.pin_advance, [this] { AdvancePin(); }),
-      verification_task_("head verification", intervals.head_verification, [this] {
+      pin_task_("pin advance", options.pin_advance_interval, [this] { AdvancePin(); }),
+      verification_task_("head verification", options.head_verification_interval, [this] {
           catalog_.GetClient().SelectLeader();
           const proto::CommitRecord head = PinHead()->GetRecord();
           VerifyHead(head);
       }) {}
 
-Database::~Database() { catalog_.GetClient().DisableRetries(); }
+Database::~Database() {
+    if (!retries_at_shutdown_) {
+        catalog_.GetClient().DisableRetries();
+    }
+}
 
 SnapshotPointer Database::PinUnverifiedHead() {
     const PinKey pin_key = node_pin_.GetKey();

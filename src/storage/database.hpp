@@ -18,10 +18,11 @@ namespace splitplan {
 /// A longer time without a catalog read makes Database verify its cached head again.
 inline constexpr std::chrono::seconds kMaxHeadReadGap{1};
 
-/// The periods of Database's background tasks.
-struct DatabaseIntervals {
-    std::chrono::milliseconds pin_advance{200};
-    std::chrono::milliseconds head_verification{2000};
+struct DatabaseOptions {
+    std::chrono::milliseconds pin_advance_interval{200};
+    std::chrono::milliseconds head_verification_interval{2000};
+    /// Without retries, a slow catalog does not delay destruction, but can keep the pin until its lease expires.
+    bool retries_at_shutdown = false;
 };
 
 /// Initializes an empty catalog on first use if the object store holds no commit records. Methods throw UNAVAILABLE
@@ -29,7 +30,7 @@ struct DatabaseIntervals {
 class Database {
 public:
     Database(const proto::CatalogConfig& config, ChannelPool& channels, ObjectStore& object_store,
-             const std::string& node_name = "coordinator", const DatabaseIntervals& intervals = {});
+             const std::string& node_name = "coordinator", const DatabaseOptions& options = {});
     ~Database();
 
     /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read,
@@ -78,6 +79,7 @@ private:
     bool HoldsClientPin(const proto::Pin& pin, const std::string& user);
     [[noreturn]] void ThrowSnapshotExpired(uint64_t snapshot_id);
 
+    bool retries_at_shutdown_;
     std::string holder_;
     Catalog catalog_;
     ObjectStore& object_store_;

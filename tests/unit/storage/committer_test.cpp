@@ -27,7 +27,7 @@ TEST_F(CommitterTest, AppliesBatchOnce) {
 TEST_F(CommitterTest, CompetingCoordinatorsCommitEachBatchOnce) {
     constexpr int kBatchCount = 20;
     const auto commit_batches = [&](const std::string& name) {
-        TestNode writer(server, store, DatabaseIntervals());
+        TestNode writer(server, store, kWithBackgroundTasks);
         for (int index = 0; index < kBatchCount; ++index) {
             writer.AppendRows("shared" + std::to_string(index), 1000);
             const uint64_t snapshot_id = writer.AppendRows(name + std::to_string(index), 1);

@@ -35,13 +35,15 @@ struct PreparedWrite {
 };
 
 /// A background task holds the head, initializes an empty catalog and stores a missing record at arbitrary times.
-inline constexpr DatabaseIntervals kNoBackgroundTasks{.pin_advance = std::chrono::days(1),
-                                                      .head_verification = std::chrono::days(1)};
+inline constexpr DatabaseOptions kNoBackgroundTasks{.pin_advance_interval = std::chrono::days(1),
+                                                    .head_verification_interval = std::chrono::days(1),
+                                                    .retries_at_shutdown = true};
+inline constexpr DatabaseOptions kWithBackgroundTasks{.retries_at_shutdown = true};
 
 /// The storage half of one coordinator.
 struct TestNode {
-    TestNode(EtcdServer& server, ObjectStore& store, const DatabaseIntervals& intervals = kNoBackgroundTasks)
-        : database(server.GetConfig(), server.GetChannels(), store, "test", intervals) {}
+    TestNode(EtcdServer& server, ObjectStore& store, const DatabaseOptions& options = kNoBackgroundTasks)
+        : database(server.GetConfig(), server.GetChannels(), store, "test", options) {}
 
     /// Begins a write to table "t" and stores one segment.
     PreparedWrite PrepareAppend(const std::string& batch_id, uint32_t row_count) {

@@ -36,7 +36,7 @@ TEST_F(GarbageCollectorTest, KeepsForeignObjects) {
 }
 
 TEST_F(GarbageCollectorTest, SnapshotOfAnotherCoordinatorIsKeptUntilReleased) {
-    TestNode reader(server, store, DatabaseIntervals());
+    TestNode reader(server, store, kWithBackgroundTasks);
     SnapshotPointer snapshot = reader.database.PinHead();
     CompactTable();
     reader.database.AdvancePin();
@@ -136,7 +136,7 @@ TEST_F(GarbageCollectorTest, ConcurrentReadersWritersAndCollectorsLoseNothing) {
     constexpr int kAppendCount = 60;
     const auto start_loop = [&](const std::function<void(TestNode&)>& step) {
         return std::jthread([this, step](const std::stop_token& stop_token) {
-            TestNode peer(server, store, DatabaseIntervals());
+            TestNode peer(server, store, kWithBackgroundTasks);
             while (!stop_token.stop_requested()) {
                 EXPECT_NO_THROW(step(peer));
                 peer.database.AdvancePin();
