@@ -47,3 +47,43 @@ pings. With a fixed window of 8 MiB it receives 9 to 13 MiB (4 runs, 45 MiB resu
 
 `test_message_limit` timed out once on the 256 MiB message. We suspected the server's flow control. In a loop, 2 of 306 calls
 hung, and both had already printed status 0: Node.js 26 was blocked in `process.exit()`. The script now ends with SIGKILL.
+
+## Unit tests under injected stalls
+
+`CatalogRestoreTest.EmptyCatalogNeitherServesNorCollects` failed once in CI under the thread sanitizer. Its fixture started
+a second node before the first commit. When that commit took over 200 ms, the node's periodic task initialized the catalog
+that the test expected to be empty.
+
+To find the rest of this class, we preloaded a library that counts calls of `pthread_mutex_lock`, `clock_gettime`,
+`sendmsg`, `recvmsg` and `pthread_create`. A first run of each test gave the counts. Each later run stalled at one to three
+random call indexes, for 0.2 to 3 s: the calling thread slept, or the process or its etcd received SIGSTOP. Choosing by index
+instead of by time also reaches tests that take 10 ms. We made 23,945 runs of single tests at a load average of 40 to 120,
+252 of them under the thread sanitizer. Stalls caused 39 failures in 16 tests; the CI failure recurred within 580 runs. The
+planner, ingest, file cache and scan result tests were not stalled.
+
+| Cause | Failed runs | Change |
+|---|---|---|
+| A periodic task initializes the empty catalog (3 restore tests). | 16 | The node starts after the commits. Test nodes run no background tasks, except in three tests of concurrent nodes. |
+| A stall of 1 s causes a straggler hedge, which changes task counts and placement (3 tests). | 7 | These tests exhaust the hedge budget first. A new test checks the delay in virtual time. |
+| A node makes one attempt to revoke its pin at shutdown, and it times out after 1.5 s (2 tests). | 6 | Test nodes set `retries_at_shutdown`. |
+| The S3 client abandons a connection before its request, which consumes a scripted response (4 tests). | 4 | The server ignores connections without a request. |
+| The probe of a crashed mock worker fails before its task call, which causes hedges. | 2 | Only the task calls fail. |
+| A polling loop starts a second probe, which is direct. | 2 | The test starts one probe and waits. |
+| Another process binds the port of a stopped mock worker. | 1 | The port stays reserved. |
+| etcd applies a conditional write after its timeout, so the retry reports failure. | 1 | The test reads the horizon. `SwapHead` had the same ambiguity, which skipped the commit's prefetch; it now checks the history. |
+
+After the changes, stalls caused no failure in 4,518 runs of the scheduler tests, in 1,767 of the storage, catalog and S3
+tests, or in 751 of the two shutdown tests (6 of 476 before). Another 22 failures came from the experiment: in 19, a stopped
+process was killed by SIGHUP when the launching shell exited, and in 3 the disk was full of etcd's preallocated logs.
+
+Longer stalls can still fail tests, because they exceed the product's timeouts: the commit queue's lease (4 s, renewed each
+second), the keepalive, membership confirmation and S3 progress timeouts (5 s), and the catalog failover timeout (10 s).
+
+### Mutations
+
+We removed or changed 35 mechanisms, one at a time, and the tests detect 33. Background tasks had hidden one: without the
+check of `kMaxHeadReadGap`, its test passed while they ran, and fails without them. Two others needed new assertions: that an
+empty catalog stays uninitialized, and that a restore that crashes has already fenced the old catalog.
+
+Two mutations remain undetected. Without the epoch check in `VerifyHead`, the next check throws the same error code. The
+tests of `StageSchedulerTest` do not check that a substitute worker comes from the task's group, which only saves connections.
