@@ -45,8 +45,21 @@ def read_facts(cluster, endpoint):
         return client.execute("FROM wh.facts").fetchall()
 
 
+def wait_for_peer_discovery(cluster, config, peer_config):
+    """The peer receives a call once the coordinator of `config` has found it in the catalog."""
+    initial_count = count_calls(peer_config, "ListQueries")
+    with connect_warehouse(config["coordinator"]["client_address"], cluster.token, threads=1) as client:
+
+        def is_peer_called():
+            client.execute("FROM splitplan_queries()").fetchall()
+            return count_calls(peer_config, "ListQueries") > initial_count
+
+        wait_until(is_peer_called)
+
+
 def test_coordinator_keeps_its_queries_while_no_coordinator_reaches_the_catalog(cluster):
     config, peer_config = read_coordinator_configs(cluster)
+    wait_for_peer_discovery(cluster, peer_config, config)
     with ThreadPoolExecutor(1) as executor:
         try:
             for pid in cluster.list_pids("catalog"):
@@ -72,10 +85,7 @@ def test_partitioned_coordinator_closes_its_ports_until_the_partition_ends(clust
             try:
                 wait_until(lambda: count_open_ports(config) == 2)
                 assert read_facts(cluster, address) == [(42,)]
-                with connect_warehouse(address, cluster.token, threads=1) as client:
-                    # The peer receives a call once the coordinator has found it in the catalog.
-                    list_queries = client.sql("SELECT count(*) FROM splitplan_queries()")
-                    wait_until(lambda: list_queries.execute().fetchall() and count_calls(peer_config, "ListQueries"))
+                wait_for_peer_discovery(cluster, config, peer_config)
                 proxy.is_forwarding.clear()
                 assert read_facts(cluster, cluster.endpoint) == [(42,)]
                 wait_until(lambda: count_open_ports(config) == 0)
