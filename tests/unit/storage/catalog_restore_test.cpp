@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/polling.hpp"
 #include "unit/storage/database_fixture.hpp"
 
 namespace splitplan {
@@ -83,6 +84,18 @@ TEST_F(CatalogRestoreTest, CachedHeadIsVerifiedAfterAnOutageThatRepeatsTheTerm) 
         std::this_thread::sleep_for(kMaxHeadReadGap);
     });
     EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+}
+
+TEST_F(CatalogRestoreTest, CachedHeadIsVerifiedPeriodically) {
+    DatabaseOptions options = kNoBackgroundTasks;
+    options.head_verification_interval = std::chrono::milliseconds(50);
+    TestNode reader(server, store, options);
+    EXPECT_EQ(reader.CountRows(), 3);
+    AppendLostCommit();
+    const auto is_read_refused = [&] {
+        return testing::Value([&] { reader.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    };
+    EXPECT_TRUE(WaitUntil(is_read_refused, std::chrono::minutes(1)));
 }
 
 TEST_F(CatalogRestoreTest, FencedCatalogDoesNotAcknowledge) {
