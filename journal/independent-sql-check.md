@@ -109,6 +109,10 @@ is exempt. 100,000 failing rows took 2.8 s in one run on a busy machine, because
 Grouping by `j ->> 'n'` on 2 million local rows took 906, 836 and 807 ms of client CPU time, against 555, 529 and 461 ms before
 (three alternations, medians of 7, busy machine). The exempt `left(j, 6)` took 294 to 349 ms, against 271 to 334 ms.
 
+The first version lost errors, which a further independent check found. In `SELECT upper(v) FROM (SELECT j ->> 'n' AS v ...)`, the outer
+call also moved to the client, the checked `v` became unused, and invalid JSON gave NULL. A column derived from checked ones now
+inherits their checks. The fuzzer cannot find this class, because it skips the queries on which DuckDB fails.
+
 **Guards by UDFs.** Keeping every predicate that `CanThrow` on the client would also keep `shipped_at::DATE = ...` there, and
 download the table. Our first fix kept only casts of strings there, but that has the same fault: `udf(x) AND code::INTEGER = 8`
 downloaded every row, which violates P4. The cluster now runs such a predicate under `TRY` and keeps the rows on which it is true or

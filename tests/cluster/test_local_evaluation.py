@@ -89,10 +89,24 @@ def test_cast_fails_on_a_row_that_the_client_function_accepts(client):
         client.execute("SELECT tag FROM wh.events WHERE is_text(tag) AND tag::INTEGER = 8").fetchall()
 
 
-@pytest.mark.parametrize("select_list", ["mixed ->> 'n'", "count(mixed ->> 'n')", "DISTINCT mixed ->> 'n'"])
-def test_used_invalid_value_fails(connections, select_list):
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT {value} FROM {join}",
+        "SELECT count({value}) FROM {join}",
+        "SELECT DISTINCT {value} FROM {join}",
+        "SELECT max(upper({value})), min(lower({value})) FROM {join}",
+        "SELECT upper(v), count(*) FROM (SELECT {value} AS v FROM {join}) GROUP BY 1",
+        "SELECT hex(w), count(*) FROM (SELECT upper(v) AS w FROM (SELECT {value} AS v FROM {join})) GROUP BY 1",
+        "SELECT c || v, count(*) FROM (SELECT chr(code) AS c, {value} AS v FROM {join}) GROUP BY 1",
+        "SELECT upper(v), sum(n) FROM (SELECT {value} AS v, count(*) AS n FROM {join} GROUP BY 1) GROUP BY 1",
+    ],
+)
+def test_used_value_fails_only_if_it_is_invalid(connections, template):
+    client = connections[0].execute("SET splitplan_upload_policy = 'keys_only'")
+    assert_equal_to_plain_duckdb(connections, template.format(value="payload ->> 'n'", join=JOIN))
     with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
-        connections[0].execute(f"SELECT {select_list} FROM {JOIN}").fetchall()
+        client.execute(template.format(value="mixed ->> 'n'", join=JOIN)).fetchall()
 
 
 @pytest.mark.parametrize(

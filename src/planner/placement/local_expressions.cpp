@@ -117,15 +117,35 @@ private:
         if (!flag) {
             return nullptr;
         }
-        failure_checks_[reference.get()] = MakeFailureCheck(
-            binder_.context, MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, *flag), *function_name);
+        auto flag_reference = MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, *flag);
+        failure_checks_.emplace(reference.get(),
+                                MakeFailureCheck(binder_.context, std::move(flag_reference), *function_name));
         return reference;
+    }
+
+    /// Guards `replacement` with the checks in those `definitions` that `expression` reads, which can become unused.
+    void InheritFailureChecks(const Expression& replacement, const Expression& expression,
+                              ExpressionList& definitions) {
+        const auto copy_checks = [&](Expression& part) {
+            ExpressionList checks;
+            for (auto [check, end] = failure_checks_.equal_range(&part); check != end; ++check) {
+                checks.push_back(check->second->Copy());
+            }
+            for (auto& check : checks) {
+                failure_checks_.emplace(&replacement, std::move(check));
+            }
+        };
+        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+            expression, [&](const auto& reference) {
+                ForEachSubexpression(*definitions[reference.binding.column_index], copy_checks);
+            });
     }
 
     void InsertFailureChecks(ExpressionPointer& expression) {
         duckdb::ExpressionIterator::EnumerateChildren(*expression,
                                                       [&](ExpressionPointer& child) { InsertFailureChecks(child); });
-        if (auto check = failure_checks_.extract(expression.get())) {
+        const Expression* reference = expression.get();
+        while (auto check = failure_checks_.extract(reference)) {
             const std::string alias = expression->alias;
             expression = MakeValueOrNull(std::move(check.mapped()), std::move(expression));
             expression->alias = alias;
@@ -194,6 +214,7 @@ private:
             return std::nullopt;
         }
         definitions.push_back(MakeColumnReference(expression.return_type, *binding));
+        InheritFailureChecks(*definitions.back(), expression, definitions);
         return ColumnBinding(node.GetTableIndex()[0], definitions.size() - 1);
     }
 
@@ -247,7 +268,7 @@ private:
     duckdb::vector<OperatorPointer>& local_inputs_;
     /// The table index of the projection that computes the new columns, by input_id.
     std::map<uint32_t, duckdb::idx_t> projection_indexes_;
-    std::map<const Expression*, ExpressionPointer> failure_checks_;  ///< By the reference that each one guards.
+    std::multimap<const Expression*, ExpressionPointer> failure_checks_;  ///< By the reference that each one guards.
 };
 
 }  // namespace
