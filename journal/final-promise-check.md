@@ -61,6 +61,13 @@ under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were ma
 | maintenance | A batch id is kept for 7 days | `GarbageCollectorTest` |
 | maintenance | The recovery of a full catalog | **None**, as that page says |
 | storage-format | Later releases open format version 1 | `storage` |
+| sql | A local call such as `->>` fails a query only if the cluster uses its value, and uploads only opaque ids | `local_evaluation`; **failed when tried**, see [the third check](#third-check-after-96b628f) |
+| sql | That error names the function but not the value | Tried. No test asserts the message. |
+| sql | A client-only function guards a later cast of a string; only matching and invalid rows are downloaded | `local_evaluation`; tried |
+| sql | A prepared statement keeps its settings, and uses no strategy for large inputs after one has changed | `local_evaluation`, which asserts the result but not the absence of a strategy |
+| CHANGELOG | A plan omits the labels of a `PIVOT` in a CTE, and of an `ENUM` that is cast to text | `uploaded_bytes` |
+| guarantees | After the catalog restarts with old disks, a cached head is verified in a new Raft term or after 1 s without a read, and otherwise within 2 s | The three `CatalogRestoreTest.CachedHeadIsVerified*` tests. No test asserts the 2 s. |
+| loading | `latin-1` is a synonym of `windows-1252` | `InputTest` loads text with each name, but does not compare them. |
 
 ## Changes to the recorder
 
@@ -209,7 +216,8 @@ The last row moved only that proxy, with a patch that was not committed because 
 [outside the client processes](#proxies-in-separate-processes). Earlier runs of `bench.scale.client` can overstate q08's latency. The same effect probably
 contributed to the rehearsals' result, so the gain of the upload queue was not isolated.
 
-The fuzzer's seeds 52000 to 52023 gave no mismatch at 08c4bfd. Reading the source changes since ada6220 found no defect. Two uncommitted
+The fuzzer's seeds 52000 to 52023 gave no mismatch at 08c4bfd: 18,073 results equaled plain DuckDB's, 8 equaled only unoptimized
+DuckDB's, and 292 were skipped. Reading the source changes since ada6220 found no defect. Two uncommitted
 scripts compared the riskiest with plain DuckDB: 936 shuffled joins with transferred key ranges, and 180 queries on stored uploads
 across file edits and new DuckDB instances. None differed.
 
@@ -228,6 +236,11 @@ Every checked freight answer was correct. The closed loop completed 29% and 41% 
 a waiting q08 holds one of its 150 slots; the machine's other load also differed. The busiest session uploaded 8.1 and 6.6 Mbit/s on
 average, and 15 in its best 20 s interval. The cap alone therefore may not explain the remaining 86 s, which we did not break down.
 
+| Seed | Batches | Slowest read and write, s | Relay calls and cache merges, at least | Freight answers checked by totals, and whole |
+|---|---|---|---|---|
+| 2 | 301 | 8.4 and 6.3 | 0 and 10 | 15,037 and 99 |
+| 3 | 299 | 6.9 and 6.9 | 96,611 and 14 | 15,358 and 99 |
+
 Another model checked that the test is as strict as before:
 
 | Property | Check | Result |
@@ -240,3 +253,52 @@ Another model checked that the test is as strict as before:
 
 In the last case, reading the byte counts raised an exception before the request was recorded, and the client ignored the load generator's
 errors. It now exits with status 1 in that case. This fix followed the two runs, whose records were complete.
+
+## Third check, after 96b628f
+
+A model that wrote none of the changes since 96b628f checked them, on one machine.
+
+### Probe queries
+
+An uncommitted script combined 21 local expressions with 20 query shapes, and added uses of `error()` and casts after a Python UDF.
+It ran each of the 485 queries in plain DuckDB and on clusters of the old and the new source, with and without `keys_only`. It compared
+results, errors, refusals, downloads and the number of columns uploaded as values. 158 also ran on a larger Parquet input, where 20 took
+a strategy for large inputs, the same as before. The changes to prepared statements, `SwapHead` and the cached head were read, not probed.
+
+| Finding | Outcome |
+|---|---|
+| `upper(v)` above `j ->> 'n' AS v` returned NULL for malformed JSON, where DuckDB and the old source fail. | [Fixed](independent-sql-check.md#second-check-the-code-after-c791aa3) in c6a024e. The fuzzer had passed on the defective source. |
+| After that fix, with 122 further queries of the class: an inherited check ignores a `CASE` or `TRY` that stayed above an outer join (4 queries). | The old source also fails. Not fixed; see `docs/limits.md`. |
+| An error on a row that `ORDER BY ... LIMIT` drops is no longer raised, although DuckDB raises it (1 query). | As documented: the cluster does not use that value. |
+| A cast that is written before its guarding UDF fails, although DuckDB returned rows (1 query). | The old source also fails, and `docs/limits.md` covers it. |
+
+Of the final 607 queries, 84 that differed from DuckDB on the old source now agree with it.
+
+### Peak runs and the fuzzer
+
+`docs/guarantees.md` has the results of c6a024e. The same commands had also passed on the source of 2c5e063, before that fix:
+
+| Seed, workers | Freight queries | Failed | Slowest, s | Reads and polls | Violations |
+|---|---|---|---|---|---|
+| 12, 12 | 11,238 | 0 | 91 | 1,344 and 3,225 | 0 |
+| 13, 52 | 11,182 | 0 | 96 | 1,391 and 3,394 | 0 |
+
+### Tests changed to remove races
+
+A verdict without a mutation comes from reading the change.
+
+| Test | Change | Verdict | Mutations that it detects |
+|---|---|---|---|
+| Storage fixture | No background tasks by default | As strict. The three tests of concurrent nodes keep them on their peers. | No periodic pin advance: `SnapshotOfAnotherCoordinatorIsKeptUntilReleased` |
+| Storage fixture | Retries at shutdown | No assertion changed. Only tests with real coordinators now run the default, a single attempt. | |
+| `CatalogRestoreTest` | The second node starts later; two more assertions and two new tests | Stricter | No check of the Raft term; none of the read gap (5 of 5 runs each) |
+| `ConcurrentReadersWritersAndCollectorsLoseNothing` | Waits for the horizon halfway, instead of asserting it at the end | As strict for data loss: half of the commits now follow an advance. It no longer requires an advance while commits never pause. | |
+| `HorizonAndPinsExcludeEachOther` | Reads the horizon after each call | Stricter | Either condition of the transaction removed |
+| Five scheduler tests | No straggler hedges | As strict together with the new test of the hedge delay; alone, they would miss a premature hedge. | A straggler delay of 0 |
+| `StopsAfterATaskCrashesThreeWorkers` | Only task calls fail | The same assertions. Failing probes remain in `RecoversWhenTheWorkersOfAllAttemptsFailTogether` and `SeededFaultTest`. | A limit of four crashes |
+| `ProbesAWorkerThroughTheRelayThatReportedIt` | One probe | Stricter: the first probe must succeed. | A direct probe |
+| `AvoidsRegisteredWorkersThatAreDown` | Ports stay reserved | As strict; they still refuse connections. | |
+| Scripted S3 server | Ignores connections without a request | As strict; partial requests still count. | |
+| Both tests of `test_catalog_partition.py` | Wait for peer discovery | As strict; the wait precedes the fault. | |
+
+No storage test failed when the periodic task omitted `VerifyHead`. `CachedHeadIsVerifiedPeriodically` now does.
