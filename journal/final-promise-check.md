@@ -276,7 +276,24 @@ Of the final 607 queries, 84 that differed from DuckDB on the old source now agr
 
 ### Peak runs and the fuzzer
 
-`docs/guarantees.md` has the results of c6a024e. The same commands had also passed on the source of 2c5e063, before that fix:
+Both `fault.peak` runs passed at c6a024e. They shared 24 cores of one machine with each other, the fuzzer and other work,
+at a median load average of about 150 and a maximum of 399.
+
+| | `--seed 12 --worker-count 12` | `--seed 13 --worker-count 52`, with relays |
+|---|---|---|
+| Reads, polls and batches | 1,183, 2,911 and 231 | 1,295, 3,025 and 244 |
+| Violations and errors in that history | 0 | 0 |
+| Slowest read and write, s | 8.9 and 12.1 | 9.7 and 13.1 |
+| Relay calls and cache merges, at least | 0 and 8 | 61,780 and 10 |
+| Freight queries, none of which failed or was stale | 10,472 | 10,033 |
+| Freight answers checked by totals, and whole, warm-up included; all correct | 9,748 and 68 | 9,340 and 59 |
+| Slowest q08 and slowest other freight query, s; the limit is 180 | 92 and 15 | 73 and 19 |
+
+At c6a024e, `python -m fuzzer.runner --first-seed 54000 --seed-count 24 --query-count 400 --process-count 8` found no mismatch:
+18,141 results equaled plain DuckDB's and 5 equaled only unoptimized DuckDB's. It skipped 295 because DuckDB failed or timed out, and
+1 because DuckDB's result depended on its threads or join operator.
+
+The same commands had also passed on the source of 2c5e063, before that fix:
 
 | Seed, workers | Freight queries | Failed | Slowest, s | Reads and polls | Violations |
 |---|---|---|---|---|---|
@@ -302,3 +319,18 @@ A verdict without a mutation comes from reading the change.
 | Both tests of `test_catalog_partition.py` | Wait for peer discovery | As strict; the wait precedes the fault. | |
 
 No storage test failed when the periodic task omitted `VerifyHead`. `CachedHeadIsVerifiedPeriodically` now does.
+
+## Fourth check, with delay factor 12
+
+The only source change from c6a024e to ca5f275 lowers the default `large_query_delay_factor` from 30 to 12. A model that did not write it
+ran `fault.peak` with seeds 22 and 23 and the fuzzer with seeds 55000 to 55015, once each, concurrently on one machine. All three passed;
+[the guarantees](../docs/guarantees.md#measured-results) have the figures. The seeds and the machine's other load differed from the third
+check's, so the differences in throughput and latency do not measure the factor's effect.
+
+| Seed, workers | Median q08, s | Slowest q08 of session 0 and of any other session, s | Mean upload rate of session 0, Mbit/s; the cap is 20 |
+|---|---|---|---|
+| 22, 12 | 1.9 | 117 and 56 | 11.7 |
+| 23, 52 | 1.3 | 55 and 42 | 5.4 |
+
+The 117 s exceed the third check's maximum of 96 s; the limit is 180. That query uploaded 9.2 MB, used 0.25 s of the cluster's CPU time and
+was not retried. This is consistent with waiting for its session's uplink, but we did not break its time down.
