@@ -61,3 +61,30 @@ used the other cores, and CPU times were about 1.6 times those of the idle machi
 
 The baseline's benchmark does not wait for the second cached copy of each column, so its CPU time includes some of that
 one-time work. This overstates the gains, probably most for q05 and q06.
+
+## Traffic at 08c4bfd
+
+Seed 523 and delay factor 30, on an idle machine. The ratios were 6.4x in throughput, 18.5x in short p99 and 1.12x in long p99.
+
+| | Peak, ours | Peak, peer | Steady, ours | Steady, peer |
+|---|---|---|---|---|
+| Requests per round | 4,000 | 1,000 | 600 | 600 |
+| Queries per second | 180 (166 to 183) | 28.2 (27.9 to 28.5) | 19.1 (18.7 to 19.5) | 19.1 (18.5 to 19.5) |
+| Short p50, ms | 248 (240 to 255) | 5,173 (5,150 to 5,298) | 23 (22 to 30) | 109 (95 to 182) |
+| Short p99, ms | 352 (341 to 407) | 6,484 (6,349 to 6,498) | 84 (79 to 89) | 840 (801 to 875) |
+| Short p99 with the ramp-up, ms | 553 (492 to 680) | 6,431 (6,331 to 6,479) | 84 (79 to 88) | 874 (803 to 972) |
+| Long p50, ms | 6,032 (5,786 to 6,045) | 5,808 (5,662 to 5,877) | 74 (56 to 99) | 319 (233 to 446) |
+| Long p99, ms | 6,907 (6,428 to 7,418) | 7,289 (7,168 to 7,725) | 663 (282 to 738) | 2,205 (1,136 to 3,037) |
+| Server CPU per query, ms | 43 (43 to 47) | 278 (276 to 281) | 54 (53 to 59) | 318 (315 to 335) |
+| Client CPU per query, ms | 20 (20 to 28) | 1 | 24 (24 to 27) | 1 |
+| Slowest commit, ms | 394 (340 to 420) | 5,343 (4,828 to 6,123) | 194 (191 to 230) | 58 (34 to 85) |
+| Mean bytes up | 233,896 | | 210,614 | |
+| Mean bytes down | 3,115 | | 3,134 | |
+
+None of our 13,800 queries failed or was retried, and the 1,430 sampled answers equaled plain DuckDB's on the reported
+snapshot. Most uploaded bytes are q08's, which sends about 5 million rows unless its session has sent the same ones before.
+Of the 43 ms at peak, the workers use 37.3, the coordinator 4.8 and the catalog 0.8.
+
+The three peak rounds were repeated with seed 8117, which development did not use, on a slower idle machine where the peer ran 17
+queries per second. The ratios were 6.8x (6.7 to 8.0) in throughput, 20.1x (19.9 to 22.5) in short p99 and 1.23x (1.09 to 1.24) in
+long p99. No query failed, and the 1,205 sampled answers were right.

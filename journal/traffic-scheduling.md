@@ -70,7 +70,7 @@ faster between rows, so compare latencies as multiples of M.
 | **6** | 126 | 1,051 | 6,714 | 0.88 | 5.6 |
 
 We first chose 20, expecting more throughput than we reached. The peer's long p99 is 7.1 to 8.4 s, and of the values tried only 6 stays
-below it, so that is the default. `large_query_delay_factor` sets it.
+below it, so that became the default at the time. `large_query_delay_factor` sets it.
 
 Background queries first got every twentieth slice. Three of them received 187 CPU seconds in 299 s at peak, which is 8% of
 the cores instead of 5%, probably because their slices run past 2 ms between yield points.
@@ -104,7 +104,7 @@ answers that we sampled were right. Each row is three rounds of 2,000 requests a
 
 A tenth of the queries cannot average more than 10 M, so the step from 12 to 30 costs them little. On the idle machine, M is
 0.77 s and the peer's long p99 is 8.0 s. With 30, that projects a long p99 of 5.7 s, or 1.4 times better than the peer's; the peer
-did not run here. Every cluster now uses 30. Without clustering, the long p99 only matched the peer's with 6, and is probably
+did not run here. Every cluster then used 30, [until the peer ran beside it](#from-delay-factor-30-to-12). Without clustering, the long p99 only matched the peer's with 6, and is probably
 worse than it now.
 
 ## Background time instead of slices
@@ -146,3 +146,23 @@ Priorities cross as queries age, so a heap cannot hold them. Queries with equal 
 rounds factors to 4 significant bits, keeps each class ordered by start time, and compares only the oldest of each class. In the
 model above, throughput and the p99 did not change. A slice cost 1.1 to 1.8 µs instead of 3.0 to 4.8 with 150 queries, and 2.0 to 6.1 µs
 instead of 6.6 to 11.6 with 500. The cluster at 150 in flight showed no clear gain: 58, 61 and 58 queries per second against 76, 56 and 56.
+
+## From delay factor 30 to 12
+
+We had projected that 30 keeps the long p99 1.4 times better than the peer's. That was wrong. Two sets of three rounds gave 0.97 to
+1.13 and 1.09 to 1.24, which we accepted, and then the new seed 7207 missed the required 1.0 by the median. Each row is three peak rounds
+with that seed, alternating with the peer.
+
+| Factor | Queries/s, ours | Peer | Short p50, ms | Short p99, ms | Long p99, s | Short p99, peer / ours | Long p99, peer / ours |
+|---|---|---|---|---|---|---|---|
+| 30, at `c6a024e` | 118, 156, 164 | 22.0, 26.9, 22.2 | 382, 288, 274 | 694, 407, 379 | 12.5, 8.4, 7.6 | 12.8, 16.8, 23.0 | **0.77, 0.90,** 1.34 |
+| **12**, at `ca5f275` | 140, 167, 164 | 23.4, 22.4, 23.3 | 512, 455, 479 | 665, 580, 615 | 7.4, 6.0, 6.3 | 13.7, 15.4, 14.0 | 1.39, 1.74, 1.47 |
+
+The two rows ran on different machines and did not alternate. The first machine's virtual CPUs waited 461 s for the host, against 90 s,
+which probably explains part of its miss. The third rounds have equal throughput: 12 lowers the long p99 by 17% and raises the
+short p99 by 62%. The alternating runs above gave 14% and 18%. We chose 12 because the long p99 had no margin over its
+requirement, and the short p99 still has almost three times its own. The unclustered, capped and five-minute runs were not repeated.
+
+A comparison of `ada6220` (factor 6) with `c6a024e`, three alternating runs of two peak rounds, took 93, 104 and 109 s against 87, 98
+and 97 s, start-up included. That shows no loss of throughput between them, but it is weak evidence: we printed too much output and
+lost the later commit's rates.
