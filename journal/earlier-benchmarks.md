@@ -64,7 +64,8 @@ one-time work. This overstates the gains, probably most for q05 and q06.
 
 ## Traffic at 08c4bfd
 
-Seed 523 and delay factor 30, on an idle machine. The ratios were 6.4x in throughput, 18.5x in short p99 and 1.12x in long p99.
+Seed 523 and delay factor 30, on an idle machine. The ratios were 6.4x in throughput, 18.5x in short p99 (11.4x with the ramp-up)
+and 1.12x in long p99.
 
 | | Peak, ours | Peak, peer | Steady, ours | Steady, peer |
 |---|---|---|---|---|

@@ -107,7 +107,7 @@ socket for private text instead. Every fault was in placement or on the client; 
 so joins, `CASE` and `TRY` guard it as in DuckDB. The call is evaluated twice, so a list of common functions that cannot fail
 is exempt. 100,000 failing rows took 2.8 s in one run on a busy machine, because `TRY` throws once per row.
 Grouping by `j ->> 'n'` on 2 million local rows took 906, 836 and 807 ms of client CPU time, against 555, 529 and 461 ms before
-(three alternations, medians of 7, busy machine). The exempt `left(j, 6)` took 294 to 349 ms, against 271 to 334 ms.
+(three alternations, medians of 7, busy machine, answers not compared). The exempt `left(j, 6)` took 294 to 349 ms, against 271 to 334 ms.
 
 The first version lost errors, which a further independent check found. In `SELECT upper(v) FROM (SELECT j ->> 'n' AS v ...)`, the outer
 call also moved to the client, the checked `v` became unused, and invalid JSON gave NULL. A column derived from checked ones now
