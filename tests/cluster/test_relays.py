@@ -1,6 +1,7 @@
 """Dispatch, merging, broadcasts and shuffles through relays, on a grid of 4 groups and 4 columns."""
 
 import json
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -15,6 +16,7 @@ from harness.results import assert_results_equal, fetch_result
 GRID_SIZE = 4
 WORKER_COUNT = GRID_SIZE * GRID_SIZE
 SEGMENT_COUNT = 64
+TASK_CALLS_METRIC = 'splitplan_calls_total{code="OK",method="RunTasks"}'
 EVENTS = f"SELECT id, id % {SEGMENT_COUNT} AS shard, hash(id) AS payload FROM range(600_000) source(id)"
 SHUFFLE_JOIN = "SELECT count(*), sum(a.id), bit_xor(b.payload) FROM wh.events a JOIN wh.events b USING (payload)"
 QUERIES = {
@@ -97,12 +99,23 @@ def test_retries_behind_a_paused_worker_are_counted_by_cause(cluster, client, re
             if name.startswith("splitplan_task_retries_total") and name.endswith(f'{cause_suffix}"}}')
         )
 
+    def count_task_calls_by_pid():
+        return Counter(
+            {
+                process["pid"]: fetch_metrics(process["metrics_address"]).get(TASK_CALLS_METRIC, 0)
+                for process in cluster.processes
+                if process["role"] == "worker"
+            }
+        )
+
     initial_count, initial_stall_count = count_retries(), count_retries("_STALLED")
-    process = psutil.Process(cluster.get_pid("worker-5"))
 
     def run_query_during_pause():
-        """A worker that the coordinator already avoids causes no retry."""
+        """A worker that has no row groups, or that the coordinator already avoids, causes no retry."""
+        initial_call_counts = count_task_calls_by_pid()
         retry_counts.append(check_query(client, reference, QUERIES["aggregate"]))
+        call_counts = wait_until(lambda: count_task_calls_by_pid() - initial_call_counts)
+        process = psutil.Process(min(call_counts, key=call_counts.get))  # A relay receives more calls.
         process.suspend()
         try:
             retry_counts.append(check_query(client, reference, QUERIES["aggregate"]))
