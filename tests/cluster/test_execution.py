@@ -4,7 +4,7 @@ import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import duckdb
 import pytest
@@ -52,7 +52,7 @@ def start_query(cluster, sql):
 
 
 def recover_process(cluster, process_name):
-    with suppress(ProcessLookupError):
+    if not cluster.has_process_exited(process_name):
         os.kill(cluster.get_pid(process_name), signal.SIGCONT)
     cluster.start_processes()
 

@@ -13,6 +13,9 @@ import pytest
 from harness.cluster import LocalCluster, run_cluster
 from harness.metrics import fetch_metrics
 
+PORTS_PER_NODE = 4
+UNIX_ADDRESS_BYTES = 108
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -36,8 +39,9 @@ def get_status(cluster):
     return result.returncode, {process["name"] for process in processes if not process["is_running"]}
 
 
-def get_pids(cluster):
-    return {process["name"]: process["pid"] for process in cluster.processes}
+def get_start_ids(cluster):
+    """Unlike a pid, a start_id always changes when a process restarts."""
+    return {process["name"]: process["start_id"] for process in cluster.processes}
 
 
 def test_record_is_private_and_lists_every_role(cluster):
@@ -55,14 +59,14 @@ def test_processes_use_loopback_only(cluster):
 
 
 def test_concurrent_up_restarts_only_missing_processes(cluster):
-    previous_pids = get_pids(cluster)
+    previous_ids = get_start_ids(cluster)
     killed_names = {"catalog-1", "object-store-0", "worker-0", "coordinator-1", "load-balancer-0"}
     for name in killed_names:
         cluster.kill_process(name)
     assert get_status(cluster) == (75, killed_names)
     with ThreadPoolExecutor() as executor:
         list(executor.map(LocalCluster.start_processes, [cluster] * 3))
-    assert {name for name, pid in get_pids(cluster).items() if pid != previous_pids[name]} == killed_names
+    assert {name for name, start_id in get_start_ids(cluster).items() if start_id != previous_ids[name]} == killed_names
     config = json.loads((cluster.data_directory / "worker-0" / "config.json").read_text())
     assert int(config["worker"]["memory_limit_bytes"]) == 1 << 30
     assert_data_is_readable(cluster)
@@ -76,14 +80,30 @@ def test_worker_count_changes(cluster):
         assert_data_is_readable(cluster)
 
 
+def occupy_port(address):
+    """Takes PortAllocator's reservation while it binds, because another cluster may be about to bind `address`."""
+    port = int(address.split(":")[1])
+    with socket.socket(socket.AF_UNIX) as reservation:
+        reservation.bind(f"\0splitplan-ports-{port - port % PORTS_PER_NODE}".ljust(UNIX_ADDRESS_BYTES, "\0"))
+        return socket.create_server(("127.0.0.1", port))
+
+
+def test_port_of_a_killed_process_stays_reserved(cluster):
+    (address,) = (process["address"] for process in cluster.processes if process["name"] == "worker-0")
+    cluster.kill_process("worker-0")
+    with pytest.raises(OSError, match="in use"):
+        occupy_port(address)
+    cluster.start_processes()
+
+
 def test_restart_keeps_data_and_avoids_occupied_ports(cluster):
     previous_token = cluster.token
     cluster.stop_processes()
     with ExitStack() as listeners:
         for process in cluster.processes:
-            with suppress(OSError):  # The cluster of another test can occupy the port first.
-                listeners.enter_context(socket.create_server(("127.0.0.1", int(process["address"].split(":")[1]))))
-        assert get_status(cluster) == (75, set(get_pids(cluster)))
+            with suppress(OSError):  # The cluster of another test can reserve the port first.
+                listeners.enter_context(occupy_port(process["address"]))
+        assert get_status(cluster) == (75, set(get_start_ids(cluster)))
         cluster.start_processes()
     assert cluster.token == previous_token
     assert_data_is_readable(cluster)

@@ -5,13 +5,12 @@ import json
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import duckdb
 import pytest
 
 from harness.bucket import Bucket
-from harness.cluster import connect_warehouse, run_cluster, wait_until
+from harness.cluster import connect_warehouse, list_open_paths, run_cluster, wait_until
 from harness.grpc_client import call_method, encode_field, encode_fields
 from harness.proxy import CountingProxy
 from harness.recorded_traffic import (
@@ -138,8 +137,7 @@ def test_oversized_upload_is_refused_before_it_is_requested(cluster, query, fiel
 
 def has_spill_file(cluster):
     """Spill files are unlinked, so only the coordinator's file descriptors show them."""
-    descriptors = Path(f"/proc/{cluster.get_pid('coordinator-0')}/fd").iterdir()
-    return any(os.path.realpath(descriptor).endswith("(deleted)") for descriptor in descriptors)
+    return any(path.name.endswith("(deleted)") for path in list_open_paths(cluster.get_pid("coordinator-0")))
 
 
 def test_upload_expires_and_full_upload_storage_is_retryable(tmp_path):

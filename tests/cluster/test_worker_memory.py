@@ -7,7 +7,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from harness.cluster import connect_plain_duckdb, run_cluster, wait_until
+from harness.cluster import connect_plain_duckdb, list_open_paths, run_cluster, wait_until
 from harness.results import assert_results_equal, fetch_result
 
 MEMORY_LIMIT_BYTES = 512 << 20
@@ -67,10 +67,7 @@ def check_worker_resources(cluster):
 
 
 def has_spill_files(pid):
-    try:
-        return any("spill" in descriptor.readlink().parts for descriptor in Path(f"/proc/{pid}/fd").iterdir())
-    except FileNotFoundError:
-        return has_spill_files(pid)
+    return any("spill" in path.parts for path in list_open_paths(pid))
 
 
 @pytest.mark.parametrize("name", QUERIES)

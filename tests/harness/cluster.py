@@ -64,6 +64,15 @@ def get_last_query(connection: duckdb.DuckDBPyConnection) -> dict[str, Any]:
     return {column[0]: value for column, value in zip(connection.description, row, strict=True)}
 
 
+def list_open_paths(pid: int) -> list[Path]:
+    """Includes unlinked files, whose names end with "(deleted)". Omits descriptors that close during the call."""
+    paths = []
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            paths.append(descriptor.readlink())
+    return paths
+
+
 class LocalCluster:
     """Drives `splitplan cluster` on `data_directory`. `up_arguments` are passed to every `cluster up`."""
 
@@ -92,16 +101,26 @@ class LocalCluster:
     def kill_process(self, name: str) -> None:
         """Sends SIGKILL and waits for the process to exit."""
         process = psutil.Process(self.get_pid(name))
+
+        def has_exited() -> bool:  # Only is_running detects that another process has reused the pid.
+            return not process.is_running() or (process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1)
+
         process.kill()
         with suppress(psutil.NoSuchProcess):
-            wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1)
+            wait_until(has_exited)
+
+    def has_process_exited(self, name: str) -> bool:
+        """`cluster status` compares start times, so the result is correct after another process has reused the pid."""
+        output = self.run_command("cluster", "status", "--data-dir", self.data_directory, check=False).stdout
+        return not next(process["is_running"] for process in json.loads(output)["processes"] if process["name"] == name)
 
     def is_process_runnable(self, name: str) -> bool:
         """Returns False if the process is stopped or has exited."""
         try:
-            return psutil.Process(self.get_pid(name)).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+            is_stopped = psutil.Process(self.get_pid(name)).status() == psutil.STATUS_STOPPED
         except psutil.NoSuchProcess:
             return False
+        return not is_stopped and not self.has_process_exited(name)
 
     def wait_until_idle(self) -> None:
         """A query stays listed for a moment after its client has closed it."""
