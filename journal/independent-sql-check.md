@@ -128,5 +128,11 @@ ranges and kernels, so an overflow that a UDF would have guarded still fails.
 | Opaque ids | `ENUM`, `BIGNUM`, `BIT`, `UNION`, collated strings, window frames, recursive CTEs with `USING KEY` |
 | `load` | Padded integers of 17 and 20 digits are exact or refused; `--no-header --keep-empty-rows` keeps an empty first row |
 
-**Not fixed.** An `ENUM` that is uploaded as a value, as for `lag` or an inequality join, brings all its labels, including those
-of filtered rows; `keys_only` refuses these. `typeof(p.enum_column)` is folded into a literal that lists them, which it allows.
+**Guards above outer joins.** `CASE WHEN json_valid(j) THEN j ->> 'n' ELSE 'none' END AS v` is not NULL for unmatched rows, so
+only its operands move. `v || code` is NULL for them, moved, and inherited the check of `j ->> 'n'` without the `CASE`. A derived
+column now has one failure flag for the whole definition. Our first attempt still inlined the rewritten definition for the value:
+in `TRY(coalesce(j ->> 'n', 'none'))` the moved call was NULL instead of failing, and the result was `'none'` instead of NULL.
+Both now use the original. The new tests also showed that a moved `json_valid(j) AND ...` lost its guard, because DuckDB
+short-circuits only conditions; it now moves inside a `CASE`. 14 of the 24 guarded queries failed before.
+
+The `ENUM` labels that this check found in plans are the subject of `enum-labels.md`.

@@ -40,13 +40,8 @@ public:
 
 template <typename WriteFields>
 std::string SerializeObject(const WriteFields& write_fields) {
-    static const duckdb::SerializationOptions kOptions = [] {
-        duckdb::SerializationOptions options;
-        options.serialization_compatibility = duckdb::SerializationCompatibility::Latest();
-        return options;
-    }();
     duckdb::MemoryStream stream;
-    duckdb::BinarySerializer serializer(stream, kOptions);
+    duckdb::BinarySerializer serializer(stream, GetPlanSerializationOptions());
     serializer.Begin();
     write_fields(serializer);
     serializer.End();
@@ -84,6 +79,15 @@ duckdb::unique_ptr<duckdb::LogicalOperator> ReadPlan(duckdb::ClientContext& cont
 }
 
 }  // namespace
+
+const duckdb::SerializationOptions& GetPlanSerializationOptions() {
+    static const duckdb::SerializationOptions kOptions = [] {
+        duckdb::SerializationOptions options;
+        options.serialization_compatibility = duckdb::SerializationCompatibility::Latest();
+        return options;
+    }();
+    return kOptions;
+}
 
 std::string SerializePlan(duckdb::LogicalOperator& plan) {
     return SerializeObject([&](duckdb::Serializer& serializer) { plan.Serialize(serializer); });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <google/protobuf/map.h>
+#include <duckdb/common/serializer/serializer.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/logical_operator.hpp>
 
@@ -15,6 +16,8 @@ inline constexpr size_t kMaxPlanBytes = 16 << 20;
 inline constexpr size_t kMaxPlanNestingDepth = 1000;
 
 using PlanSettings = google::protobuf::Map<std::string, std::string>;
+
+const duckdb::SerializationOptions& GetPlanSerializationOptions();
 
 /// Serializes an optimized plan whose expressions still refer to column bindings.
 std::string SerializePlan(duckdb::LogicalOperator& plan);

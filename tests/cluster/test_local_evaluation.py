@@ -18,6 +18,7 @@ SITES_SQL = """
            TIMESTAMPTZ '2026-01-01 00:00:00Z' + to_hours(i) AS opened_at
     FROM range(50, 5000) source(i)"""
 JOIN = "wh.events JOIN sites USING (site_id)"
+OUTER_JOIN = "wh.events LEFT JOIN sites USING (site_id)"
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -47,7 +48,7 @@ def assert_equal_to_plain_duckdb(connections, sql):
         f"SELECT max(chr(code)), count(payload ->> 'missing') FROM {JOIN}",
         f"SELECT weight, CASE WHEN events.site_id % 2 = 0 THEN mixed ->> 'n' END FROM {JOIN}",
         f"SELECT lower(c), n FROM (SELECT chr(code) AS c, count(*) AS n FROM {JOIN} GROUP BY 1) ORDER BY 1 LIMIT 3",
-        "SELECT chr(code), weight FROM wh.events LEFT JOIN sites USING (site_id)",
+        f"SELECT chr(code), weight FROM {OUTER_JOIN}",
     ],
 )
 def test_excluded_invalid_value_fails_nothing_and_stays_private(connections, sql):
@@ -107,6 +108,53 @@ def test_used_value_fails_only_if_it_is_invalid(connections, template):
     assert_equal_to_plain_duckdb(connections, template.format(value="payload ->> 'n'", join=JOIN))
     with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
         client.execute(template.format(value="mixed ->> 'n'", join=JOIN)).fetchall()
+
+
+# The definition of `v` is not NULL for unmatched rows, so it stays in the cluster. `v || code` is, and moves.
+DERIVED_VALUE_TEMPLATES = [
+    "SELECT v || code, count(*) FROM (SELECT {value} AS v, code FROM {join}) GROUP BY 1",
+    "SELECT hex(w || code) FROM (SELECT upper(v) AS w, code FROM (SELECT {value} AS v, code FROM {join}))",
+    "SELECT v || code, n FROM (SELECT {value} AS v, code, count(*) AS n FROM {join} GROUP BY 1, 2)",
+]
+
+
+@pytest.mark.parametrize("template", DERIVED_VALUE_TEMPLATES)
+@pytest.mark.parametrize(
+    "value",
+    [
+        "CASE WHEN json_valid(mixed) THEN mixed ->> 'n' END",
+        "CASE WHEN json_valid(mixed) THEN mixed ->> 'n' ELSE 'none' END",
+        "CASE WHEN json_valid(mixed) AND (mixed ->> 'n') = '2' THEN 'two' ELSE 'other' END",
+        "coalesce(CASE WHEN json_valid(mixed) THEN mixed ->> 'n' END, 'none')",
+        "coalesce(if(json_valid(mixed), NULL, 'invalid'), mixed ->> 'n')",
+        "TRY(coalesce(mixed ->> 'n', 'none'))",
+        "coalesce(payload ->> 'n', 'none')",
+        "chr(coalesce(code, 63))",
+    ],
+)
+def test_derived_value_above_an_outer_join_keeps_its_guard(connections, template, value):
+    client, reference = connections
+    sql = template.format(value=value, join=OUTER_JOIN)
+    assert_equal_to_plain_duckdb(connections, sql)
+    assert get_last_query(client)["rows_downloaded"] == len(fetch_result(reference, sql).rows)
+
+
+@pytest.mark.parametrize("template", DERIVED_VALUE_TEMPLATES)
+@pytest.mark.parametrize(
+    "value",
+    [
+        "CASE WHEN code > 66 THEN mixed ->> 'n' ELSE 'none' END",
+        "CASE WHEN (mixed ->> 'n') = '2' THEN 'two' ELSE 'other' END",
+        "concat(TRY(chr(code)), mixed ->> 'n')",
+        "coalesce(mixed ->> 'n', 'none')",
+        "(coalesce(mixed, '[]') ->> 'n') IS NULL",
+    ],
+)
+def test_derived_value_above_an_outer_join_keeps_its_error(connections, template, value):
+    sql = template.format(value=f"({value})::VARCHAR", join=OUTER_JOIN)
+    for connection, message in zip(connections, ["QUERY_FAILED", "Malformed JSON"], strict=True):
+        with pytest.raises(duckdb.Error, match=message):
+            connection.execute(sql).fetchall()
 
 
 @pytest.mark.parametrize(

@@ -4,12 +4,14 @@ import re
 from collections import Counter
 
 import duckdb
+import pandas as pd
 import pytest
 
-from harness.cluster import connect_warehouse
+from harness.cluster import connect_warehouse, get_last_query
 from harness.explain import list_operators
 from harness.proxy import CountingProxy
 from harness.recorded_traffic import decode_rows, decode_traffic
+from harness.results import assert_results_equal, compute_download_bound, fetch_result
 from harness.retail import read_queries, register_udf
 
 pytestmark = pytest.mark.usefixtures("retail_directory")
@@ -191,3 +193,168 @@ def test_keys_only_policy_refuses_before_sending_a_message(client, proxy, sql):
     assert decode_traffic(proxy).messages == messages
     client.execute("RESET splitplan_upload_policy").execute(sql).fetchall()
     assert decode_traffic(proxy).uploads
+
+
+# No row has the first or the last label, and the view removes the rows with `filtered`. '#0' resembles a placeholder.
+TIERS_SQL = """
+    CREATE TYPE tier AS ENUM ('private-first', 'private-silver', 'private-filtered', 'private-gold', '#0', 'web',
+                              'private-last');
+    CREATE TYPE medal AS ENUM ('private-gold', 'private-bronze', 'private-last', 'web');
+    CREATE TABLE all_tiers AS
+    SELECT quantity, name, name::tier AS tier, TRY_CAST(name AS medal) AS medal,
+           if(quantity = 4, NULL, [tier, NULL]) AS tier_list, tier_list::tier[2] AS tier_array,
+           if(quantity = 4, NULL, {'t': tier, 'n': quantity}) AS tier_struct, MAP {quantity: tier} AS tier_map,
+           if(quantity = 4, 4::UNION(t tier, n INTEGER), tier::UNION(t tier, n INTEGER)) AS tier_union
+    FROM (VALUES (1, 'private-gold'), (2, 'private-silver'), (3, 'web'), (4, NULL), (5, '#0'), (6, 'private-filtered'))
+         source(quantity, name);
+    CREATE VIEW tiers AS FROM all_tiers WHERE quantity < 6;
+    CREATE VIEW orders AS FROM wh.orders WHERE unit_price > 300"""
+TIER_ORDERS = "orders LEFT JOIN tiers USING (quantity)"
+UPLOADED_LABELS = {"private-gold", "private-silver"}
+ALL_LABELS = UPLOADED_LABELS | {"private-first", "private-filtered", "private-last"}
+
+
+@pytest.fixture
+def find_sent_labels(client, proxy, plain_duckdb):
+    """Returns a function that checks a query's result and download, and returns the private labels sent so far."""
+    plain_duckdb.execute("ATTACH 'reference.duckdb' AS wh (READ_ONLY)").execute(TIERS_SQL)
+    client.execute(TIERS_SQL)
+
+    def run_query(sql):
+        initial_bytes = proxy.bytes_downloaded
+        expected = fetch_result(plain_duckdb, sql)
+        assert expected.rows
+        assert_results_equal(fetch_result(client, sql), expected, is_ordered=sql.endswith("ORDER BY ALL)"))
+        assert proxy.bytes_downloaded - initial_bytes <= compute_download_bound(expected)
+        return decode_traffic(proxy).find_text("private-(?:first|silver|filtered|gold|last|bronze|unused)")
+
+    return run_query
+
+
+@pytest.mark.parametrize(
+    "expressions",
+    [
+        "lag(tier) OVER (ORDER BY order_id), lead(tier, 1, 'web') OVER (ORDER BY order_id)",
+        "median(tier) OVER (PARTITION BY channel), histogram(tier) OVER ()",
+        "string_agg(DISTINCT tier) OVER (PARTITION BY tier)",
+        "tier = channel, tier < channel, concat(tier, channel), hash(tier, channel)",
+        "TRY_CAST(if(sku > 'a', tier, NULL) AS INTEGER)",
+        "enum_code(if(channel = 'web', tier, 'web'::tier)), greatest(tier, if(channel = 'app', '#0'::tier, NULL))",
+        "TRY_CAST(lag(tier) OVER (ORDER BY order_id) AS medal), lag(tier) OVER (ORDER BY order_id) = medal",
+        "list_transform(tier_list, t -> t || channel), list_aggregate(tier_list[:length(channel)], 'string_agg')",
+        "to_json({'a': tier_array, 'c': channel}), (lag(tier_array) OVER (ORDER BY order_id))::tier[]",
+        "tier_struct::STRUCT(n BIGINT, T tier, m medal), row(tier, length(channel))::STRUCT(t tier, n INTEGER)",
+        "tier_map[length(channel) - 2], tier_map::MAP(BIGINT, tier)",
+        "union_tag(lag(tier_union) OVER (ORDER BY order_id))",
+        "if(channel = 'web', tier, NULL)::UNION(t tier, n INTEGER)",
+        "(lag(tier) OVER (ORDER BY order_id))::VARIANT::VARCHAR",
+        "name::tier",
+        "CASE WHEN channel = 'app' THEN '#0' ELSE coalesce(name, 'web') END::tier",
+        "TRY(replace(name, 'web', '#1')::tier)",
+    ],
+)
+def test_enum_expression_sends_only_the_labels_of_uploaded_rows(find_sent_labels, expressions):
+    assert find_sent_labels(f"SELECT order_id, {expressions} FROM {TIER_ORDERS}") == UPLOADED_LABELS
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) > tier",
+        "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) = tier",
+        f"SELECT arg_max(tier, order_id) FROM {TIER_ORDERS} UNION SELECT arg_min(medal, order_id) FROM {TIER_ORDERS}",
+        f"SELECT channel, list(DISTINCT tier ORDER BY tier) FROM {TIER_ORDERS} GROUP BY 1",
+        f"SELECT column_type, min, max, count FROM (SUMMARIZE SELECT tier, channel FROM {TIER_ORDERS})",
+        f"SELECT channel, unnest(tier_list) FROM {TIER_ORDERS}",
+        "SELECT tier, (SELECT max(tier || sku) FROM orders WHERE quantity > tiers.quantity) FROM tiers",
+    ],
+)
+def test_enum_operator_sends_only_the_labels_of_uploaded_rows(find_sent_labels, sql):
+    assert find_sent_labels(sql) == UPLOADED_LABELS
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "if(channel = 'web', 'private-last'::tier, NULL) || sku",
+        "[{'t': 'private-last'::tier}, NULL][quantity]::VARCHAR",
+        "list_transform([quantity], n -> if(n = 1, 'private-last'::tier, NULL))::VARCHAR",
+        "if(channel = 'web', 'web'::tier, '#0'::tier) IN ('private-last'::tier" + 6 * ", 'web'::tier" + ")",
+        "CASE WHEN length(sku) = 0 THEN 'invalid'::tier ELSE 'private-last'::tier END",
+    ],
+)
+def test_enum_literal_sends_only_its_label(client, find_sent_labels, expression):
+    assert find_sent_labels(f"SELECT DISTINCT {expression} FROM orders") == {"private-last"}
+
+
+@pytest.mark.parametrize(
+    ("reader", "expression"),
+    [
+        ("CAST", "TRY_CAST(replace(channel, 'app', 'private-last') AS tier)"),
+        ("CAST", "TRY_CAST([{'t': channel}] AS STRUCT(t tier)[])"),
+        ("CAST", "TRY_CAST('[' || channel || ']' AS tier[])"),
+        ("CAST", "list_transform([channel], c -> TRY_CAST(to_json(c) AS tier))"),
+        ("enum_first", "enum_first(if(quantity = 1, 'web'::tier, NULL))"),
+        ("enum_last", "enum_last(if(quantity = 1, 'web'::tier, NULL))"),
+        ("enum_range", "enum_range(if(quantity = 1, 'web'::tier, NULL))"),
+        ("enum_range_boundary", "enum_range_boundary(NULL, if(length(sku) > 0, 'web'::tier, NULL))"),
+    ],
+)
+def test_computing_on_all_labels_is_explained_and_refused(client, proxy, find_sent_labels, reader, expression):
+    sql = f"SELECT DISTINCT {expression} FROM orders"
+    descriptions = {node["extra_info"].get("Labels Sent") for node in list_operators(client, sql)} - {None}
+    assert descriptions == {f"all 7 labels of ENUM('private-first', ...) for {reader}"}
+    with pytest.raises(duckdb.Error, match="UPLOAD_POLICY_VIOLATION"):
+        client.execute(KEYS_ONLY).execute(sql)
+    assert not decode_traffic(proxy).plans
+    client.execute("RESET splitplan_upload_policy")
+    assert find_sent_labels(sql) == ALL_LABELS
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT TRY_CAST(channel AS ENUM('web', 'app')) FROM orders",
+        f"SELECT typeof(tier), typeof(tier_struct), enum_last(NULL::tier), count(*) FROM {TIER_ORDERS} GROUP BY ALL",
+        f"SELECT typeof(tier), min(typeof(medal)) FROM {TIER_ORDERS} GROUP BY 1",
+        f"SELECT typeof(max(tier)), count(*) FROM {TIER_ORDERS} WHERE sku = 'missing'",
+        f"WITH shared AS MATERIALIZED (FROM {TIER_ORDERS}) SELECT DISTINCT typeof(tier), channel FROM shared",
+        "SELECT sku, enum_range(NULL::tier) FROM (SELECT sku FROM orders ORDER BY ALL)",
+        "SELECT DISTINCT enum_first(tier), channel FROM orders JOIN tiers USING (quantity)",
+    ],
+)
+def test_labels_that_are_only_output_stay_on_the_client(client, find_sent_labels, sql):
+    client.execute(KEYS_ONLY)
+    assert find_sent_labels(sql) == set()
+
+
+def test_computing_on_a_constant_list_of_labels_uploads_a_value(client, find_sent_labels):
+    sql = "SELECT count(*) FROM orders WHERE list_contains(enum_range(NULL::tier), channel)"
+    assert list(explain_upload(client, sql).values()) == ["value"]
+    assert find_sent_labels(sql) == ALL_LABELS
+
+
+def test_prepared_statement_sends_the_labels_of_its_current_rows(find_sent_labels):
+    sql = f"PREPARE statement AS SELECT DISTINCT [tier, NULL][length(channel) - 2] || channel FROM {TIER_ORDERS}"
+    assert find_sent_labels(f"{sql}; EXECUTE statement") == UPLOADED_LABELS
+    update = "UPDATE all_tiers SET tier = 'private-last' WHERE quantity = 1"
+    assert find_sent_labels(f"{update}; EXECUTE statement") == UPLOADED_LABELS | {"private-last"}
+
+
+def test_categorical_column_sends_no_unused_category(client, plain_duckdb, find_sent_labels):
+    categories = [f"private-unused-{index}" for index in range(70_000)] + sorted(UPLOADED_LABELS)
+    frame = pd.DataFrame({"quantity": [1, 2], "tier": pd.Categorical(categories[-2:], categories)})
+    for connection in (client, plain_duckdb):
+        connection.register("frame", frame)
+    sql = "SELECT arg_max(tier, order_id) FROM orders JOIN frame USING (quantity)"
+    assert find_sent_labels(sql) == UPLOADED_LABELS
+
+
+def test_large_input_that_is_joined_locally_sends_no_label(client, find_sent_labels):
+    client.execute("SET splitplan_large_upload_bytes = 1000")
+    sql = """
+        CREATE TABLE large AS
+        SELECT quantity + 10 * range AS quantity, hash(range, quantity) AS amount, tier FROM tiers, range(20000);
+        SELECT arg_max(tier, amount // length(channel)) FROM orders JOIN large USING (quantity)"""
+    assert find_sent_labels(sql) == set()
+    assert get_last_query(client)["upload_strategy"] == "local_join"

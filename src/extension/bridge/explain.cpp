@@ -8,6 +8,7 @@
 #include <format>
 
 #include "extension/bridge/bridge_upload.hpp"
+#include "planner/placement/enum_labels.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
@@ -155,6 +156,9 @@ ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
         absl::StrJoin(fragment.downloads, "\n", [](std::string* text, const DownloadColumn& column) {
             text->append(column.name).append(column.opaque_source ? " (opaque id)" : "");
         });
+    if (const auto readers = ListLabelReaders(*fragment.plan); !readers.empty()) {
+        parameters["Labels Sent"] = DescribeLabelReaders(readers, "\n");
+    }
     if (!fragment.local_reason.empty()) {
         parameters["Reason"] = fragment.local_reason;
     }

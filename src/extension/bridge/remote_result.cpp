@@ -6,11 +6,18 @@
 #include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
 #include "planner/placement/anonymous_plan.hpp"
+#include "planner/placement/enum_labels.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
+
+std::string SerializeRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads) {
+    return SerializeAnonymousPlan(plan, [&] {
+        return CollectRequiredLabels(plan, [&](uint32_t input_id) { return std::span(uploads.at(input_id)->batches); });
+    });
+}
 
 RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& fragment, duckdb::LogicalOperator& plan,
                          const std::vector<SharedUpload>& uploads) {
@@ -22,7 +29,7 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     auto& catalog = RemoteCatalog::Get(context, fragment.catalog_name);
     proto::StartQuery start;
     *start.mutable_snapshot() = RemoteTransaction::Get(context, catalog).GetSnapshotSelector(context);
-    start.set_plan(SerializeAnonymousPlan(plan));
+    start.set_plan(SerializeRemotePlan(plan, uploads));
     *start.mutable_settings() = RefreshExecutionSettings(context, fragment.settings);
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
@@ -40,6 +47,7 @@ RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment&
     : context_(context),
       catalog_name_(fragment.catalog_name),
       plan_(plan),
+      uploads_(uploads),
       query_(PrepareQuery(context, fragment, plan, uploads)),
       catalog_round_trip_count_(RemoteTransaction::Get(context, catalog_name_).TakeRoundTripCount()) {
     chunk_.Initialize(context, plan.types);
@@ -81,7 +89,7 @@ std::optional<std::string> RemoteResult::ReadBatch() {
             throw;
         }
     }
-    query_.ReplacePlan(SerializeAnonymousPlan(plan_));
+    query_.ReplacePlan(SerializeRemotePlan(plan_, uploads_));
     return query_.ReadBatch();
 }
 

@@ -34,6 +34,7 @@ private:
     duckdb::ClientContext& context_;
     std::string catalog_name_;
     duckdb::LogicalOperator& plan_;
+    std::vector<SharedUpload> uploads_;
     RemoteQuery query_;
     std::string batch_;
     std::optional<BatchDecoder> decoder_;

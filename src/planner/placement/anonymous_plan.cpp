@@ -7,7 +7,6 @@
 #include <set>
 
 #include "planner/placement/subexpressions.hpp"
-#include "planner/plan_codec.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,7 +19,7 @@ bool ReadsArgumentNames(const duckdb::Expression& expression) {
 
 }  // namespace
 
-std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan) {
+std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan, const LabelCollector& collect_labels) {
     std::vector<std::pair<std::string*, std::string>> removed_names;
     const absl::Cleanup restore_names = [&] {
         for (auto& [field, name] : removed_names) {
@@ -45,7 +44,7 @@ std::string SerializeAnonymousPlan(duckdb::LogicalOperator& plan) {
             std::ranges::for_each(reader->bound_columns, remove_name);
         }
     });
-    return SerializePlan(plan);
+    return SerializeWithMaskedLabels(plan, collect_labels);
 }
 
 }  // namespace splitplan

@@ -1,7 +1,7 @@
 #include "planner/placement/local_expressions.hpp"
 
-#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -14,6 +14,7 @@
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
+#include "planner/placement/enum_labels.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -46,8 +47,8 @@ bool IsMovable(Expression& expression) {
         if (node.type == ExpressionType::OPERATOR_CAST) {
             const auto& cast = node.Cast<duckdb::BoundCastExpression>();
             can_fail = can_fail || !IsInfallibleCast(cast);
-            // The type of an ENUM lists all its labels, even those of rows that are not uploaded.
-            hides_operands |= duckdb::TypeVisitor::Contains(cast.child->return_type, duckdb::LogicalTypeId::ENUM);
+            // DuckDB casts an ENUM implicitly, even where ids suffice, as in coalesce(enum_column, 'none').
+            hides_operands |= ContainsEnum(cast.child->return_type);
         } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) &&
                    node.type != ExpressionType::BOUND_COLUMN_REF && node.type != ExpressionType::OPERATOR_COALESCE) {
             hides_operands = true;
@@ -55,6 +56,32 @@ bool IsMovable(Expression& expression) {
         }
     });
     return hides_operands && !can_fail && !IsVolatile(expression);
+}
+
+/// Returns a copy of `expression` that is NULL where a function of FindFallibleFunction fails.
+ExpressionPointer CopyWithoutErrors(Expression& expression) {
+    return FindFallibleFunction(expression) ? MakeTry(expression.Copy()) : expression.Copy();
+}
+
+bool IsConjunction(const Expression& expression) {
+    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONJUNCTION;
+}
+
+/// Returns true if `parent` only tests whether its operand `child` is true.
+bool IsCondition(const Expression& child, const Expression& parent, bool is_parent_condition) {
+    if (const auto* choice = dynamic_cast<const duckdb::BoundCaseExpression*>(&parent)) {
+        return std::ranges::any_of(choice->case_checks,
+                                   [&](const auto& check) { return check.when_expr.get() == &child; });
+    }
+    return is_parent_condition && IsConjunction(parent);
+}
+
+/// DuckDB short-circuits AND and OR only in a condition. Returns `CASE WHEN condition THEN true END` if that can
+/// prevent an error, and otherwise nullptr.
+ExpressionPointer WrapFallibleConjunction(Expression& condition) {
+    return IsConjunction(condition) && FindFallibleFunction(condition)
+               ? MakeValueOrNull(condition.Copy(), MakeConstant(duckdb::Value::BOOLEAN(true)))
+               : nullptr;
 }
 
 bool PadsWithNulls(LogicalOperator& node, size_t child_index) {
@@ -74,7 +101,7 @@ public:
         if (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY ||
             node.type == LOGICAL_FILTER) {
             duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-                node, [&](ExpressionPointer* expression) { MoveSubexpressions(node, *expression); });
+                node, [&](ExpressionPointer* expression) { VisitDefinition(node, *expression); });
         }
     }
 
@@ -87,11 +114,21 @@ public:
     }
 
 private:
+    void VisitDefinition(LogicalOperator& node, ExpressionPointer& definition) {
+        const bool is_fallible = definition->type == ExpressionType::OPERATOR_TRY || FindFallibleFunction(*definition);
+        auto original = is_fallible ? definition->Copy() : nullptr;
+        MoveSubexpressions(node, definition, node.type == LOGICAL_FILTER);
+        if (original && !GetReferencedBinding(*definition)) {
+            fallible_originals_.emplace(definition.get(), std::move(original));
+        }
+    }
+
     /// Moves the largest subexpressions that can be moved. The output columns of `node` are unchanged.
-    void MoveSubexpressions(LogicalOperator& node, ExpressionPointer& expression) {
+    void MoveSubexpressions(LogicalOperator& node, ExpressionPointer& expression, bool is_condition) {
         if (!expression->IsAggregate() && IsMovable(*expression)) {
             const auto output_bindings = node.GetColumnBindings();
-            auto reference = TryMoveExpression(*node.children[0], *expression);
+            const auto wrapped_condition = is_condition ? WrapFallibleConjunction(*expression) : nullptr;
+            auto reference = TryMoveExpression(*node.children[0], wrapped_condition ? *wrapped_condition : *expression);
             if (auto* map = FindProjectionMap(node, 0); map != nullptr && node.GetColumnBindings() != output_bindings) {
                 *map = MakeProjectionMap(node.children[0]->GetColumnBindings(), output_bindings);
             }
@@ -101,59 +138,71 @@ private:
                 return;
             }
         }
-        duckdb::ExpressionIterator::EnumerateChildren(
-            *expression, [&](ExpressionPointer& child) { MoveSubexpressions(node, child); });
+        duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) {
+            MoveSubexpressions(node, child, IsCondition(*child, *expression, is_condition));
+        });
     }
 
     /// Returns a reference to a new output column of `node` that equals `expression`, or nullptr.
     ExpressionPointer TryMoveExpression(LogicalOperator& node, Expression& expression) {
-        const auto function_name = FindFallibleFunction(expression);
-        const auto binding = AddColumn(node, *(function_name ? MakeTry(expression.Copy()) : expression.Copy()));
-        auto reference = binding ? MakeColumnReference(expression.return_type, *binding) : nullptr;
-        if (!reference || !function_name) {
-            return reference;
-        }
-        const auto flag = AddColumn(node, *MakeFailureFlag(expression));
-        if (!flag) {
+        const auto binding = AddColumn(node, *CopyWithoutErrors(expression));
+        if (!binding) {
             return nullptr;
         }
-        auto flag_reference = MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, *flag);
-        failure_checks_.emplace(reference.get(),
-                                MakeFailureCheck(binder_.context, std::move(flag_reference), *function_name));
+        auto reference = MakeColumnReference(expression.return_type, *binding);
+        ExpressionList checks;
+        if (!TryAddFailureCheck(node, expression, checks)) {
+            return nullptr;
+        }
+        failure_checks_.emplace(reference.get(), std::move(checks));
         return reference;
     }
 
-    /// Guards `replacement` with the checks in those `definitions` that `expression` reads, which can become unused.
-    void InheritFailureChecks(const Expression& replacement, const Expression& expression,
-                              ExpressionList& definitions) {
-        const auto copy_checks = [&](Expression& part) {
-            ExpressionList checks;
-            for (auto [check, end] = failure_checks_.equal_range(&part); check != end; ++check) {
-                checks.push_back(check->second->Copy());
-            }
-            for (auto& check : checks) {
-                failure_checks_.emplace(&replacement, std::move(check));
-            }
-        };
-        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
-            expression, [&](const auto& reference) {
-                ForEachSubexpression(*definitions[reference.binding.column_index], copy_checks);
-            });
+    /// If `expression` can fail, gives `node` an output column that marks those rows, and appends its check to
+    /// `checks`. Returns false if no local input can compute that column.
+    bool TryAddFailureCheck(LogicalOperator& node, Expression& expression, ExpressionList& checks) {
+        const auto function_name = FindFallibleFunction(expression);
+        if (!function_name) {
+            return true;
+        }
+        const auto flag = AddColumn(node, *MakeFailureFlag(expression));
+        if (flag) {
+            auto flag_reference = MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, *flag);
+            checks.push_back(MakeFailureCheck(binder_.context, std::move(flag_reference), *function_name));
+        }
+        return flag.has_value();
+    }
+
+    /// Appends checks that fail where `definition` does, which reads the output of `child` and can become unused.
+    bool TryInheritFailureChecks(LogicalOperator& child, Expression& definition, ExpressionList& checks) {
+        if (const auto own_checks = failure_checks_.find(&definition); own_checks != failure_checks_.end()) {
+            std::ranges::move(CopyExpressions(own_checks->second), std::back_inserter(checks));
+        }
+        return TryAddFailureCheck(child, definition, checks);
+    }
+
+    /// A subexpression that has moved is NULL where it failed, which its guard, such as CASE or TRY, cannot detect.
+    [[nodiscard]] Expression& GetOriginal(Expression& definition) const {
+        const auto original = fallible_originals_.find(&definition);
+        return original != fallible_originals_.end() ? *original->second : definition;
     }
 
     void InsertFailureChecks(ExpressionPointer& expression) {
         duckdb::ExpressionIterator::EnumerateChildren(*expression,
                                                       [&](ExpressionPointer& child) { InsertFailureChecks(child); });
-        const Expression* reference = expression.get();
-        while (auto check = failure_checks_.extract(reference)) {
+        const auto checks = failure_checks_.extract(expression.get());
+        if (!checks) {
+            return;
+        }
+        for (auto& check : checks.mapped()) {
             const std::string alias = expression->alias;
-            expression = MakeValueOrNull(std::move(check.mapped()), std::move(expression));
+            expression = MakeValueOrNull(std::move(check), std::move(expression));
             expression->alias = alias;
         }
     }
 
     /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt,
-    /// and changes nothing, if no local input can compute it.
+    /// and keeps the output columns of `node`, if no local input can compute it.
     std::optional<ColumnBinding> AddColumn(LogicalOperator& node, const Expression& expression) {
         switch (node.type) {
             case LOGICAL_EXTENSION_OPERATOR: {
@@ -205,16 +254,24 @@ private:
     /// `definitions` are the expressions of the first table index of `node`.
     std::optional<ColumnBinding> AddDefinition(LogicalOperator& node, ExpressionList& definitions,
                                                const Expression& expression) {
-        auto inlined = InlineDefinitions(expression, definitions);
+        std::vector<Expression*> used_definitions;
+        auto inlined = ReplaceReferences(expression, [&](const duckdb::BoundColumnRefExpression& reference) {
+            auto& definition = GetOriginal(*definitions[reference.binding.column_index]);
+            used_definitions.push_back(&definition);
+            return CopyWithoutErrors(definition);
+        });
         auto& child = *node.children[0];
         const auto binding = ReadsOnly(*inlined, child.GetColumnBindings()) && IsMovable(*inlined)
                                  ? AddColumn(child, *inlined)
                                  : std::nullopt;
-        if (!binding) {
+        ExpressionList checks;
+        if (!binding || !std::ranges::all_of(used_definitions, [&](auto* definition) {
+                return TryInheritFailureChecks(child, *definition, checks);
+            })) {
             return std::nullopt;
         }
         definitions.push_back(MakeColumnReference(expression.return_type, *binding));
-        InheritFailureChecks(*definitions.back(), expression, definitions);
+        failure_checks_.emplace(definitions.back().get(), std::move(checks));
         return ColumnBinding(node.GetTableIndex()[0], definitions.size() - 1);
     }
 
@@ -268,7 +325,9 @@ private:
     duckdb::vector<OperatorPointer>& local_inputs_;
     /// The table index of the projection that computes the new columns, by input_id.
     std::map<uint32_t, duckdb::idx_t> projection_indexes_;
-    std::multimap<const Expression*, ExpressionPointer> failure_checks_;  ///< By the reference that each one guards.
+    std::map<const Expression*, ExpressionList> failure_checks_;  ///< By the reference that they guard.
+    /// Each fallible definition that stays in the cluster, as it was before its subexpressions moved.
+    std::map<const Expression*, ExpressionPointer> fallible_originals_;
 };
 
 }  // namespace

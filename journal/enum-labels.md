@@ -1,0 +1,55 @@
+# ENUM labels in remote plans
+
+## Problem
+
+DuckDB serializes all labels of an `ENUM` with each occurrence of its type. A column that was uploaded as a value or join key,
+as for `lag` or `arg_max`, therefore revealed the labels of filtered rows and those that no row has. A pandas `Categorical`
+keeps its categories after a filter, so this was common.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Upload text | It sorts and hashes differently, and a downloaded string can exceed the bound that a one-byte code sets |
+| Upload integer codes | Every cast and every function that prints a value, such as `to_json` on a nested one, needs a rewrite |
+| An `ENUM` of the uploaded labels only | It changes `enum_code`, `hash` and the physical width, and depends on the rows, so each execution must bind again |
+| Replace the types in the plan tree | Types also occur in the private bind data of functions, and a missed one leaks silently |
+
+## Decision: mask labels while serializing
+
+The client's plan keeps the real types. The serializer writes a placeholder for each label that is not required. The mapping is
+injective and shared by all types, so codes, order, type equality and casts between `ENUM`s are unchanged. Batches carry codes and
+no types, so uploads, downloads and their caches need no change. The required labels are computed for each remote call, from
+the batches that it sends. That covers prepared statements and the strategies for large inputs.
+
+Remote tables have no `ENUM` columns, so a value in the cluster has one of few sources:
+
+| Source | Required labels |
+|---|---|
+| An uploaded row, a constant or an `IN` list | Its own |
+| A cast of a string that is chosen among those | Those that equal one of the strings. Placeholders avoid all of these strings, or `'#1'::tier` would succeed. |
+| Any other cast to the type, `from_json`, and `enum_range` and its relatives | All. `EXPLAIN` shows it and `keys_only` refuses it. |
+| `union_tag` | All, but they are the member names that the `UNION` type already carries |
+
+Running a cast of remote strings on the client would keep its labels private, but downloads the strings, before any filter on
+the result. `keys_only` still allows the cast if the statement spells out every label.
+
+The cluster still learns the number of labels, the codes of uploaded values, and which masked labels two types share.
+
+## Constants that hold labels
+
+`typeof(tier)` and `enum_range(NULL::tier)` become strings before placement, so masking does not see them. Before optimization,
+each becomes the column of a cross product with one local row; opaque ids, `EXPLAIN` and `keys_only` then apply unchanged.
+The binder leaves no trace of `typeof`, so any string constant that contains `ENUM('` and `')` is treated this way. An argument of
+a function that binds on constants must stay a literal, as must one above a sorted CTE, whose order a cross product could change.
+
+`SUMMARIZE` unnests the list of its column types, which uploaded that list as a value. That `UNNEST` now runs on the client.
+
+## Measurements
+
+- 43 of the 46 new cases in `tests/sql/test_uploaded_bytes.py` failed with the old client; we added two more afterwards.
+- We called each aggregate, macro and generic scalar function with an `ENUM`, and a list, struct and map of one, in 18 argument
+  patterns. DuckDB accepted 603 calls. Four reported `Labels Sent`; the others equalled DuckDB and sent only uploaded labels.
+- The plans and upload digests of the 105 retail and 10 freight queries are byte-identical before and after.
+- Finding the labels decodes an upload with an `ENUM` value once more, on one thread. `arg_max` on 5 million local rows took
+  439 to 576 ms of client CPU time, against 232 to 281 ms before (three and two medians of 7, busy machine).

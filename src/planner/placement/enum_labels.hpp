@@ -1,0 +1,36 @@
+// Finds the ENUM labels on which the result of a remote plan can depend.
+#pragma once
+
+#include <span>
+
+#include "planner/placement/label_masking.hpp"
+
+namespace splitplan {
+
+/// An expression that computes on all labels of `type`, such as enum_range or the cast of a remote string.
+struct LabelReader {
+    std::string name;  ///< That of the function, or CAST.
+    duckdb::LogicalType type;
+};
+
+std::vector<LabelReader> ListLabelReaders(duckdb::LogicalOperator& plan);
+
+/// Joins their distinct descriptions, such as "all 3 labels of ENUM('low', ...) for CAST".
+std::string DescribeLabelReaders(const std::vector<LabelReader>& readers, std::string_view separator);
+
+bool ContainsEnum(const duckdb::LogicalType& type);
+
+/// Returns true for a call that returns labels of its argument's type, such as enum_first or enum_range.
+bool IsLabelFunction(const duckdb::Expression& expression);
+
+/// The result is valid as long as `enum_type`.
+std::span<const duckdb::string_t> GetLabels(const duckdb::LogicalType& enum_type);
+
+/// Returns the encoded batches of an input.
+using BatchLookup = std::function<std::span<const std::string>(uint32_t input_id)>;
+
+/// Returns the strings that `plan` can convert from or to an ENUM: those of its constants and uploaded rows, and all
+/// labels that ListLabelReaders reports.
+LabelSet CollectRequiredLabels(duckdb::LogicalOperator& plan, const BatchLookup& get_batches);
+
+}  // namespace splitplan
