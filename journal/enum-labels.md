@@ -50,6 +50,7 @@ a function that binds on constants must stay a literal, as must one above a sort
 - 43 of the 46 new cases in `tests/sql/test_uploaded_bytes.py` failed with the old client; we added two more afterwards.
 - We called each aggregate, macro and generic scalar function with an `ENUM`, and a list, struct and map of one, in 18 argument
   patterns. DuckDB accepted 603 calls. Four reported `Labels Sent`; the others equalled DuckDB and sent only uploaded labels.
-- The plans and upload digests of the 105 retail and 10 freight queries are byte-identical before and after.
+- The plans and upload digests of the 105 retail and 10 freight queries are byte-identical before and after. Compare them
+  on one cluster: three freight plans also differ between two loads of the same data.
 - Finding the labels decodes an upload with an `ENUM` value once more, on one thread. `arg_max` on 5 million local rows took
   439 to 576 ms of client CPU time, against 232 to 281 ms before (three and two medians of 7, busy machine).

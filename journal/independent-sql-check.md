@@ -135,4 +135,9 @@ in `TRY(coalesce(j ->> 'n', 'none'))` the moved call was NULL instead of failing
 Both now use the original. The new tests also showed that a moved `json_valid(j) AND ...` lost its guard, because DuckDB
 short-circuits only conditions; it now moves inside a `CASE`. 14 of the 24 guarded queries failed before.
 
+**`TRY(coalesce(...))` corrupts the heap.** Those tests passed twice and then crashed in two of three runs, in the reference.
+After an error, DuckDB's `TRY` evaluates each row into a vector of one element, and `COALESCE` writes at the row's index in the chunk.
+Deferred errors generate this form, and a query can send it to the workers. Both sites now wrap the operand in a cast to its own type,
+which has a full vector.
+
 The `ENUM` labels that this check found in plans are the subject of `enum-labels.md`.

@@ -80,6 +80,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
+    VisitOperators(*plan, BufferTryOperands);
     MarkSharedPins(*plan);
     AnnotateExplain(*plan);
 }

@@ -3,6 +3,7 @@
 #include <duckdb/planner/expression/bound_between_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/expression_filter.hpp>
@@ -10,6 +11,7 @@
 
 #include <algorithm>
 
+#include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
@@ -61,6 +63,22 @@ void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& n
         cast->child =
             BindScalarCall(context, "timezone", MakeExpressionList(MakeConstant("UTC"), std::move(timestamp)));
         cast->bound_cast = duckdb::DefaultCasts::NopCast;
+    });
+}
+
+void BufferTryOperands(duckdb::LogicalOperator& node) {
+    using enum duckdb::ExpressionType;
+    ForEachSubexpression(node, [](duckdb::Expression& expression) {
+        if (expression.type != OPERATOR_TRY) {
+            return;
+        }
+        // CASE passes its result vector on to a branch.
+        auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
+        if (operand->type == OPERATOR_COALESCE || operand->type == CASE_EXPR) {
+            const auto type = operand->return_type;
+            operand =
+                duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);
+        }
     });
 }
 

@@ -1,4 +1,4 @@
-// Rewrites of expressions that DuckDB 1.4.3 would evaluate differently once a plan is split.
+// Rewrites of expressions that DuckDB 1.4.3 would evaluate unsafely, or differently once a plan is split.
 #pragma once
 
 #include <duckdb/planner/logical_operator.hpp>
@@ -11,5 +11,9 @@ void SplitNestedBetweens(duckdb::LogicalOperator& node);
 /// DuckDB casts the column of an IN, ANY or ALL subquery to TIMESTAMPTZ in UTC, but a deserialized cast uses the
 /// session's time zone. This makes the conversion in UTC explicit. Requires an active transaction.
 void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node);
+
+/// After an error, TRY evaluates each row into a vector of one element, but COALESCE writes at the row's index in the
+/// chunk, which corrupts the heap. This gives the operand a full vector. Serialization undoes it.
+void BufferTryOperands(duckdb::LogicalOperator& node);
 
 }  // namespace splitplan

@@ -12,6 +12,8 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "planner/expression_workarounds.hpp"
+#include "planner/plan_builder.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/validation/bind_data_validation.hpp"
 #include "planner/validation/compression_functions.hpp"
@@ -112,6 +114,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContex
         auto plan = ReadPlan(context, deserializer);
         plan->ResolveOperatorTypes();
         RebindCompressionFunctions(context, *plan);
+        VisitOperators(*plan, BufferTryOperands);
         return plan;
     });
 }

@@ -110,6 +110,24 @@ def test_used_value_fails_only_if_it_is_invalid(connections, template):
         client.execute(template.format(value="mixed ->> 'n'", join=JOIN)).fetchall()
 
 
+@pytest.mark.parametrize(
+    ("expression", "reference_expression"),
+    [
+        ("coalesce(payload ->> 'n', 'none')", "payload ->> 'n'"),
+        ("TRY(coalesce(mixed ->> 'n', 'none'))", "if(json_valid(mixed), mixed ->> 'n', NULL)"),
+        ("TRY(coalesce(tag::HUGEINT, 0))", "TRY_CAST(tag AS HUGEINT)"),
+        ("TRY(if(weight = 0, 0, coalesce(tag::HUGEINT, 0)))", "if(weight = 0, 0, TRY_CAST(tag AS HUGEINT))"),
+    ],
+)
+def test_coalesce_under_try_with_invalid_rows(connections, expression, reference_expression):
+    """Plain DuckDB 1.4.3 corrupts its heap on TRY(coalesce(...)), so the reference must not evaluate that."""
+    actual, expected = (
+        fetch_result(connection, f"SELECT {value} AS v, count(*) FROM {JOIN} GROUP BY 1")
+        for connection, value in zip(connections, [expression, reference_expression], strict=True)
+    )
+    assert_results_equal(actual, expected, is_ordered=False)
+
+
 # The definition of `v` is not NULL for unmatched rows, so it stays in the cluster. `v || code` is, and moves.
 DERIVED_VALUE_TEMPLATES = [
     "SELECT v || code, count(*) FROM (SELECT {value} AS v, code FROM {join}) GROUP BY 1",
@@ -127,7 +145,7 @@ DERIVED_VALUE_TEMPLATES = [
         "CASE WHEN json_valid(mixed) AND (mixed ->> 'n') = '2' THEN 'two' ELSE 'other' END",
         "coalesce(CASE WHEN json_valid(mixed) THEN mixed ->> 'n' END, 'none')",
         "coalesce(if(json_valid(mixed), NULL, 'invalid'), mixed ->> 'n')",
-        "TRY(coalesce(mixed ->> 'n', 'none'))",
+        "TRY(upper(coalesce(mixed ->> 'n', 'none')))",
         "coalesce(payload ->> 'n', 'none')",
         "chr(coalesce(code, 63))",
     ],
