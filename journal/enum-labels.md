@@ -38,16 +38,17 @@ The cluster still learns the number of labels, the codes of uploaded values, and
 
 ## Constants that hold labels
 
-`typeof(tier)` and `enum_range(NULL::tier)` become strings before placement, so masking does not see them. Before optimization,
-each becomes the column of a cross product with one local row; opaque ids, `EXPLAIN` and `keys_only` then apply unchanged.
-The binder leaves no trace of `typeof`, so any string constant that contains `ENUM('` and `')` is treated this way. An argument of
-a function that binds on constants must stay a literal, as must one above a sorted CTE, whose order a cross product could change.
+`typeof(tier)`, `enum_range(NULL::tier)` and the type names of `SUMMARIZE` become strings before placement, so masking does not see
+them. They are still sent. We turned each into the column of a cross product with one local row, which gave it an opaque id, and
+removed that again after a review:
 
-`SUMMARIZE` unnests the list of its column types, which uploaded that list as a value. That `UNNEST` now runs on the client.
+- `s IN enum_range(NULL::code) AND s::INTEGER > 3` became a join, and DuckDB pushed the cast below its guard.
+- `DELETE ... RETURNING typeof(tier)` gave an invalid plan.
+- The binder leaves no trace of `typeof`, so we matched the text `ENUM('`. Ordinary literals matched too, `keys_only` refused
+  them, and a special case for `SUMMARIZE` downloaded a whole table.
 
 ## Measurements
 
-- 43 of the 46 new cases in `tests/sql/test_uploaded_bytes.py` failed with the old client; we added two more afterwards.
 - We called each aggregate, macro and generic scalar function with an `ENUM`, and a list, struct and map of one, in 18 argument
   patterns. DuckDB accepted 603 calls. Four reported `Labels Sent`; the others equalled DuckDB and sent only uploaded labels.
 - The plans and upload digests of the 105 retail and 10 freight queries are byte-identical before and after. Compare them

@@ -137,7 +137,8 @@ short-circuits only conditions; it now moves inside a `CASE`. 14 of the 24 guard
 
 **`TRY(coalesce(...))` corrupts the heap.** Those tests passed twice and then crashed in two of three runs, in the reference.
 After an error, DuckDB's `TRY` evaluates each row into a vector of one element, and `COALESCE` writes at the row's index in the chunk.
-Deferred errors generate this form, and a query can send it to the workers. Both sites now wrap the operand in a cast to its own type,
-which has a full vector.
+Deferred errors generate this form, and a query can send it to the workers. A review found a second defect in the same loop: a
+function's result shares the validity mask of an input with NULLs, so a failing `chr(code)` made `code` itself NULL and lost its error.
+Both sites now wrap the operand of every `TRY` in a cast to its own type, which has its own full vector.
 
 The `ENUM` labels that this check found in plans are the subject of `enum-labels.md`.

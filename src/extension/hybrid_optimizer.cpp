@@ -11,7 +11,6 @@
 #include "extension/file_cache/file_cache.hpp"
 #include "planner/expression_workarounds.hpp"
 #include "planner/placement/client_function_pullup.hpp"
-#include "planner/placement/label_constants.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/struct_updates.hpp"
@@ -55,7 +54,6 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (ContainsRemoteTable(*plan)) {
         HideLocalStatistics(*plan);
-        LocalizeLabelConstants(input.optimizer.binder, *plan);
         RewriteStructUpdates(input.context, *plan);
         VisitOperators(*plan, std::bind_front(PreserveUtcCasts, std::ref(input.context)));
         BlockClientFilterPushdown(input.context, *plan);

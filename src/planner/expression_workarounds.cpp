@@ -67,14 +67,9 @@ void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& n
 }
 
 void BufferTryOperands(duckdb::LogicalOperator& node) {
-    using enum duckdb::ExpressionType;
     ForEachSubexpression(node, [](duckdb::Expression& expression) {
-        if (expression.type != OPERATOR_TRY) {
-            return;
-        }
-        // CASE passes its result vector on to a branch.
-        auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
-        if (operand->type == OPERATOR_COALESCE || operand->type == CASE_EXPR) {
+        if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
+            auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
             const auto type = operand->return_type;
             operand =
                 duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);

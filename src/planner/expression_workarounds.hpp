@@ -12,8 +12,9 @@ void SplitNestedBetweens(duckdb::LogicalOperator& node);
 /// session's time zone. This makes the conversion in UTC explicit. Requires an active transaction.
 void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node);
 
-/// After an error, TRY evaluates each row into a vector of one element, but COALESCE writes at the row's index in the
-/// chunk, which corrupts the heap. This gives the operand a full vector. Serialization undoes it.
+/// Gives the operand of each TRY its own result vector. After an error, TRY evaluates each row into a vector of one
+/// element, which COALESCE overruns, and writes NULLs to a validity mask that a function can share with its input
+/// column. Serialization undoes this rewrite.
 void BufferTryOperands(duckdb::LogicalOperator& node);
 
 }  // namespace splitplan

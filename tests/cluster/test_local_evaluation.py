@@ -128,6 +128,15 @@ def test_coalesce_under_try_with_invalid_rows(connections, expression, reference
     assert_results_equal(actual, expected, is_ordered=False)
 
 
+def test_failure_does_not_modify_an_input_column_with_nulls(connections):
+    for connection in connections:
+        connection.execute("CREATE TABLE codes AS FROM (VALUES (1, 65), (3, -5), (4, NULL)) source(site_id, code)")
+    join = "wh.events JOIN codes USING (site_id)"
+    assert_equal_to_plain_duckdb(connections, f"SELECT code, if(events.site_id = 1, chr(code), 'x') FROM {join}")
+    with pytest.raises(duckdb.Error, match="QUERY_FAILED"):
+        connections[0].execute(f"SELECT chr(code) FROM {join}").fetchall()
+
+
 # The definition of `v` is not NULL for unmatched rows, so it stays in the cluster. `v || code` is, and moves.
 DERIVED_VALUE_TEMPLATES = [
     "SELECT v || code, count(*) FROM (SELECT {value} AS v, code FROM {join}) GROUP BY 1",

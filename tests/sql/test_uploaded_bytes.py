@@ -224,7 +224,7 @@ def find_sent_labels(client, proxy, plain_duckdb):
         initial_bytes = proxy.bytes_downloaded
         expected = fetch_result(plain_duckdb, sql)
         assert expected.rows
-        assert_results_equal(fetch_result(client, sql), expected, is_ordered=sql.endswith("ORDER BY ALL)"))
+        assert_results_equal(fetch_result(client, sql), expected, is_ordered=False)
         assert proxy.bytes_downloaded - initial_bytes <= compute_download_bound(expected)
         return decode_traffic(proxy).find_text("private-(?:first|silver|filtered|gold|last|bronze|unused)")
 
@@ -264,7 +264,6 @@ def test_enum_expression_sends_only_the_labels_of_uploaded_rows(find_sent_labels
         "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) = tier",
         f"SELECT arg_max(tier, order_id) FROM {TIER_ORDERS} UNION SELECT arg_min(medal, order_id) FROM {TIER_ORDERS}",
         f"SELECT channel, list(DISTINCT tier ORDER BY tier) FROM {TIER_ORDERS} GROUP BY 1",
-        f"SELECT column_type, min, max, count FROM (SUMMARIZE SELECT tier, channel FROM {TIER_ORDERS})",
         f"SELECT channel, unnest(tier_list) FROM {TIER_ORDERS}",
         "SELECT tier, (SELECT max(tier || sku) FROM orders WHERE quantity > tiers.quantity) FROM tiers",
     ],
@@ -315,23 +314,13 @@ def test_computing_on_all_labels_is_explained_and_refused(client, proxy, find_se
     "sql",
     [
         "SELECT DISTINCT TRY_CAST(channel AS ENUM('web', 'app')) FROM orders",
-        f"SELECT typeof(tier), typeof(tier_struct), enum_last(NULL::tier), count(*) FROM {TIER_ORDERS} GROUP BY ALL",
-        f"SELECT typeof(tier), min(typeof(medal)) FROM {TIER_ORDERS} GROUP BY 1",
-        f"SELECT typeof(max(tier)), count(*) FROM {TIER_ORDERS} WHERE sku = 'missing'",
-        f"WITH shared AS MATERIALIZED (FROM {TIER_ORDERS}) SELECT DISTINCT typeof(tier), channel FROM shared",
-        "SELECT sku, enum_range(NULL::tier) FROM (SELECT sku FROM orders ORDER BY ALL)",
         "SELECT DISTINCT enum_first(tier), channel FROM orders JOIN tiers USING (quantity)",
+        "SELECT DISTINCT type_name, channel FROM orders, (SELECT typeof(NULL::tier) AS type_name)",
     ],
 )
-def test_labels_that_are_only_output_stay_on_the_client(client, find_sent_labels, sql):
+def test_keys_only_allows_literal_and_locally_computed_labels(client, find_sent_labels, sql):
     client.execute(KEYS_ONLY)
     assert find_sent_labels(sql) == set()
-
-
-def test_computing_on_a_constant_list_of_labels_uploads_a_value(client, find_sent_labels):
-    sql = "SELECT count(*) FROM orders WHERE list_contains(enum_range(NULL::tier), channel)"
-    assert list(explain_upload(client, sql).values()) == ["value"]
-    assert find_sent_labels(sql) == ALL_LABELS
 
 
 def test_prepared_statement_sends_the_labels_of_its_current_rows(find_sent_labels):

@@ -10,7 +10,6 @@
 
 #include <unordered_map>
 
-#include "planner/placement/label_constants.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/validation/allow_list.hpp"
@@ -88,9 +87,6 @@ std::optional<std::string> FindClientOnlyFunction(duckdb::ClientContext& context
 std::optional<std::string> FindLocalReason(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
     if (!IsAllowedOperator(node.type)) {
         return node.GetName() + " runs only on the client";
-    }
-    if (UnnestsEnumTypeName(node)) {
-        return "UNNEST outputs the labels of an ENUM";
     }
     std::optional<std::string> reason;
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](duckdb::unique_ptr<duckdb::Expression>* expression) {
