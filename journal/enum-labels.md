@@ -38,7 +38,7 @@ The cluster still learns the number of labels, the codes of uploaded values, and
 
 ## Constants that hold labels
 
-`typeof(tier)`, `enum_range(NULL::tier)` and the type names of `SUMMARIZE` become strings before placement, so masking does not see
+`typeof(tier)`, `enum_range(NULL::tier)` and `PIVOT ... IN tier` become strings before placement, so masking does not see
 them. They are still sent. We turned each into the column of a cross product with one local row, which gave it an opaque id, and
 removed that again after a review:
 
@@ -46,6 +46,8 @@ removed that again after a review:
 - `DELETE ... RETURNING typeof(tier)` gave an invalid plan.
 - The binder leaves no trace of `typeof`, so we matched the text `ENUM('`. Ordinary literals matched too, `keys_only` refused
   them, and a special case for `SUMMARIZE` downloaded a whole table.
+
+`SUMMARIZE` unnests its column types without the user naming them. That `UNNEST` runs on the client, but only above one aggregate row.
 
 ## Measurements
 

@@ -264,6 +264,7 @@ def test_enum_expression_sends_only_the_labels_of_uploaded_rows(find_sent_labels
         "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) = tier",
         f"SELECT arg_max(tier, order_id) FROM {TIER_ORDERS} UNION SELECT arg_min(medal, order_id) FROM {TIER_ORDERS}",
         f"SELECT channel, list(DISTINCT tier ORDER BY tier) FROM {TIER_ORDERS} GROUP BY 1",
+        f"SELECT column_type, min, max, count FROM (SUMMARIZE SELECT tier, channel, quantity FROM {TIER_ORDERS})",
         f"SELECT channel, unnest(tier_list) FROM {TIER_ORDERS}",
         "SELECT tier, (SELECT max(tier || sku) FROM orders WHERE quantity > tiers.quantity) FROM tiers",
     ],

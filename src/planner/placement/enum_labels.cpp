@@ -1,5 +1,6 @@
 #include "planner/placement/enum_labels.hpp"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
@@ -10,6 +11,7 @@
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
+#include <duckdb/planner/expression/bound_unnest_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 
@@ -168,7 +170,7 @@ private:
 
     void VisitCall(const duckdb::BoundFunctionExpression& call) {
         const auto& name = call.function.name;
-        if (IsLabelFunction(call)) {
+        if (name.starts_with("enum_") && name != "enum_code") {
             for (const auto& argument : call.children) {
                 AddReaders(name, argument->return_type);
             }
@@ -264,9 +266,22 @@ private:
 
 bool ContainsEnum(const LogicalType& type) { return duckdb::TypeVisitor::Contains(type, LogicalTypeId::ENUM); }
 
-bool IsLabelFunction(const Expression& expression) {
-    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
-    return call != nullptr && call->function.name.starts_with("enum_") && call->function.name != "enum_code";
+bool IsEnumSummary(const LogicalOperator& node) {
+    if (node.type != duckdb::LogicalOperatorType::LOGICAL_UNNEST) {
+        return false;
+    }
+    const auto yields_one_value = [](const ExpressionPointer& call) {
+        const auto& name = call->Cast<duckdb::BoundAggregateExpression>().function.name;
+        return name == "min" || name == "max" || duckdb::TypeIsConstantSize(call->return_type.InternalType());
+    };
+    const auto lists_enum_type = [](const ExpressionPointer& unnest) {
+        const auto& list = *unnest->Cast<duckdb::BoundUnnestExpression>().child;
+        return list.type == ExpressionType::VALUE_CONSTANT && absl::StrContains(list.ToString(), "ENUM(");
+    };
+    const auto* aggregate = dynamic_cast<const duckdb::LogicalAggregate*>(node.children[0].get());
+    return aggregate != nullptr && aggregate->groups.empty() &&
+           std::ranges::all_of(aggregate->expressions, yields_one_value) &&
+           std::ranges::any_of(node.expressions, lists_enum_type);
 }
 
 std::span<const duckdb::string_t> GetLabels(const LogicalType& enum_type) {

@@ -20,8 +20,9 @@ std::string DescribeLabelReaders(const std::vector<LabelReader>& readers, std::s
 
 bool ContainsEnum(const duckdb::LogicalType& type);
 
-/// Returns true for a call that returns labels of its argument's type, such as enum_first or enum_range.
-bool IsLabelFunction(const duckdb::Expression& expression);
+/// Returns true for the UNNEST that transposes the one aggregate row of SUMMARIZE, if its constant list of type names
+/// holds the labels of an ENUM.
+bool IsEnumSummary(const duckdb::LogicalOperator& node);
 
 /// The result is valid as long as `enum_type`.
 std::span<const duckdb::string_t> GetLabels(const duckdb::LogicalType& enum_type);

@@ -4,6 +4,7 @@
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 
+#include "planner/placement/enum_labels.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/remote_table.hpp"
 
@@ -81,7 +82,7 @@ Site SiteAssignment::ChooseSite(duckdb::LogicalOperator& node, Owner delim_join)
             site = site.empty() ? GetSite(*child) : site;
         }
     }
-    return site.empty() || FindLocalReason(context_, node) ? Site() : site;
+    return site.empty() || FindLocalReason(context_, node) || IsEnumSummary(node) ? Site() : site;
 }
 
 Site SiteAssignment::FindRemoteSource(const duckdb::LogicalOperator& node, Owner delim_join) const {
