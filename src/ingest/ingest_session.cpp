@@ -4,10 +4,13 @@
 #include <absl/strings/str_replace.h>
 #include <duckdb/main/connection_manager.hpp>
 #include <duckdb/main/extension_helper.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
 #include "base/file.hpp"
+#include "planner/expression_workarounds.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,6 +23,11 @@ public:
 
     duckdb::idx_t GetQueryMaxMemory() const override { return GetMaxMemory() / 3; }
 };
+
+/// partition_by and replace_where can contain TRY. This runs before the optimizer moves predicates into scans.
+void PrepareBoundPlan(duckdb::OptimizerExtensionInput& /*input*/, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+    VisitOperators(*plan, BufferTryOperands);
+}
 
 duckdb::DuckDB OpenDatabase(const IngestResources& resources) {
     duckdb::DBConfig config;
@@ -49,6 +57,8 @@ std::string_view ChooseCsvRemedy(const std::string& message) {
 
 IngestSession::IngestSession(IngestResources resources)
     : resources_(std::move(resources)), database_(OpenDatabase(resources_)) {
+    // DuckDB ignores the optimizer_extensions of the configuration that it is opened with.
+    database_.instance->config.optimizer_extensions.emplace_back().pre_optimize_function = PrepareBoundPlan;
     if (resources_.loads_only_parquet) {
         duckdb::ExtensionHelper::LoadExtension(database_, "parquet");
     } else {

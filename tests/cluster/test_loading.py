@@ -20,6 +20,7 @@ EVENTS_SQL = """
            {{'a b': i / 3, 'c': md5(i::VARCHAR)::UUID}} AS detail, MAP {{'key': i}} AS attributes,
            to_json(i) AS document, encode('é' || i) AS content, make_timestamp_ns(i) AS created_at
     FROM range({}, {}) source(i)"""
+CODES_SQL = "SELECT i AS id, [NULL, 'text ' || i, i::VARCHAR][i % 3 + 1] AS code FROM range(3000) source(i)"
 LAYOUT = ("--partition-by", "date_trunc('month', day)", "--cluster-by", "kind, id")
 
 
@@ -144,6 +145,17 @@ def test_replace_where_leaves_older_snapshots_unchanged(cluster, client):
     cluster.load_files("corrected", "--replace-where", "true")
     assert_table_equals(client, "corrected", f"{original_sql} LIMIT 0")
     assert_table_equals(client, f"corrected AT (VERSION => {snapshot_id})", original_sql)
+
+
+def test_failing_try_in_partition_by_changes_no_column(cluster, client):
+    cluster.load_query("partitioned_codes", CODES_SQL, "--create", "--partition-by", "TRY(code::INTEGER) % 2")
+    assert_table_equals(client, "partitioned_codes", CODES_SQL)
+
+
+def test_failing_try_in_replace_where_changes_no_column(cluster, client):
+    cluster.load_query("replaced_codes", CODES_SQL, "--create")
+    cluster.load_files("replaced_codes", "--replace-where", "TRY(code::INTEGER) = 2")
+    assert_table_equals(client, "replaced_codes", f"{CODES_SQL} WHERE i <> 2")
 
 
 def test_add_column_compact_and_drop(cluster, client, tmp_path):
