@@ -8,15 +8,12 @@
 namespace splitplan {
 namespace {
 
-struct TwoCommitFixture : DatabaseFixture {
-    TwoCommitFixture() {
+struct CatalogRestoreTest : DatabaseFixture {
+    CatalogRestoreTest() {
         node.AppendRows("a", 1);
         node.AppendRows("b", 2);
     }
-};
 
-/// `new_node` starts after the commits, because a node initializes an empty catalog if there are none.
-struct CatalogRestoreTest : TwoCommitFixture {
     RestoreResult RestoreNewCatalog() { return RestoreCatalog(new_node.database.GetCatalog(), store); }
 
     /// Acknowledges a commit after the head that `node` has cached, which `server` lacks as if its disk were old.
