@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <thread>
 
 #include "unit/error_matchers.hpp"
 
@@ -126,6 +127,7 @@ TEST(QueryRegistryTest, QueriesThatEndedBeforeTheThroughputWindowDoNotRaiseTheLi
                             .throughput_window = {}});
     StartMaxRecentQueries(registry);
     const auto queries = StartMaxRecentQueries(registry);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));  // The window includes end times equal to its start.
     registry.RecordEventDelay(std::chrono::seconds(1));
     EXPECT_THAT([&] { RegisterQuery(registry, "ana", "2")->WaitForAdmission(/*worker_count=*/1); },
                 ThrowsErrorCode(ErrorCode::kOverloaded));
