@@ -63,7 +63,7 @@ planner, ingest, file cache and scan result tests were not stalled.
 
 | Cause | Failed runs | Change |
 |---|---|---|
-| A periodic task initializes the empty catalog (3 restore tests). | 16 | The node starts after the commits. Test nodes run no background tasks, except in three tests of concurrent nodes. |
+| A periodic task initializes the empty catalog (3 restore tests). | 16 | Test nodes run no background tasks, except in three tests of concurrent nodes. |
 | A stall of 1 s causes a straggler hedge, which changes task counts and placement (3 tests). | 7 | These tests exhaust the hedge budget first. A new test checks the delay in virtual time. |
 | A node makes one attempt to revoke its pin at shutdown, and it times out after 1.5 s (2 tests). | 6 | Test nodes set `retries_at_shutdown`. |
 | The S3 client abandons a connection before its request, which consumes a scripted response (4 tests). | 4 | The server ignores connections without a request. |
@@ -87,3 +87,44 @@ empty catalog stays uninitialized, and that a restore that crashes has already f
 
 Two mutations remain undetected. Without the epoch check in `VerifyHead`, the next check throws the same error code. The
 tests of `StageSchedulerTest` do not check that a substitute worker comes from the task's group, which only saves connections.
+
+## Randomness and fast machines in unit tests
+
+A cluster test failed in CI because placement hashes random object keys. To find that class in the unit tests, we followed
+each source of randomness into their assertions. We found no assertion that a random value decides.
+
+| Source | Why the result does not depend on it |
+|---|---|
+| Object keys and worker names in placement | The scheduler tests use fixed ones. |
+| The random key inside a mutated manifest | Wrong segments would need a matching digest. The test passed 6,072 times by itself. |
+| The tests' generators and statistical thresholds | Their seeds are constants, or `--gtest_random_seed`, which stays 0 unless it is passed. |
+| A client's first endpoint, and backoff jitter | The assertions hold for every choice. |
+| The order of Abseil and protobuf maps | No assertion reads it. |
+| Ports | A test keeps its port bound, and clusters use ports below the ephemeral range. Each channel has its own subchannel pool, so a reused port inherits no backoff. |
+
+We then repeated single tests with `--gtest_repeat`, on 1, 2, 4 or 24 cores of one machine at a load average of 75 to 125.
+A preloaded library changed the interleavings or the clock. With a changed clock, etcd also ran without `fsync`. The first
+four rows cover 361 tests in 10,680 processes, of which 4,830 ran one test once to expose races at exit. Tests of kernels,
+scan results and the run queue, and 33 planner tests, ran only as part of whole executables.
+
+| Condition | Test runs | Failed |
+|---|---|---|
+| Release build | 132,101 | 0 |
+| Random sleeps of 1 µs to 16 ms before `pthread_mutex_lock` and after `pthread_mutex_unlock` | 30,186 | 0 |
+| Clocks and timeouts 10 times slower, as on a faster machine | 19,357 | 2 |
+| Clocks with a resolution of 4 ms, which gives equal timestamps | 21,546 | 200 |
+| 150 whole executables with `--gtest_shuffle` and a random `MALLOC_PERTURB_` | 4,947 | 0 |
+| Thread sanitizer, 221 tests | 61,391 | 0 |
+| Address sanitizer, 236 tests | 78,836 | 0 |
+
+The 200 failures were all runs of `QueriesThatEndedBeforeTheThroughputWindowDoNotRaiseTheLimit`. Its window of zero includes
+queries that end in the same clock tick, which needs a coarse clock. It now sleeps until the clock has advanced, and passed
+500 of 500 runs. The other 2 came from the experiment: the kernel's file timestamps ran ahead of the slowed clock, so the
+file cache treated a file as just modified.
+
+Each test had a similar time budget, so the counts are uneven. In the release build, the median was 162 runs; 92 tests had at
+least 1,000, and 171 had 8 to 99. A failure rate of 0.5% takes 600 runs to detect with 95% confidence, so for the slower tests
+the evidence is mainly the audit.
+
+`CatalogRestoreTest` no longer delays its second node until after the commits. With a 3 s stall before them, its 11 tests
+pass, whereas 6 fail if that node runs background tasks.
