@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
@@ -70,6 +71,7 @@ void BufferTryOperands(duckdb::LogicalOperator& node) {
     ForEachSubexpression(node, [](duckdb::Expression& expression) {
         if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
             auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
+            MarkFallibleFunctions(*operand);
             const auto type = operand->return_type;
             operand =
                 duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);

@@ -14,7 +14,7 @@ void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& n
 
 /// Gives the operand of each TRY its own result vector. After an error, TRY evaluates each row into a vector of one
 /// element, which COALESCE overruns, and writes NULLs to a validity mask that a function can share with its input
-/// column. Serialization undoes this rewrite.
+/// column. It also applies MarkFallibleFunctions to the operand. Serialization undoes this rewrite.
 void BufferTryOperands(duckdb::LogicalOperator& node);
 
 }  // namespace splitplan

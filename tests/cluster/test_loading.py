@@ -158,6 +158,14 @@ def test_failing_try_in_replace_where_changes_no_column(cluster, client):
     assert_table_equals(client, "replaced_codes", f"{CODES_SQL} WHERE i <> 2")
 
 
+def test_failing_try_on_a_dictionary_in_replace_where_deletes_only_matching_rows(cluster, client):
+    sql = """SELECT i AS id, CASE WHEN i % 3 = 0 THEN NULL WHEN i % 1000 = 901 THEN -i ELSE 65 + i % 9 END::INT AS code
+             FROM range(9000) source(i)"""
+    cluster.load_query("characters", sql, "--create")
+    cluster.load_files("characters", "--replace-where", "TRY(chr(code)) IS NOT NULL")
+    assert_table_equals(client, "characters", f"{sql} WHERE code IS NULL OR code < 0")
+
+
 def test_add_column_compact_and_drop(cluster, client, tmp_path):
     narrow_path = write_file(tmp_path / "narrow.csv", "id\n1\n")
     cluster.load_files("evolving", narrow_path, "--create")

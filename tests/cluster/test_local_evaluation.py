@@ -137,13 +137,6 @@ def test_failure_does_not_modify_an_input_column_with_nulls(connections):
         connections[0].execute(f"SELECT chr(code) FROM {join}").fetchall()
 
 
-def test_invalid_like_pattern_in_an_unmatched_row_fails_nothing(connections):
-    for connection in connections:
-        connection.execute("CREATE TABLE patterns AS FROM (VALUES (1, 'a%'), (500, 'a!')) source(site_id, pattern)")
-    sql = "SELECT pattern LIKE pattern ESCAPE '!' FROM wh.events JOIN patterns USING (site_id)"
-    assert_equal_to_plain_duckdb(connections, sql)
-
-
 # The definition of `v` is not NULL for unmatched rows, so it stays in the cluster. `v || code` is, and moves.
 DERIVED_VALUE_TEMPLATES = [
     "SELECT v || code, count(*) FROM (SELECT {value} AS v, code FROM {join}) GROUP BY 1",

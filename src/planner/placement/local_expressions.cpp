@@ -3,7 +3,6 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_join.hpp>
@@ -40,13 +39,6 @@ bool IsInfallibleCast(const duckdb::BoundCastExpression& cast) {
             duckdb::GetTypeIdSize(target.InternalType()) > duckdb::GetTypeIdSize(source.InternalType()));
 }
 
-/// LIKE with ESCAPE throws a SyntaxException for an invalid pattern, which TRY does not catch.
-bool CanFailUnderTry(const Expression& expression) {
-    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
-    return call != nullptr && call->function.name.ends_with("like_escape") &&
-           !(call->children[1]->IsFoldable() && call->children[2]->IsFoldable());
-}
-
 bool IsMovable(Expression& expression) {
     bool can_fail = expression.CanThrow();
     // Ids suffice for NULL tests and defaults, and a cast reveals as much as its operand.
@@ -60,7 +52,7 @@ bool IsMovable(Expression& expression) {
         } else if (node.type != ExpressionType::VALUE_CONSTANT && !IsNullTest(node) &&
                    node.type != ExpressionType::BOUND_COLUMN_REF && node.type != ExpressionType::OPERATOR_COALESCE) {
             hides_operands = true;
-            can_fail = can_fail || node.CanThrow() || CanFailUnderTry(node);
+            can_fail = can_fail || node.CanThrow();
         }
     });
     return hides_operands && !can_fail && !IsVolatile(expression);
