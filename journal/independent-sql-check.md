@@ -135,11 +135,5 @@ in `TRY(coalesce(j ->> 'n', 'none'))` the moved call was NULL instead of failing
 Both now use the original. The new tests also showed that a moved `json_valid(j) AND ...` lost its guard, because DuckDB
 short-circuits only conditions; it now moves inside a `CASE`. 14 of the 24 guarded queries failed before.
 
-**`TRY(coalesce(...))` corrupts the heap.** Those tests passed twice and then crashed in two of three runs, in the reference.
-After an error, DuckDB's `TRY` evaluates each row into a vector of one element, and `COALESCE` writes at the row's index in the chunk.
-Deferred errors generate this form, and a query can send it to the workers. A review found a second defect in the same loop: a
-function's result shares the validity mask of an input with NULLs, so a failing `chr(code)` made `code` itself NULL and lost its error.
-Both sites now wrap the operand of every `TRY` in a cast to its own type, which has its own full vector. They also mark its
-functions as fallible, because the dictionary defect above made `--replace-where "TRY(chr(code)) IS NOT NULL"` delete every row.
-
+Those tests exposed [three defects of DuckDB's `TRY`](try-defects.md).
 The `ENUM` labels that this check found in plans are the subject of `enum-labels.md`.
