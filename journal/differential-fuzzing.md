@@ -44,3 +44,10 @@ whose NULL left keys the generator omits; a unit test checks those against a sub
 With the relays, summaries, new key indexes and partial-result cache in the build, 400 queries per seed and their repeats after
 appends gave no mismatch and no breach of P4. 45,062 results were equal, 17,577 of them with cached partial results, and 17
 equalled only unoptimized DuckDB's. 740 were skipped because plain DuckDB failed or timed out, and 4 because its own result varied.
+
+## Seeds 58000 to 58023
+
+At 67f7421, 400 queries per seed gave no mismatch; [the guarantees](../docs/guarantees.md#measured-results) have the counts.
+Seeds 55000 to 55015 had also passed, on a source with [wrong answers and crashes under `TRY`](try-defects.md). A small generator
+for that class, with NULLs and invalid values in each column and a comparison of errors, failed on 51 of 700 queries at e4723bc.
+It is now `tests/sql/test_fallible_expressions.py`.

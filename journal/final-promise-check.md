@@ -61,12 +61,17 @@ under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were ma
 | maintenance | A batch id is kept for 7 days | `GarbageCollectorTest` |
 | maintenance | The recovery of a full catalog | **None**, as that page says |
 | storage-format | Later releases open format version 1 | `storage` |
-| sql | A local call such as `->>` fails a query only if the cluster uses its value, and uploads only opaque ids | `local_evaluation`; **failed when tried**, see [the third check](#third-check-after-96b628f) |
+| sql | A local call such as `->>` fails a query only if the cluster uses its value, and uploads only opaque ids | `local_evaluation`, `fallible_expressions`; **failed when tried**, see the [third](#third-check-after-96b628f) and [fifth](#fifth-check-after-masking-enum-labels) checks |
 | sql | That error names the function but not the value | Tried. No test asserts the message. |
 | sql | A client-only function guards a later cast of a string; only matching and invalid rows are downloaded | `local_evaluation`; tried |
 | sql | A prepared statement keeps its settings, and uses no strategy for large inputs after one has changed | `local_evaluation`, which asserts the result but not the absence of a strategy |
 | CHANGELOG | A plan omits the labels of a `PIVOT` in a CTE, and of an `ENUM` that is cast to text | `uploaded_bytes` |
 | guarantees | After the catalog restarts with old disks, a cached head is verified in a new Raft term or after 1 s without a read, and otherwise within 2 s | The three `CatalogRestoreTest.CachedHeadIsVerified*` tests. No test asserts the 2 s. |
+| sql | An `ENUM` sends only the labels of uploaded rows and of literals | `uploaded_bytes`; tried. Not under faults. |
+| sql | A cast or function that needs all labels shows `Labels Sent`, and `keys_only` refuses it | `uploaded_bytes`; tried. No test covers `INSERT` or `from_json`. |
+| sql | The type names of `SUMMARIZE`, and a constant from a local subquery, stay on the client | `uploaded_bytes`; tried |
+| CHANGELOG | A local call keeps its guard above an outer join | `local_evaluation`, `fallible_expressions`; tried |
+| CHANGELOG | A failing `TRY` crashes no process, changes no input column and deletes no wrong row | `local_evaluation`, `loading`; tried |
 | loading | `latin-1` is a synonym of `windows-1252` | `InputTest` loads text with each name, but does not compare them. |
 
 ## Changes to the recorder
@@ -268,7 +273,7 @@ a strategy for large inputs, the same as before. The changes to prepared stateme
 | Finding | Outcome |
 |---|---|
 | `upper(v)` above `j ->> 'n' AS v` returned NULL for malformed JSON, where DuckDB and the old source fail. | [Fixed](independent-sql-check.md#second-check-the-code-after-c791aa3) in c6a024e. The fuzzer had passed on the defective source. |
-| After that fix, with 122 further queries of the class: an inherited check ignores a `CASE` or `TRY` that stayed above an outer join (4 queries). | The old source also fails. Not fixed; see `docs/limits.md`. |
+| After that fix, with 122 further queries of the class: an inherited check ignores a `CASE` or `TRY` that stayed above an outer join (4 queries). | The old source also fails. Fixed later, in e4723bc. |
 | An error on a row that `ORDER BY ... LIMIT` drops is no longer raised, although DuckDB raises it (1 query). | As documented: the cluster does not use that value. |
 | A cast that is written before its guarding UDF fails, although DuckDB returned rows (1 query). | The old source also fails, and `docs/limits.md` covers it. |
 
@@ -323,8 +328,8 @@ No storage test failed when the periodic task omitted `VerifyHead`. `CachedHeadI
 ## Fourth check, with delay factor 12
 
 The only source change from c6a024e to ca5f275 lowers the default `large_query_delay_factor` from 30 to 12. A model that did not write it
-ran `fault.peak` with seeds 22 and 23 and the fuzzer with seeds 55000 to 55015, once each, concurrently on one machine. All three passed;
-[the guarantees](../docs/guarantees.md#measured-results) have the figures. The seeds and the machine's other load differed from the third
+ran `fault.peak` with seeds 22 and 23 and the fuzzer with seeds 55000 to 55015, once each, concurrently on one machine. All three passed,
+with 23,039 and 28,373 freight queries, 1,784 and 1,637 reads, and 12,016 equal fuzzer results. The seeds and the machine's other load differed from the third
 check's, so the differences in throughput and latency do not measure the factor's effect.
 
 | Seed, workers | Median q08, s | Slowest q08 of session 0 and of any other session, s | Mean upload rate of session 0, Mbit/s; the cap is 20 |
@@ -334,3 +339,36 @@ check's, so the differences in throughput and latency do not measure the factor'
 
 The 117 s exceed the third check's maximum of 96 s; the limit is 180. That query uploaded 9.2 MB, used 0.25 s of the cluster's CPU time and
 was not retried. This is consistent with waiting for its session's uplink, but we did not break its time down.
+
+## Fifth check, after masking ENUM labels
+
+A model that wrote none of e4723bc compared it with plain DuckDB and with b798aaf, on one machine. Uncommitted scripts checked
+results, errors, downloads and the labels in the uploaded bytes. They ran again at 67f7421.
+
+| Probes | At e4723bc | Regression | At 67f7421 |
+|---|---|---|---|
+| 137 statements with the literal `'ENUM(''x'')'` | 4 lost the guard of a cast, 3 violated P4, and 1 got `INVALID_PLAN`. `keys_only` refused 60. | Yes | None of these; [the rewrite was removed](enum-labels.md) |
+| 325 statements on `ENUM`s, with prepared statements, repeats and large inputs | No placeholder or stale result. The same rewrite failed 4. | Those 4 | Equal, except for the `UNION` casts below |
+| 460 combinations of a guard and a fallible call | 11 wrong answers | No: b798aaf gave 41, and 24 spurious errors | 10 differ, in which plain DuckDB overwrites an input of `TRY` |
+| 700 random expressions of that kind, on 4,200 local rows | 15 wrong answers, 18 lost errors, 2 spurious errors and 16 crashes | No | Equal |
+| 35 local functions with an invalid value, matched and unmatched | `LIKE ... ESCAPE` fails on the unmatched row | No | Not fixed; see `docs/limits.md` |
+| 190 queries with a user's `TRY`, over types, clauses and scans | Not run; one such query ended all three workers | No | Equal to plain DuckDB with a safe form of `TRY` |
+
+The wrong answers and crashes came from [three defects of DuckDB's `TRY`](try-defects.md). Following each to every component that
+evaluates a user's expression found two kinds of data loss in `load`. One defect needs a NULL and an invalid value in the same
+vector, and the columns of the earlier tests had no NULLs. The random expressions became `tests/sql/test_fallible_expressions.py`.
+
+Agreement with plain DuckDB nearly hid the last defect. Both returned no rows for `TRY(chr(c)) IS NULL` on a Parquet file, and
+3,006 on a table with the same rows. `--replace-where` reads Parquet too, and deleted the wrong rows.
+
+Two suspicions were wrong. The maps in `local_expressions.cpp` cannot hold a dangling key, because the plan owns each key until the
+pass ends. An overwritten input reaches no cache: workers decode copies, and the file cache encodes a chunk before any operator sees it.
+
+These remain, and come from DuckDB:
+
+- A `TRY_CAST` between `UNION` types that fails on a member gives an arbitrary value or an internal error (4 queries).
+- A `TRY` that DuckDB pushes into a local scan is not rewritten.
+- `--replace-where "CASE WHEN c > 0 THEN chr(c) = 'B' END"` fails with `INVALID_INPUT` if a Parquet dictionary holds a negative `c`.
+
+At 67f7421, `fault.peak` ran with seeds 32 and 33 concurrently, and then the fuzzer with seeds 58000 to 58023. Each ran once and
+passed; [the guarantees](../docs/guarantees.md#measured-results) have the figures.
