@@ -367,7 +367,7 @@ pass ends. An overwritten input reaches no cache: workers decode copies, and the
 These remain, and come from DuckDB:
 
 - A `TRY_CAST` between `UNION` types that fails on a member gives an arbitrary value or an internal error (4 queries).
-- A `TRY` that DuckDB pushes into a local scan is not rewritten.
+- A `TRY` that DuckDB pushes into a local scan was not rewritten. This was [fixed afterwards](try-defects.md).
 - `--replace-where "CASE WHEN c > 0 THEN chr(c) = 'B' END"` fails with `INVALID_INPUT` if a Parquet dictionary holds a negative `c`.
 
 At 67f7421, `fault.peak` ran with seeds 32 and 33 concurrently, and then the fuzzer with seeds 58000 to 58023. Each ran once and

@@ -19,14 +19,17 @@ although it compares thousands of queries per run. It skips those on which plain
 
 | Option | Result |
 |---|---|
-| Rewrite only a `TRY` with a `COALESCE` | Committed first. It left the second defect. |
+| Rewrite only a `TRY` of a `COALESCE` or `CASE` | Committed first. It left the second defect. |
 | Emit `TRY(struct_pack(v := x)).v` | 700 random guarded queries went from 15 wrong answers, 18 lost errors, 2 spurious errors and 16 crashes to none. It needs a bound function and an alias, which plans omit. |
 | Wrap the operand of every `TRY` in a cast to its own type, and mark its functions as fallible | Chosen. The cast has its own full vector, copies no values and needs no catalog. |
 
 Serialization drops that cast, so each site applies `BufferTryOperands` to the plan that it executes: the client, the workers,
 and the sessions that load and rewrite segments. This also protects workers from older clients. We did not time the rewrite.
 
-## Wrong guess
+## Wrong guesses
+
+We assumed that an operator's expressions include all that it evaluates. A predicate that DuckDB pushes into a scan is stored apart,
+so `WHERE TRY(chr(code)) IS NULL` on a local Parquet file still selected no rows, as in plain DuckDB. The rewrite now visits those too.
 
 The first fix for loads added an optimizer extension to the `DBConfig` with which the database is opened. It compiled and had no
 effect, because DuckDB does not copy that field. Only the regression test showed it.

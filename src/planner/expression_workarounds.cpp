@@ -30,13 +30,34 @@ void SplitNestedBetween(ExpressionPointer& expression) {
     }
 }
 
-void SplitBetweensInFilter(duckdb::TableFilter& filter) {
+using PredicateVisitor = void (*)(ExpressionPointer&);
+
+void VisitFilterPredicates(duckdb::TableFilter& filter, PredicateVisitor visit) {
     if (filter.filter_type == duckdb::TableFilterType::EXPRESSION_FILTER) {
-        SplitNestedBetween(filter.Cast<duckdb::ExpressionFilter>().expr);
+        visit(filter.Cast<duckdb::ExpressionFilter>().expr);
     } else if (filter.filter_type == duckdb::TableFilterType::CONJUNCTION_AND) {
         for (auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters) {
-            SplitBetweensInFilter(*child);
+            VisitFilterPredicates(*child, visit);
         }
+    }
+}
+
+/// Visits the predicates that the optimizer has moved into `node`, if it is a scan.
+void VisitScanPredicates(duckdb::LogicalOperator& node, PredicateVisitor visit) {
+    if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET) {
+        for (auto& [column_index, filter] : node.Cast<duckdb::LogicalGet>().table_filters.filters) {
+            VisitFilterPredicates(*filter, visit);
+        }
+    }
+}
+
+void BufferTryOperand(duckdb::Expression& expression) {
+    if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
+        auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
+        MarkFallibleFunctions(*operand);
+        const auto type = operand->return_type;
+        operand =
+            duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);
     }
 }
 
@@ -44,11 +65,7 @@ void SplitBetweensInFilter(duckdb::TableFilter& filter) {
 
 void SplitNestedBetweens(duckdb::LogicalOperator& node) {
     std::ranges::for_each(node.expressions, SplitNestedBetween);
-    if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET) {
-        for (auto& [column_index, filter] : node.Cast<duckdb::LogicalGet>().table_filters.filters) {
-            SplitBetweensInFilter(*filter);
-        }
-    }
+    VisitScanPredicates(node, SplitNestedBetween);
 }
 
 void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
@@ -68,15 +85,8 @@ void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& n
 }
 
 void BufferTryOperands(duckdb::LogicalOperator& node) {
-    ForEachSubexpression(node, [](duckdb::Expression& expression) {
-        if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
-            auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
-            MarkFallibleFunctions(*operand);
-            const auto type = operand->return_type;
-            operand =
-                duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);
-        }
-    });
+    ForEachSubexpression(node, BufferTryOperand);
+    VisitScanPredicates(node, [](ExpressionPointer& predicate) { ForEachSubexpression(*predicate, BufferTryOperand); });
 }
 
 }  // namespace splitplan

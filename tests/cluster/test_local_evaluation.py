@@ -137,6 +137,12 @@ def test_failure_does_not_modify_an_input_column_with_nulls(connections):
         connections[0].execute(f"SELECT chr(code) FROM {join}").fetchall()
 
 
+def test_failing_try_in_the_filter_of_a_local_scan_selects_the_matching_rows(connections):
+    sql = """SELECT code, count(*) FROM wh.events JOIN sites ON events.site_id = sites.site_id % 100
+             WHERE TRY(chr(code)) IS NULL GROUP BY ALL"""
+    assert_equal_to_plain_duckdb(connections, sql)
+
+
 # The definition of `v` is not NULL for unmatched rows, so it stays in the cluster. `v || code` is, and moves.
 DERIVED_VALUE_TEMPLATES = [
     "SELECT v || code, count(*) FROM (SELECT {value} AS v, code FROM {join}) GROUP BY 1",
