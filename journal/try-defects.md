@@ -31,6 +31,10 @@ and the sessions that load and rewrite segments. This also protects workers from
 We assumed that an operator's expressions include all that it evaluates. A predicate that DuckDB pushes into a scan is stored apart,
 so `WHERE TRY(chr(code)) IS NULL` on a local Parquet file still selected no rows, as in plain DuckDB. The rewrite now visits those too.
 
+We first exempted the functions that we list as infallible. `substr` is one, but fails on an offset beyond 32 bits, so
+`--replace-where "TRY(substr('abcdefg', o)) IS NOT NULL"` still deleted all 6,000 rows instead of keeping 1,052. No function under
+a `TRY` is exempt now.
+
 The first fix for loads added an optimizer extension to the `DBConfig` with which the database is opened. It compiled and had no
 effect, because DuckDB does not copy that field. Only the regression test showed it.
 

@@ -3,6 +3,7 @@
 #include <duckdb/planner/expression/bound_between_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
@@ -11,7 +12,6 @@
 
 #include <algorithm>
 
-#include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
@@ -54,7 +54,11 @@ void VisitScanPredicates(duckdb::LogicalOperator& node, PredicateVisitor visit) 
 void BufferTryOperand(duckdb::Expression& expression) {
     if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
         auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
-        MarkFallibleFunctions(*operand);
+        ForEachSubexpression(*operand, [](duckdb::Expression& node) {
+            if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&node)) {
+                call->function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+            }
+        });
         const auto type = operand->return_type;
         operand =
             duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);

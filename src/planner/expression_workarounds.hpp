@@ -14,7 +14,8 @@ void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& n
 
 /// Gives the operand of each TRY its own result vector. After an error, TRY evaluates each row into a vector of one
 /// element, which COALESCE overruns, and writes NULLs to a validity mask that a function can share with its input
-/// column. It also applies MarkFallibleFunctions to the operand. Serialization undoes this rewrite.
+/// column. Also marks every function of the operand as fallible, because DuckDB would otherwise reuse its incomplete
+/// output for a dictionary after an error. Serialization undoes this rewrite.
 void BufferTryOperands(duckdb::LogicalOperator& node);
 
 }  // namespace splitplan

@@ -166,6 +166,13 @@ def test_failing_try_on_a_dictionary_in_replace_where_deletes_only_matching_rows
     assert_table_equals(client, "characters", f"{sql} WHERE code IS NULL OR code < 0")
 
 
+def test_try_of_an_out_of_range_string_offset_in_replace_where_deletes_only_matching_rows(cluster, client):
+    sql = "SELECT i AS id, if(i % 97 = 1, 9999999999, 1 + i % 5) AS start FROM range(9000) source(i)"
+    cluster.load_query("offsets", sql, "--create")
+    cluster.load_files("offsets", "--replace-where", "TRY(substr('abcdefg', start)) IS NOT NULL")
+    assert_table_equals(client, "offsets", f"{sql} WHERE start = 9999999999")
+
+
 def test_add_column_compact_and_drop(cluster, client, tmp_path):
     narrow_path = write_file(tmp_path / "narrow.csv", "id\n1\n")
     cluster.load_files("evolving", narrow_path, "--create")

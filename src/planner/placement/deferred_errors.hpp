@@ -10,8 +10,8 @@ namespace splitplan {
 /// TRY. Expression::CanThrow misses many, such as chr and the JSON functions.
 std::optional<std::string> FindFallibleFunction(duckdb::Expression& expression);
 
-/// Makes CanThrow true for those functions. DuckDB would otherwise evaluate them on a whole Parquet dictionary, and
-/// reuse the incomplete output after TRY has caught an error.
+/// Makes CanThrow true for those functions. DuckDB would otherwise evaluate them on a whole Parquet dictionary,
+/// including the values that a guard excludes.
 void MarkFallibleFunctions(duckdb::Expression& expression);
 
 /// Returns `TRY(operand)`.
