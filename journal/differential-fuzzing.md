@@ -47,7 +47,13 @@ equalled only unoptimized DuckDB's. 740 were skipped because plain DuckDB failed
 
 ## Seeds 58000 to 58023
 
-At 67f7421, 400 queries per seed gave no mismatch; [the guarantees](../docs/guarantees.md#measured-results) have the counts.
+At 67f7421, 400 queries per seed gave no mismatch: 17,954 results were equal, 9 equalled only unoptimized DuckDB's, and 329 were skipped.
 Seeds 55000 to 55015 had also passed, on a source with [wrong answers and crashes under `TRY`](try-defects.md). A small generator
 for that class, with NULLs and invalid values in each column and a comparison of errors, failed on 51 of 700 queries at e4723bc.
 It is now `tests/sql/test_fallible_expressions.py`.
+
+## Seeds 59000 to 59023
+
+These gave no mismatch at 1156ec8, where 18,159 results were equal, 8 equalled only unoptimized DuckDB's, and 253 were skipped.
+That source still had [a wrong answer under `TRY`](final-promise-check.md#sixth-check-try-in-local-scans), which needs a string offset
+beyond 32 bits. The same seeds passed after its fix in 6b2afae; [the guarantees](../docs/guarantees.md#measured-results) have those counts.

@@ -371,4 +371,34 @@ These remain, and come from DuckDB:
 - `--replace-where "CASE WHEN c > 0 THEN chr(c) = 'B' END"` fails with `INVALID_INPUT` if a Parquet dictionary holds a negative `c`.
 
 At 67f7421, `fault.peak` ran with seeds 32 and 33 concurrently, and then the fuzzer with seeds 58000 to 58023. Each ran once and
-passed; [the guarantees](../docs/guarantees.md#measured-results) have the figures.
+passed, with 31,604 and 31,395 freight queries, of which the slowest took 70 and 47 s.
+
+## Sixth check: TRY in local scans
+
+A model that wrote none of 1156ec8 probed it on one machine, with an uncommitted script. The reference used no `TRY`: it evaluated each
+operand once per distinct value, caught the error in Python, and joined the results back. As a control, plain DuckDB failed the
+script's first four Parquet queries and then crashed.
+
+Each predicate ran in 11 query shapes, which included prepared statements and reached all five upload strategies. The inputs were
+Parquet (one file, several, `union_by_name` with missing and narrower columns, and Hive partitions), tables in memory and on disk, pandas,
+Arrow dictionaries and a cached CSV file. DuckDB pushes `TRY` only into scans of Parquet files and tables.
+
+| Probes | At 1156ec8 | With the fix of 6b2afae |
+|---|---|---|
+| 4,972 queries with 60 predicates on NULLs and failing rows, including struct fields, `OR` and several predicates on one column | Equal | Equal |
+| `TRY(substr('abcdefg', o))`, `left` and string indexing where `o` is 9,999,999,999 in some rows: 66 queries on a table | Equal | Equal |
+| The same 66 on Parquet | Five wrong answers for `substr`, and then the client crashed | Equal |
+| `--replace-where "TRY(substr('abcdefg', o)) IS NOT NULL"` | Deleted all 6,000 rows instead of keeping 1,052 | Keeps 1,052 |
+
+The failure is the [third defect of `TRY`](try-defects.md), and plain DuckDB has it too. The workaround exempted the functions that we list
+as infallible, although the list's own comment names this exception. The first probes of it passed, because they computed the offset
+from another column; the failing ones read it directly. The checking model also wrote the fix and its test, so its results
+for those lines are not independent.
+
+`fault.peak` and the fuzzer ran concurrently, once before the fix and once after it, and all six runs passed. The second build differed
+from 6b2afae only in two comments. [The guarantees](../docs/guarantees.md#measured-results) have its figures. These are from 1156ec8:
+
+| Seed, workers | Freight queries | Failed | Slowest q08 and other query, s | Reads and polls | Violations |
+|---|---|---|---|---|---|
+| 42, 12 | 22,928 | 0 | 96 and 10 | 1,592 and 4,790 | 0 |
+| 43, 52 | 22,929 | 0 | 101 and 8 | 1,592 and 5,109 | 0 |
