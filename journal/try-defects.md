@@ -24,7 +24,11 @@ although it compares thousands of queries per run. It skips those on which plain
 | Wrap the operand of every `TRY` in a cast to its own type, and mark its functions as fallible | Chosen. The cast has its own full vector, copies no values and needs no catalog. |
 
 Serialization drops that cast, so each site applies `BufferTryOperands` to the plan that it executes: the client, the workers,
-and the sessions that load and rewrite segments. This also protects workers from older clients. We did not time the rewrite.
+and the sessions that load and rewrite segments. This also protects workers from older clients.
+
+We did not time queries with a `TRY`. The freight mix has none, but pays for the search and for [label masking](enum-labels.md).
+`bench.single_query --row-count 20000000 --seed 9311` gave a weighted CPU time of 38.7, 33.0 and 44.9 ms at caba26e, and 49.2, 33.8
+and 32.6 ms at 6b2afae, alternating on one machine. The peer's own times varied by a third, so these runs cannot resolve a small cost.
 
 ## Wrong guesses
 
