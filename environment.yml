@@ -26,6 +26,7 @@ dependencies:
   - mold=2
   - etcd=3.4.16
   - garage=2.2.0
+  - minio-server=2025.01
   - clang-tools=22.1
   - clang-22=22.1
   - patchelf=0.19
