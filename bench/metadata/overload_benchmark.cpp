@@ -44,7 +44,10 @@ public:
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
         return DelayRequest().ListObjects(prefix, start_after);
     }
-    void DeleteObjects(const std::vector<std::string>& keys) override { DelayRequest().DeleteObjects(keys); }
+    bool HasObject(const std::string& key) override { return DelayRequest().HasObject(key); }
+    std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) override {
+        return DelayRequest().DeleteObjects(keys);
+    }
 
 private:
     ObjectStore& DelayRequest() {

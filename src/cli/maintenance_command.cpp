@@ -17,7 +17,8 @@ nlohmann::ordered_json FormatCompaction(const proto::CompactResponse& response) 
 
 nlohmann::ordered_json FormatCollection(const proto::CollectGarbageResponse& response) {
     return {{"horizon_snapshot_id", response.horizon_snapshot_id()},
-            {"deleted_object_count", response.deleted_object_count()}};
+            {"deleted_object_count", response.deleted_object_count()},
+            {"undeleted_object_count", response.undeleted_object_count()}};
 }
 
 nlohmann::ordered_json FormatPins(const proto::ListPinsResponse& response) {

@@ -21,13 +21,20 @@ public:
     virtual std::string GetObject(const std::string& key) = 0;
     /// Returns fewer than `byte_count` bytes only if the object ends within the range.
     virtual std::string GetObjectRange(const std::string& key, uint64_t offset, uint64_t byte_count) = 0;
+    /// On S3, its cost does not grow with the number of deleted keys, as that of a listing does.
+    virtual bool HasObject(const std::string& key) {
+        const auto keys = ListObjects(key, "");
+        return !keys.empty() && keys.front() == key;
+    }
+
     /// Returns the keys that start with `prefix` and sort after `start_after`, in ascending order.
     virtual std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) = 0;
     /// Like ListObjects, but also finds the keys that a replica with an old disk omits. Every endpoint must answer.
     virtual std::vector<std::string> ListObjectsAtAllEndpoints(const std::string& prefix) {
         return ListObjects(prefix, "");
     }
-    virtual void DeleteObjects(const std::vector<std::string>& keys) = 0;
+    /// Returns the keys that the store refused to delete. They do not prevent the deletion of the others.
+    virtual std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) = 0;
 };
 
 std::unique_ptr<ObjectStore> CreateS3ObjectStore(const proto::ObjectStoreConfig& config);

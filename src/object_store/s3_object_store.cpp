@@ -11,8 +11,10 @@
 #include <aws/s3/model/CreateBucketRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
@@ -192,6 +194,18 @@ public:
                                                  : ReadWithinLimit(std::move(request), byte_count);
     }
 
+    bool HasObject(const std::string& key) override {
+        const auto request = model::HeadObjectRequest().WithBucket(config_.bucket()).WithKey(key);
+        bool has_object = false;
+        CallWithRetries("HeadObject", key, [&](const S3Client& client) {
+            const auto outcome = client.HeadObject(request);
+            has_object = outcome.IsSuccess();
+            const bool is_absent = !has_object && outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_FOUND;
+            return is_absent ? std::nullopt : GetFailure(outcome);
+        });
+        return has_object;
+    }
+
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
         return ListKeys(prefix, start_after, std::nullopt);
     }
@@ -204,13 +218,20 @@ public:
         return {keys.begin(), keys.end()};
     }
 
-    void DeleteObjects(const std::vector<std::string>& keys) override {
-        for (size_t index = 0; index < keys.size(); index += kMaxKeysPerDelete) {
-            DeleteBatch(std::span(keys).subspan(index, std::min(kMaxKeysPerDelete, keys.size() - index)));
-        }
+    std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) override {
+        return DeleteInBatches(DeleteInBatches(keys));  // The failure of a single key can be transient.
     }
 
 private:
+    /// Returns the refused keys.
+    std::vector<std::string> DeleteInBatches(const std::vector<std::string>& keys) {
+        std::vector<std::string> refused_keys;
+        for (size_t index = 0; index < keys.size(); index += kMaxKeysPerDelete) {
+            DeleteBatch(std::span(keys).subspan(index, std::min(kMaxKeysPerDelete, keys.size() - index)), refused_keys);
+        }
+        return refused_keys;
+    }
+
     std::vector<std::string> ListKeys(const std::string& prefix, const std::string& start_after,
                                       std::optional<size_t> endpoint_index) {
         auto request = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(prefix);
@@ -294,7 +315,7 @@ private:
         return content;
     }
 
-    void DeleteBatch(std::span<const std::string> keys) {
+    void DeleteBatch(std::span<const std::string> keys, std::vector<std::string>& refused_keys) {
         auto objects = model::Delete().WithQuiet(true);
         for (const auto& key : keys) {
             objects.AddObjects(model::ObjectIdentifier().WithKey(key));
@@ -312,9 +333,14 @@ private:
             }
             // A successful response can still report failures for individual keys.
             for (const auto& error : outcome.GetResult().GetErrors()) {
-                if (error.GetCode() != "NoSuchKey") {
-                    return std::format("object_key={} {}", error.GetKey(), error.GetCode());
+                if (error.GetCode() == "NoSuchKey") {
+                    continue;
                 }
+                if (refused_keys.empty()) {
+                    spdlog::warn("the object store refused to delete object_key={}: {}", error.GetKey(),
+                                 error.GetCode());
+                }
+                refused_keys.push_back(error.GetKey());
             }
             return std::nullopt;
         });

@@ -8,8 +8,8 @@
 #include "catalog/leader_election.hpp"
 #include "storage/commit_log.hpp"
 #include "storage/fault_point.hpp"
-#include "storage/garbage_collector.hpp"
 #include "storage/object_keys.hpp"
+#include "storage/snapshot_objects.hpp"
 
 namespace splitplan {
 namespace {
@@ -66,10 +66,11 @@ std::vector<proto::CommitRecord> ReadRecords(CommitLog& commit_log, const std::v
 /// Also verifies the digest of every node of the snapshot.
 std::vector<std::string> FindMissingObjects(ObjectStore& object_store, ManifestStore& manifests,
                                             const proto::SnapshotReference& snapshot) {
-    auto keys = ListReachableObjects(manifests, snapshot);
+    auto objects = ListSnapshotObjects(manifests, snapshot);
     for (const auto& stored_key : object_store.ListObjectsAtAllEndpoints(kDataPrefix)) {
-        keys.erase(stored_key);
+        objects.erase(stored_key);
     }
+    const auto keys = std::views::keys(objects);
     return {keys.begin(), keys.end()};
 }
 

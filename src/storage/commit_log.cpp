@@ -15,6 +15,8 @@ namespace {
 constexpr const char* kRecordPrefix = "commits/";
 constexpr const char* kHorizonPrefix = "horizons/";
 constexpr size_t kDigestBytes = 32;
+/// More successors than concurrent commits explain are cheaper to list.
+constexpr size_t kMaxProbedRecordCount = 8;
 
 /// The result sorts immediately before the position's key.
 std::string MakeKeyStem(const LogPosition& position) {
@@ -22,6 +24,8 @@ std::string MakeKeyStem(const LogPosition& position) {
 }
 
 std::string MakeRecordKey(const LogPosition& position) { return MakeKeyStem(position) + ".commit"; }
+
+std::string MakeFenceKey(uint64_t catalog_epoch) { return MakeKeyStem({.catalog_epoch = catalog_epoch}) + ".fence"; }
 
 /// Parses the component at `index` of a key whose components are separated by "/" or ".".
 uint64_t ParseKeyComponent(const std::string& key, size_t index) {
@@ -40,6 +44,31 @@ std::vector<LogPosition> ParsePositions(const std::vector<std::string>& keys) {
         positions.emplace_back(ParseKeyComponent(key, 1), ParseKeyComponent(key, 2));
     }
     return positions;
+}
+
+/// Finds the positions from `first` on without a listing. Returns nullopt if only a listing can find them.
+/// An epoch's records are consecutive and expire in order, and each later epoch has a fence.
+std::optional<std::vector<LogPosition>> ProbePositions(ObjectStore& object_store, const LogPosition& first) {
+    const auto has_record = [&](uint64_t snapshot_id) {
+        return object_store.HasObject(
+            MakeRecordKey({.catalog_epoch = first.catalog_epoch, .snapshot_id = snapshot_id}));
+    };
+    auto is_fenced = std::async([&] { return object_store.HasObject(MakeFenceKey(first.catalog_epoch + 1)); });
+    auto has_successor = std::async(has_record, first.snapshot_id + 1);
+    std::vector<LogPosition> positions;
+    if (has_record(first.snapshot_id)) {
+        positions.push_back(first);
+    } else if (first.snapshot_id == 0 || !has_record(first.snapshot_id - 1)) {
+        return std::nullopt;
+    }
+    uint64_t next_id = first.snapshot_id + 1;
+    for (bool has_next = has_successor.get(); has_next; has_next = has_record(++next_id)) {
+        if (positions.size() == kMaxProbedRecordCount) {
+            return std::nullopt;
+        }
+        positions.emplace_back(first.catalog_epoch, next_id);
+    }
+    return is_fenced.get() ? std::nullopt : std::optional(positions);
 }
 
 }  // namespace
@@ -94,19 +123,23 @@ proto::CommitRecord CommitLog::ReadRecord(const LogPosition& position) {
     return record;
 }
 
-void CommitLog::DeleteRecords(std::span<const proto::CommitRecord> records) {
+std::vector<proto::CommitRecord> CommitLog::DeleteRecords(std::vector<proto::CommitRecord> records) {
+    const auto get_key = [](const proto::CommitRecord& record) { return MakeRecordKey(GetLogPosition(record)); };
     std::vector<std::string> keys;
-    for (const auto& record : records) {
-        keys.push_back(MakeRecordKey(GetLogPosition(record)));
-    }
-    object_store_.DeleteObjects(keys);
+    std::ranges::transform(records, std::back_inserter(keys), get_key);
+    std::vector<std::string> refused_keys = object_store_.DeleteObjects(keys);
+    std::ranges::sort(refused_keys);
+    std::erase_if(records,
+                  [&](const auto& record) { return std::ranges::binary_search(refused_keys, get_key(record)); });
+    return records;
 }
 
-void CommitLog::WriteFence(uint64_t catalog_epoch) {
-    object_store_.PutObject(MakeKeyStem({.catalog_epoch = catalog_epoch}) + ".fence", "");
-}
+void CommitLog::WriteFence(uint64_t catalog_epoch) { object_store_.PutObject(MakeFenceKey(catalog_epoch), ""); }
 
 std::vector<LogPosition> CommitLog::ListPositions(const LogPosition& first) {
+    if (auto positions = ProbePositions(object_store_, first)) {
+        return std::move(*positions);
+    }
     return ParsePositions(object_store_.ListObjects(kRecordPrefix, MakeKeyStem(first)));
 }
 

@@ -39,7 +39,8 @@ public:
     void WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time = Clock::now());
     /// Throws CORRUPT_OBJECT if the record does not match its digest.
     proto::CommitRecord ReadRecord(const LogPosition& position);
-    void DeleteRecords(std::span<const proto::CommitRecord> records);
+    /// Returns `records` without those that the object store refused to delete.
+    std::vector<proto::CommitRecord> DeleteRecords(std::vector<proto::CommitRecord> records);
     /// Makes catalogs of earlier epochs stop serving.
     void WriteFence(uint64_t catalog_epoch);
     /// Returns the records and fences at or after `first`, in ascending order.

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/error.hpp"
+#include "base/parallel_loop.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 
@@ -19,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kCommitTimeout = 60s;
 /// A change of coordinator costs two more object store round trips, so each one commits several waiting batches.
 constexpr int kMaxConsecutiveCommitCount = 16;
+constexpr size_t kMaxConcurrentSegmentChecks = 16;
 constexpr size_t kMaxBatchIdBytes = 256;
 constexpr size_t kMaxContentDigestBytes = 64;
 
@@ -169,23 +171,27 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
 }
 
 void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change) {
-    auto keys = database_.GetObjectStore().ListObjects(MakeWriterPrefix(lease_id), "");
-    const auto is_listed = [&](const auto& segment) { return std::ranges::binary_search(keys, segment.object_key()); };
-    if (!std::ranges::all_of(change.added_segments, is_listed) ||
-        !std::ranges::all_of(change.rewritten_segments, is_listed)) {
-        keys = database_.GetObjectStore().ListObjectsAtAllEndpoints(MakeWriterPrefix(lease_id));
-    }
-    absl::flat_hash_set<std::string_view> unused_keys(keys.begin(), keys.end());
+    const auto throw_not_stored = [&](const std::string& key) {
+        const bool is_writer_alive = database_.GetCatalog().FindWriterHolder(lease_id).has_value();
+        throw Error(is_writer_alive ? ErrorCode::kInvalidArgument : ErrorCode::kLeaseExpired,
+                    "object_key={} is listed twice or is not stored under lease_id={}", key, lease_id);
+    };
+    absl::flat_hash_set<std::string> distinct_keys;
     for (const auto* segments : {&change.added_segments, &change.rewritten_segments}) {
         for (const auto& segment : *segments) {
-            if (unused_keys.erase(segment.object_key()) == 0) {
-                const bool is_writer_alive = database_.GetCatalog().FindWriterHolder(lease_id).has_value();
-                throw Error(is_writer_alive ? ErrorCode::kInvalidArgument : ErrorCode::kLeaseExpired,
-                            "object_key={} is listed twice or is not stored under lease_id={}", segment.object_key(),
-                            lease_id);
+            if (!IsKeyOfWriter(segment.object_key(), lease_id) || !distinct_keys.insert(segment.object_key()).second) {
+                throw_not_stored(segment.object_key());
             }
         }
     }
+    const std::vector<std::string> keys(distinct_keys.begin(), distinct_keys.end());
+    ObjectStore& object_store = database_.GetObjectStore();
+    RunParallelLoop(keys.size(), kMaxConcurrentSegmentChecks, [&](size_t index) {
+        const std::string& key = keys[index];
+        if (!object_store.HasObject(key) && std::ranges::count(object_store.ListObjectsAtAllEndpoints(key), key) == 0) {
+            throw_not_stored(key);
+        }
+    });
 }
 
 }  // namespace splitplan

@@ -1,5 +1,6 @@
 #include "storage/garbage_collector.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/time/clock.h>
 
 #include <thread>
@@ -7,7 +8,7 @@
 #include "base/error.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
-#include "storage/segment_tree.hpp"
+#include "storage/snapshot_objects.hpp"
 
 namespace splitplan {
 namespace {
@@ -98,11 +99,12 @@ void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, s
                     next_id);
     }
     ExcludeWriters(object_keys, writer_prefixes);
-    const auto reachable_keys = ListReachableObjects(database.GetManifests(), horizon.GetReference());
-    std::erase_if(object_keys, [&](const std::string& key) { return reachable_keys.contains(key); });
+    const auto horizon_objects = ListSnapshotObjects(database.GetManifests(), horizon.GetReference());
+    std::erase_if(object_keys, [&](const std::string& key) { return horizon_objects.contains(key); });
 }
 
-void ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOptions& options) {
+/// Returns the number of records that the object store refused to delete. Their batch ids stay.
+size_t ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOptions& options) {
     const uint64_t head_id = database.PinHead()->GetId();
     std::vector<proto::CommitRecord> records;
     database.GetCatalog().ScanHistory(0, [&](const proto::CommitRecord& record) {
@@ -114,9 +116,10 @@ void ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOption
         records.push_back(record);
         return true;
     });
-    database.GetCommitLog().DeleteRecords(records);
+    const auto deleted_records = database.GetCommitLog().DeleteRecords(records);
     ReachFaultPoint("collection.before_batch_expiry");
-    database.GetCatalog().DeleteRecords(records);
+    database.GetCatalog().DeleteRecords(deleted_records);
+    return records.size() - deleted_records.size();
 }
 
 }  // namespace
@@ -135,28 +138,11 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
     database.GetCommitLog().WriteHorizon(horizon->GetId());
     database.VerifyHead(initial_head);
     ReachFaultPoint("collection.before_deletion");
-    database.GetObjectStore().DeleteObjects(object_keys);
-    ExpireBatchIds(database, horizon->GetId(), options);
-    return {.horizon_snapshot_id = horizon->GetId(), .deleted_object_count = object_keys.size()};
-}
-
-absl::flat_hash_set<std::string> ListReachableObjects(ManifestStore& manifests,
-                                                      const proto::SnapshotReference& snapshot) {
-    absl::flat_hash_set<std::string> object_keys;
-    if (snapshot.snapshot_id() > 0) {
-        object_keys.insert(snapshot.manifest_key());
-    }
-    const auto enter_node = [&](const proto::NodeReference& node) {
-        object_keys.insert(node.manifest_key());
-        return true;
-    };
-    const auto visit_segment = [&](const proto::Segment& segment) { object_keys.insert(segment.object_key()); };
-    const auto manifest = manifests.ReadManifest(snapshot);
-    for (const auto& table : manifest->tables()) {
-        VisitTree(manifests, table.root(),
-                  {.enter_node = enter_node, .visit_segment = visit_segment, .cache_policy = CachePolicy::kBypass});
-    }
-    return object_keys;
+    const size_t refused_object_count = database.GetObjectStore().DeleteObjects(object_keys).size();
+    const size_t refused_record_count = ExpireBatchIds(database, horizon->GetId(), options);
+    return {.horizon_snapshot_id = horizon->GetId(),
+            .deleted_object_count = object_keys.size() - refused_object_count,
+            .undeleted_object_count = refused_object_count + refused_record_count};
 }
 
 }  // namespace splitplan

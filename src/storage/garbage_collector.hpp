@@ -1,8 +1,6 @@
 // Deletes the objects that no retained snapshot and no running write needs.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <chrono>
 #include <string>
 
@@ -23,14 +21,11 @@ struct CollectionOptions {
 struct CollectionResult {
     uint64_t horizon_snapshot_id = 0;
     uint64_t deleted_object_count = 0;
+    uint64_t undeleted_object_count = 0;  ///< The object store refused to delete these.
 };
 
 /// Safe to interrupt at any point and to run concurrently with commits, queries and other collections. Clocks decide
 /// only how far the horizon advances.
 CollectionResult CollectGarbage(Database& database, const CollectionOptions& options);
-
-/// Returns the keys of the manifests and segments that are needed to read `snapshot`.
-absl::flat_hash_set<std::string> ListReachableObjects(ManifestStore& manifests,
-                                                      const proto::SnapshotReference& snapshot);
 
 }  // namespace splitplan

@@ -25,4 +25,12 @@ inline bool IsDataObjectKey(std::string_view object_key) {
            object_key.find_first_not_of("0123456789abcdef", std::string_view(kDataPrefix).size()) == prefix_size - 1;
 }
 
+/// Returns false for a key that a URL or path could resolve to another object than it spells.
+inline bool IsKeyOfWriter(std::string_view object_key, int64_t lease_id) {
+    const std::string prefix = MakeWriterPrefix(lease_id);
+    return object_key.starts_with(prefix) && object_key.size() > prefix.size() && !object_key.ends_with('.') &&
+           object_key.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz.", prefix.size()) ==
+               std::string_view::npos;
+}
+
 }  // namespace splitplan

@@ -9,13 +9,20 @@
 
 namespace splitplan {
 
+std::vector<uint64_t> ComputeBlockChecksums(std::string_view content) {
+    std::vector<uint64_t> checksums;
+    for (size_t offset = 0; offset < content.size(); offset += kChecksumBlockBytes) {
+        checksums.push_back(ComputeChecksum(content.substr(offset, kChecksumBlockBytes)));
+    }
+    return checksums;
+}
+
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content) {
     proto::Segment segment;
     segment.set_object_key(MakeWriterPrefix(writer_lease_id) + GenerateRandomId() + ".parquet");
     segment.set_byte_count(content.size());
-    for (size_t offset = 0; offset < content.size(); offset += kChecksumBlockBytes) {
-        segment.add_block_checksums(ComputeChecksum(content.substr(offset, kChecksumBlockBytes)));
-    }
+    std::ranges::copy(ComputeBlockChecksums(content),
+                      google::protobuf::RepeatedFieldBackInserter(segment.mutable_block_checksums()));
     object_store.PutObject(segment.object_key(), content);
     return segment;
 }

@@ -168,6 +168,7 @@ public:
             const CollectionResult result = splitplan::CollectGarbage(database_, options);
             response->set_horizon_snapshot_id(result.horizon_snapshot_id);
             response->set_deleted_object_count(result.deleted_object_count);
+            response->set_undeleted_object_count(result.undeleted_object_count);
         });
     }
 

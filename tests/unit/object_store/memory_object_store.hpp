@@ -43,11 +43,22 @@ public:
         return keys;
     }
 
-    void DeleteObjects(const std::vector<std::string>& keys) override {
+    std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) override {
         const std::scoped_lock lock(mutex_);
+        std::vector<std::string> refused_keys;
         for (const auto& key : keys) {
-            objects_.erase(key);
+            if (key == undeletable_key_) {
+                refused_keys.push_back(key);
+            } else {
+                objects_.erase(key);
+            }
         }
+        return refused_keys;
+    }
+
+    void SetUndeletableKey(const std::string& key) {
+        const std::scoped_lock lock(mutex_);
+        undeletable_key_ = key;
     }
 
     [[nodiscard]] uint64_t GetReadCount() const { return read_count_; }
@@ -59,6 +70,7 @@ public:
 
 private:
     std::optional<ErrorCode> next_put_error_;
+    std::string undeletable_key_;
     std::mutex mutex_;
     std::map<std::string, std::string> objects_;
     std::atomic<uint64_t> read_count_ = 0;

@@ -169,5 +169,22 @@ TEST(S3ObjectStoreTest, DeletesInBatchesAndRepeatsPartialFailures) {
     EXPECT_EQ(server.CollectRequests().size(), 3);
 }
 
+TEST(S3ObjectStoreTest, ReturnsUndeletableKeyAfterDeletingLaterBatches) {
+    const std::string refusal =
+        MakeResponse(200, "<DeleteResult><Error><Key>locked</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+    ScriptedServer server({refusal, MakeResponse(200, "<DeleteResult/>"), refusal});
+    std::vector<std::string> keys(101, "key");
+    keys.front() = "locked";
+    EXPECT_THAT(server.CreateClient()->DeleteObjects(keys), testing::ElementsAre("locked"));
+    EXPECT_EQ(server.CollectRequests().size(), 3);
+}
+
+TEST(S3ObjectStoreTest, DistinguishesAbsentObjectFromFailure) {
+    const ScriptedServer server({MakeResponse(503, ""), MakeResponse(200, ""), MakeResponse(404, "")});
+    const auto client = server.CreateClient();
+    EXPECT_TRUE(client->HasObject("key"));
+    EXPECT_FALSE(client->HasObject("key"));
+}
+
 }  // namespace
 }  // namespace splitplan

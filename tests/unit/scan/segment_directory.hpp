@@ -68,7 +68,7 @@ public:
     std::vector<std::string> ListObjects(const std::string& prefix, const std::string& start_after) override {
         RefuseCall();
     }
-    void DeleteObjects(const std::vector<std::string>& keys) override { RefuseCall(); }
+    std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) override { RefuseCall(); }
 
     const std::filesystem::path path = std::filesystem::temp_directory_path() / ("splitplan-" + GenerateRandomId());
     std::atomic<uint64_t> request_count = 0;

@@ -6,6 +6,7 @@
 #include "storage/garbage_collector.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/segment_store.hpp"
+#include "storage/snapshot_objects.hpp"
 #include "unit/catalog/etcd_server.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/object_store/memory_object_store.hpp"
@@ -102,11 +103,11 @@ struct TestNode {
     /// Reads every object of `snapshot` without a cache, and returns their number.
     size_t ReadAllObjects(const proto::SnapshotReference& snapshot) {
         ManifestStore manifests(database.GetObjectStore(), 0);
-        const auto keys = ListReachableObjects(manifests, snapshot);
-        for (const auto& key : keys) {
-            database.GetObjectStore().GetObject(key);
+        const SnapshotObjects objects = ListSnapshotObjects(manifests, snapshot);
+        for (const auto& [key, checksums] : objects) {
+            EXPECT_TRUE(checksums.IsValidContent(database.GetObjectStore().GetObject(key))) << key;
         }
-        return keys.size();
+        return objects.size();
     }
 
     size_t ReadHeadObjects() { return ReadAllObjects(database.PinHead()->GetReference()); }

@@ -29,6 +29,31 @@ TEST_F(GarbageCollectorTest, RetentionKeepsHistory) {
     EXPECT_EQ(node.database.ListSnapshots().size(), 1);
 }
 
+TEST_F(GarbageCollectorTest, UndeletableObjectDoesNotBlockOthers) {
+    const auto key = node.database.PinHead()->GetReference().manifest_key();
+    store.SetUndeletableKey(key);
+    CompactTable();
+    const auto result =
+        CollectGarbage(node.database, {.retention = 0s, .batch_id_retention = 0s, .min_batch_id_count = 0});
+    EXPECT_EQ(result.deleted_object_count, 1);
+    EXPECT_EQ(result.undeleted_object_count, 1);
+    EXPECT_FALSE(node.database.GetCatalog().FindRecord(1));
+
+    store.SetUndeletableKey("");
+    EXPECT_EQ(node.CollectAllGarbage().deleted_object_count, 1);
+    ExpectOnlyHeadObjects();
+}
+
+TEST_F(GarbageCollectorTest, UndeletableCommitRecordKeepsItsBatchId) {
+    store.SetUndeletableKey(store.ListObjects("commits/", "").front());
+    node.AppendRows("second", 1);
+    CompactTable();
+    const CollectionOptions options{.retention = 0s, .batch_id_retention = 0s, .min_batch_id_count = 0};
+    EXPECT_EQ(CollectGarbage(node.database, options).undeleted_object_count, 1);
+    EXPECT_TRUE(node.database.GetCatalog().FindRecord(1));
+    EXPECT_FALSE(node.database.GetCatalog().FindRecord(2));
+}
+
 TEST_F(GarbageCollectorTest, KeepsForeignObjects) {
     store.PutObject("data/report.csv", "a");
     store.PutObject("data/quarterly-report/1.csv", "a");
