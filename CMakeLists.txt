@@ -45,6 +45,11 @@ target_include_directories(duckdb SYSTEM INTERFACE ${DUCKDB_SOURCE}/src/include
     ${DUCKDB_SOURCE}/third_party/utf8proc/include ${DUCKDB_SOURCE}/third_party/fast_float)
 target_link_libraries(duckdb INTERFACE ${DUCKDB_LIBRARY})
 
+# The reader of DuckDB's Parquet extension, which libduckdb exports.
+add_library(duckdb_parquet INTERFACE)
+target_include_directories(duckdb_parquet SYSTEM INTERFACE ${DUCKDB_SOURCE}/extension/parquet/include
+    ${DUCKDB_SOURCE}/third_party/parquet ${DUCKDB_SOURCE}/third_party/thrift ${DUCKDB_SOURCE}/third_party/fastpforlib)
+
 include(cmake/duckdb_extension.cmake)
 include(cmake/module.cmake)
 add_subdirectory(proto)

@@ -141,6 +141,8 @@ void AddLoadCommand(CLI::App& app) {
     command.add_option("--column-type", arguments->column_types, "NAME=TYPE for a column of a new table; repeatable")
         ->allow_extra_args(false);
     command.add_flag("--allow-missing-columns", load.allows_missing_columns, "Load NULL for columns that a file lacks");
+    command.add_flag("!--no-hive-partitioning", load.uses_hive_partitioning,
+                     "Do not load directory names of the form NAME=VALUE as columns");
     command.add_option("--batch-id", load.batch_id, "Makes a repeated load take effect once (default: random)");
     command.add_option_function<std::string>(
         "--replace-where", [&load](const std::string& predicate) { load.replace_where = predicate; },

@@ -64,10 +64,11 @@ uint64_t GetSampleRowCount(const InputFile& file) {
     return std::min(kMaxSampleRowCount, kMaxSampleValueCount / file.column_names.size());
 }
 
-/// The sniffer takes fractions and Booleans with surrounding spaces for text.
-void DetectPaddedTypes(IngestSession& session, const InputFile& file, const CsvOptions& options,
+/// The sniffer takes fractions and Booleans with surrounding spaces for text, and also numbers that follow "inf".
+void DetectMissedTypes(IngestSession& session, const InputFile& file, const CsvOptions& options,
                        std::vector<duckdb::LogicalType>& types) {
-    const std::string number_pattern = std::format(R"([-+]?(0|[1-9]\d*)([{}]\d+)?)", options.decimal_separator);
+    const std::string number_pattern = std::format(
+        R"((?i:-?((0|[1-9]\d*)([{0}]\d+)?(e[-+]?\d+)?|inf(inity)?|nan)|\+\d+[{0}]\d+))", options.decimal_separator);
     std::vector<std::string> conditions;
     std::vector<std::pair<size_t, duckdb::LogicalTypeId>> candidates;
     for (size_t index = 0; index < types.size(); ++index) {
@@ -75,9 +76,8 @@ void DetectPaddedTypes(IngestSession& session, const InputFile& file, const CsvO
                                                {"(?i:true|false)", duckdb::LogicalTypeId::BOOLEAN}}) {
             if (types[index].id() == duckdb::LogicalTypeId::VARCHAR) {
                 candidates.emplace_back(index, type_id);
-                conditions.push_back(
-                    std::format("(bool_and(regexp_full_match({0}, ' *{1} *')) AND bool_or(contains({0}, ' '))) IS TRUE",
-                                GetInputColumnAlias(index), pattern));
+                conditions.push_back(std::format("bool_and(regexp_full_match({}, ' *{} *')) IS TRUE",
+                                                 GetInputColumnAlias(index), pattern));
             }
         }
     }
@@ -90,6 +90,27 @@ void DetectPaddedTypes(IngestSession& session, const InputFile& file, const CsvO
         if (matches->GetValue(index++, 0).GetValue<bool>()) {
             types[column_index] = type_id;
         }
+    }
+}
+
+/// The sniffer takes a column whose only value is a code such as "F" or "NO" for Booleans.
+void DetectConstantCodes(IngestSession& session, const InputFile& file, std::vector<duckdb::LogicalType>& types) {
+    std::vector<std::string> indexes;
+    for (size_t index = 0; index < types.size(); ++index) {
+        if (types[index].id() == duckdb::LogicalTypeId::BOOLEAN) {
+            indexes.push_back(
+                std::format("if(min({0}) = max({0}) AND lower(min({0})) NOT IN ('true', 'false'), {1}, NULL)",
+                            GetInputColumnAlias(index), index));
+        }
+    }
+    if (indexes.empty()) {
+        return;
+    }
+    const duckdb::Value code_indexes =
+        session.RunQuery(std::format("SELECT list_distinct([{}]) FROM {}", JoinSqlList(indexes), BuildSampleSql(file)))
+            ->GetValue(0, 0);
+    for (const auto& index : duckdb::ListValue::GetChildren(code_indexes)) {
+        types[index.GetValue<uint64_t>()] = duckdb::LogicalTypeId::VARCHAR;
     }
 }
 
@@ -136,7 +157,9 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
         RejectUnsplitRows(*first_rows);
     }
     file.column_names = file.has_column_names ? ReadColumnNames(*first_rows, options) : first_rows->names;
-    file.column_types.assign(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
+    for (const auto& name : file.column_names) {
+        file.columns.push_back({.name = name});
+    }
     file.unnamed_column_count = first_rows->ColumnCount() - file.column_names.size();
     file.date_formats = DetectDateFormats(session, file, *first_rows);
     return file;
@@ -152,18 +175,24 @@ std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const In
         arguments += value.empty() ? "" : std::format(", {} = {}", name, QuoteSqlString(value));
     }
     // The reader's error for a malformed row names its line, and the sniffer's does not.
-    session.RunQuery("SELECT count(COLUMNS(*)) FROM " + BuildSampleSql(file));
+    const auto value_counts = session.RunQuery("SELECT count(COLUMNS(*)) FROM " + BuildSampleSql(file));
     auto types = session
                      .RunQuery(std::format(
                          "FROM read_csv({}, {}, header = {}, hive_partitioning = false, sample_size = {}) LIMIT 0",
                          QuoteSqlPaths({file.path}), arguments, file.has_column_names, GetSampleRowCount(file)))
                      ->types;
     types.resize(file.column_names.size(), duckdb::LogicalTypeId::VARCHAR);
+    for (size_t index = 0; index < types.size(); ++index) {
+        if (value_counts->GetValue(index, 0) == 0) {
+            types[index] = duckdb::LogicalTypeId::SQLNULL;
+        }
+    }
     for (const auto& [index, format] : file.date_formats) {
         types[index] =
             format.find(':') == std::string::npos ? duckdb::LogicalTypeId::DATE : duckdb::LogicalTypeId::TIMESTAMP;
     }
-    DetectPaddedTypes(session, file, options, types);
+    DetectConstantCodes(session, file, types);
+    DetectMissedTypes(session, file, options, types);
     return types;
 }
 

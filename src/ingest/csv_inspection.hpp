@@ -14,7 +14,7 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
 /// Returns a FROM item with the rows from which types are detected.
 std::string BuildSampleSql(const InputFile& file);
 
-/// Returns the types that DuckDB detects in the first rows of `file`.
+/// Returns the types that DuckDB detects in the first rows of `file`, and SQLNULL for a column without a value there.
 std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const InputFile& file,
                                                 const CsvOptions& options);
 

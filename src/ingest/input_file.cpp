@@ -4,6 +4,7 @@
 
 #include "ingest/csv_inspection.hpp"
 #include "ingest/line_normalization.hpp"
+#include "ingest/parquet_inspection.hpp"
 #include "ingest/summary_rows.hpp"
 #include "ingest/transcoding.hpp"
 
@@ -61,27 +62,29 @@ CsvOptions NormalizeCsvFile(IngestSession& session, std::string& path, CsvOption
 std::string GetInputColumnAlias(size_t column_index) { return std::format("input_{}", column_index); }
 
 std::string InputFile::BuildReaderSql(const std::vector<std::string>& paths) const {
-    std::vector<std::string> columns;
-    for (const auto& name : column_names) {
-        const std::string alias = GetInputColumnAlias(columns.size());
-        columns.push_back(alias + ": " + (is_csv ? "'VARCHAR'" : QuoteSqlIdentifier(name)));
+    std::vector<std::string> aliases;
+    aliases.reserve(column_names.size());
+    for (size_t index = 0; index < column_names.size(); ++index) {
+        aliases.push_back(GetInputColumnAlias(index) + (is_csv ? ": 'VARCHAR'" : ""));
     }
     if (is_csv) {
         std::string unnamed_value = "NULL";
         for (size_t index = 0; index < unnamed_column_count; ++index) {
-            columns.push_back(std::format("unnamed_{}: 'VARCHAR'", index));
+            aliases.push_back(std::format("unnamed_{}: 'VARCHAR'", index));
             unnamed_value += std::format(", unnamed_{}", index);
         }
         return std::format(
-            "(FROM read_csv({0}, {1}, header = {2}, columns = {{{3}}}, auto_detect = false, hive_partitioning = false, "
-            "filename = 'file_path') WHERE CASE WHEN coalesce({4}) IS NULL THEN true ELSE error(concat('file ''', "
+            "(SELECT *, file_index FROM read_csv({0}, {1}, header = {2}, columns = {{{3}}}, auto_detect = false, "
+            "hive_partitioning = false, filename = 'file_path') "
+            "WHERE CASE WHEN coalesce({4}) IS NULL THEN true ELSE error(concat('file ''', "
             "file_path, ''': value ''', coalesce({4}), ''' is in a column without a name; name the column, or skip a "
             "title with --skip-rows')) END)",
-            QuoteSqlPaths(paths), dialect_sql, has_column_names, JoinSqlList(columns), unnamed_value);
+            QuoteSqlPaths(paths), dialect_sql, has_column_names, JoinSqlList(aliases), unnamed_value);
     }
     return std::format(
-        "(SELECT {}, file_path: splitplan_file_path FROM read_parquet({}, filename = 'splitplan_file_path'))",
-        JoinSqlList(columns), QuoteSqlPaths(paths));
+        "(SELECT *, file_index FROM read_physical_parquet({}, hive_partitioning = false, "
+        "filename = 'splitplan_file_path') AS input({}, file_path))",
+        QuoteSqlPaths(paths), JoinSqlList(aliases));
 }
 
 std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::vector<std::string>& patterns) {
@@ -121,8 +124,7 @@ InputFile InspectInputFile(IngestSession& session, const std::string& path, cons
             }
             return file;
         }
-        const auto result = session.RunQuery(std::format("FROM read_parquet({}) LIMIT 0", QuoteSqlPaths({path})));
-        return {.path = path, .column_names = result->names, .column_types = result->types};
+        return InspectParquetFile(session, path);
     } catch (const Error& error) {
         const std::string prefix = error.GetMessage().starts_with("file '") ? "" : std::format("file '{}': ", path);
         throw RestoreOriginalPaths({error.GetCode(), "{}{}", prefix, error.GetMessage()},

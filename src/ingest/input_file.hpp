@@ -10,19 +10,33 @@
 
 namespace splitplan {
 
+/// A column of a file or of its Hive directories. Its SQL is over the columns of InputFile::BuildReaderSql.
+struct InputColumn {
+    std::string name;
+    duckdb::LogicalType type = duckdb::LogicalTypeId::VARCHAR;  ///< As read.
+    /// For a new table. SQLNULL if it is not known, as for a CSV column.
+    duckdb::LogicalType default_type = duckdb::LogicalTypeId::SQLNULL;
+    std::string decoding_sql;    ///< If not empty, the reader returns physical values, which this decodes.
+    std::string nanosecond_sql;  ///< If not empty, it decodes them as TIMESTAMP_NS.
+
+    bool operator==(const InputColumn&) const = default;
+};
+
 struct InputFile {
     std::string path;
     std::string original_path;  ///< Of a CSV file. `path` can be a normalized copy.
     bool is_csv = false;
     bool has_column_names = true;  ///< If false, columns are matched by position.
-    std::vector<std::string> column_names;
-    std::vector<duckdb::LogicalType> column_types;  ///< As read: every CSV column is VARCHAR.
-    size_t unnamed_column_count = 0;                ///< Trailing CSV columns that must be empty and are ignored.
-    std::string dialect_sql;                        ///< The arguments of read_csv that say how to split the file.
-    std::map<size_t, std::string> date_formats;     ///< By column index. See DetectDateFormats.
+    bool is_written_by_duckdb = false;
+    std::vector<std::string> column_names;  ///< Of the columns in the file.
+    std::vector<InputColumn> columns;       ///< Those in the file, and then one for each of `partition_values`.
+    std::vector<duckdb::Value> partition_values;
+    size_t unnamed_column_count = 0;             ///< Trailing CSV columns that must be empty and are ignored.
+    std::string dialect_sql;                     ///< The arguments of read_csv that say how to split the file.
+    std::map<size_t, std::string> date_formats;  ///< By column index. See DetectDateFormats.
 
     /// Returns a FROM item that reads `paths`, which must have this file's dialect and columns. Its columns are named
-    /// by GetInputColumnAlias, followed by `file_path`.
+    /// by GetInputColumnAlias, followed by `file_path` and `file_index`, which is an index into `paths`.
     [[nodiscard]] std::string BuildReaderSql(const std::vector<std::string>& paths) const;
 };
 

@@ -1,28 +1,36 @@
 #include "ingest/input_query.hpp"
 
 #include "ingest/date_detection.hpp"
+#include "ingest/number_text.hpp"
 #include "ingest/table_definition.hpp"
 #include "ingest/value_conversion.hpp"
 
 namespace splitplan {
 namespace {
 
+constexpr std::string_view kInexactValueText = "' cannot be converted to ";
+
 /// Files that one call of a reader function can read.
 struct FileGroup {
     const InputFile* first_file;
     std::vector<std::string> paths;
+    std::map<size_t, std::vector<std::string>> partition_literals;  ///< By column index, one for each of `paths`.
 };
 
 std::vector<FileGroup> GroupFiles(const std::vector<InputFile>& files) {
     const auto get_layout = [](const InputFile& file) {
-        return std::tie(file.dialect_sql, file.column_names, file.column_types, file.unnamed_column_count,
+        return std::tie(file.dialect_sql, file.column_names, file.columns, file.unnamed_column_count,
                         file.date_formats);
     };
     std::vector<FileGroup> groups;
     for (const auto& file : files) {
         const auto match = std::ranges::find_if(
             groups, [&](const FileGroup& group) { return get_layout(*group.first_file) == get_layout(file); });
-        (match == groups.end() ? groups.emplace_back(&file) : *match).paths.push_back(file.path);
+        FileGroup& group = match == groups.end() ? groups.emplace_back(&file) : *match;
+        group.paths.push_back(file.path);
+        for (size_t index = file.column_names.size(); const auto& value : file.partition_values) {
+            group.partition_literals[index++].push_back(value.ToSQLString());
+        }
     }
     return groups;
 }
@@ -31,16 +39,19 @@ std::vector<FileGroup> GroupFiles(const std::vector<InputFile>& files) {
 std::map<uint32_t, size_t> MatchColumns(const proto::TableSchema& table, const InputFile& file,
                                         bool allows_missing_columns) {
     std::map<uint32_t, size_t> indexes;
-    for (int index = 0; const auto& name : file.column_names) {
+    for (int index = 0; const auto& input : file.columns) {
+        const bool is_in_file = index < std::ssize(file.column_names);
         const auto* positional_column = index < table.columns_size() ? &table.columns(index) : nullptr;
-        const auto* column = file.has_column_names ? FindColumnByName(table, name) : positional_column;
-        if (column == nullptr) {
-            throw Error(ErrorCode::kSchemaMismatch,
-                        "file '{}' has column '{}', which table '{}' lacks; rename or remove the column, add it with "
-                        "`splitplan table add-column`, or skip a title with --skip-rows",
-                        file.path, name, table.name());
+        const auto* column =
+            file.has_column_names || !is_in_file ? FindColumnByName(table, input.name) : positional_column;
+        if (column == nullptr || !indexes.emplace(column->column_id(), index++).second) {
+            throw Error(
+                ErrorCode::kSchemaMismatch,
+                "file '{}' has column '{}', which table '{}' lacks; rename or remove the column, add it with "
+                "`splitplan table add-column`, or {}",
+                file.path, input.name, table.name(),
+                is_in_file ? "skip a title with --skip-rows" : "ignore directory names with --no-hive-partitioning");
         }
-        indexes[column->column_id()] = index++;
     }
     for (const auto& column : table.columns()) {
         if (!allows_missing_columns && !indexes.contains(column.column_id())) {
@@ -88,54 +99,114 @@ std::string BuildRepeatedHeaderFilter(const InputFile& file, const CsvOptions& o
         GetInputColumnAlias(0), QuoteSqlString(file.column_names[0]), JoinSqlList(conditions, " AND "));
 }
 
+std::string BuildExactnessTest(const std::string& input, const std::string& output, const ValueConversion& conversion) {
+    return std::format("{} IS NULL OR ({} IS NOT NULL AND ({}))", input, output, conversion.is_exact_sql);
+}
+
 std::string BuildCheckedValue(const proto::TableSchema& table, const proto::ColumnSchema& column,
                               const std::string& input, const std::string& output, const ValueConversion& conversion) {
     const std::string location = std::format("', column '{}': value '", column.name());
     const std::string cause =
-        std::format("' cannot be converted to {} exactly; {}{}", column.type(), conversion.remedy,
+        std::format("{}{} exactly; {}{}", kInexactValueText, column.type(), conversion.remedy,
                     table.table_id() == 0 ? "; --column-type NAME=TYPE chooses another type" : "");
     return std::format(
-        "CASE WHEN {0} IS NULL OR ({1} IS NOT NULL AND ({2})) THEN {1} "
-        "ELSE error(concat('file ''', file_path, {3}, left({0}::VARCHAR, 200), {4})) END",
-        input, output, conversion.is_exact_sql, QuoteSqlString(location), QuoteSqlString(cause));
+        "CASE WHEN {} THEN {} ELSE error(concat('file ''', file_path, {}, left({}::VARCHAR, 200), {})) END",
+        BuildExactnessTest(input, output, conversion), output, QuoteSqlString(location), input, QuoteSqlString(cause));
 }
 
-std::string BuildGroupQuery(IngestSession& session, const proto::TableSchema& table, const FileGroup& group,
-                            const CsvOptions& options, bool allows_missing_columns) {
-    const InputFile& file = *group.first_file;
-    const auto indexes = MatchColumns(table, file, allows_missing_columns);
-    std::vector<std::string> casts = {"*"};
-    std::vector<std::string> values;
-    for (const auto& column : table.columns()) {
-        const auto type = ParseTypeName(session, column.type());
-        const auto index = indexes.find(column.column_id());
-        std::string value = index == indexes.end() ? "NULL" : GetInputColumnAlias(index->second);
-        if (index != indexes.end() && file.column_types[index->second] != type) {
-            const std::string output = std::format("output_{}", index->second);
-            const auto conversion = BuildValueConversion(value, file.column_types[index->second], output, type,
-                                                         ApplyDateFormat(file, index->second, options));
-            casts.push_back(std::format("{} AS {}", conversion.cast_sql, output));
-            value = BuildCheckedValue(table, column, value, output, conversion);
-        }
-        values.push_back(
-            std::format("CAST({} AS {}) AS {}", value, type.ToString(), QuoteSqlIdentifier(column.name())));
+/// Returns the SQL and the type of an input column, as it is read for a table column of `output_type`.
+std::pair<std::string, duckdb::LogicalType> BuildInputValue(const FileGroup& group, size_t column_index,
+                                                            const duckdb::LogicalType& output_type) {
+    const InputColumn& column = group.first_file->columns[column_index];
+    if (const auto literals = group.partition_literals.find(column_index); literals != group.partition_literals.end()) {
+        return {std::format("([{}]::VARCHAR[])[file_index::BIGINT + 1]", JoinSqlList(literals->second)), column.type};
     }
-    return std::format("SELECT {} FROM (SELECT {} FROM {} WHERE {} AND {})", JoinSqlList(values), JoinSqlList(casts),
-                       file.BuildReaderSql(group.paths), BuildEmptyRowFilter(file, options),
-                       BuildRepeatedHeaderFilter(file, options));
+    if (output_type.id() == duckdb::LogicalTypeId::TIMESTAMP_NS && !column.nanosecond_sql.empty()) {
+        return {column.nanosecond_sql, output_type};
+    }
+    // A cast would parse escapes such as \xC3, which only a CSV field needs.
+    if (output_type.id() == duckdb::LogicalTypeId::BLOB && column.default_type.id() == duckdb::LogicalTypeId::VARCHAR) {
+        return {std::format("encode({})", GetInputColumnAlias(column_index)), output_type};
+    }
+    return {column.decoding_sql.empty() ? GetInputColumnAlias(column_index) : column.decoding_sql, column.type};
 }
+
+struct InputQueryBuilder {
+    [[nodiscard]] std::string BuildQuery(const std::vector<InputFile>& files) const {
+        RegisterNumberTextFunctions(session);
+        std::vector<std::string> queries;
+        for (const auto& group : GroupFiles(files)) {
+            queries.push_back(BuildGroupQuery(group));
+        }
+        return JoinSqlList(queries, " UNION ALL ");
+    }
+
+    [[nodiscard]] std::string BuildGroupQuery(const FileGroup& group) const {
+        const InputFile& file = *group.first_file;
+        const auto indexes = MatchColumns(table, file, allows_missing_columns);
+        std::vector<std::string> inputs = {"file_path"};
+        std::vector<std::string> casts = {"*"};
+        std::vector<std::string> values;
+        for (const auto& column : table.columns()) {
+            const auto type = ParseTypeName(session, column.type());
+            std::string value = "NULL";
+            std::string inexact_value = "NULL";
+            if (const auto match = indexes.find(column.column_id()); match != indexes.end()) {
+                const size_t index = match->second;
+                const auto [input_sql, input_type] = BuildInputValue(group, index, type);
+                value = std::format("value_{}", index);
+                inputs.push_back(std::format("{} AS {}", input_sql, value));
+                if (input_type != type) {
+                    const std::string output = std::format("output_{}", index);
+                    const CsvOptions notation =
+                        file.columns[index].decoding_sql.empty() ? ApplyDateFormat(file, index, options) : CsvOptions();
+                    const auto conversion = BuildValueConversion(value, input_type, output, type, notation,
+                                                                 declared_types.contains(column.name()));
+                    casts.push_back(std::format("{} AS {}", conversion.cast_sql, output));
+                    inexact_value =
+                        std::format("if({}, NULL, {})", BuildExactnessTest(value, output, conversion), value);
+                    value = BuildCheckedValue(table, column, value, output, conversion);
+                }
+            }
+            values.push_back(std::format("CAST({} AS {}) AS {}", selects_inexact_values ? inexact_value : value,
+                                         selects_inexact_values ? "VARCHAR" : type.ToString(),
+                                         QuoteSqlIdentifier(column.name())));
+        }
+        return std::format("SELECT {} FROM (SELECT {} FROM (SELECT {} FROM {} WHERE {} AND {}))", JoinSqlList(values),
+                           JoinSqlList(casts), JoinSqlList(inputs), file.BuildReaderSql(group.paths),
+                           BuildEmptyRowFilter(file, options), BuildRepeatedHeaderFilter(file, options));
+    }
+
+    IngestSession& session;
+    const proto::TableSchema& table;
+    const CsvOptions& options;
+    DeclaredTypes declared_types;
+    bool allows_missing_columns = true;
+    bool selects_inexact_values = false;
+};
 
 }  // namespace
 
 std::string BuildInputQuery(IngestSession& session, const proto::TableSchema& table,
-                            const std::vector<InputFile>& files, const CsvOptions& options,
-                            bool allows_missing_columns) {
-    RegisterConversionFunctions(session);
-    std::vector<std::string> queries;
-    for (const auto& group : GroupFiles(files)) {
-        queries.push_back(BuildGroupQuery(session, table, group, options, allows_missing_columns));
-    }
-    return JoinSqlList(queries, " UNION ALL ");
+                            const std::vector<InputFile>& files, const CsvOptions& options, bool allows_missing_columns,
+                            const DeclaredTypes& declared_types) {
+    return InputQueryBuilder{.session = session,
+                             .table = table,
+                             .options = options,
+                             .declared_types = declared_types,
+                             .allows_missing_columns = allows_missing_columns}
+        .BuildQuery(files);
+}
+
+bool IsInexactValueError(const Error& error) {
+    return error.GetCode() == ErrorCode::kInvalidInput &&
+           error.GetMessage().find(kInexactValueText) != std::string::npos;
+}
+
+std::string BuildInexactValueQuery(IngestSession& session, const proto::TableSchema& table,
+                                   const std::vector<InputFile>& files, const CsvOptions& options) {
+    return InputQueryBuilder{.session = session, .table = table, .options = options, .selects_inexact_values = true}
+        .BuildQuery(files);
 }
 
 }  // namespace splitplan

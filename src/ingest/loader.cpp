@@ -1,5 +1,7 @@
 #include "ingest/loader.hpp"
 
+#include <sys/stat.h>
+
 #include <future>
 
 #include "base/digest.hpp"
@@ -7,13 +9,50 @@
 #include "base/periodic_task.hpp"
 #include "base/thread.hpp"
 #include "ingest/compressed_input.hpp"
+#include "ingest/hive_partitions.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
 #include "ingest/segment_writer.hpp"
+#include "ingest/type_widening.hpp"
 #include "ingest/write_client.hpp"
 
 namespace splitplan {
 namespace {
+
+/// Detects that an input file was written, replaced or removed since construction.
+class InputChangeDetector {
+public:
+    explicit InputChangeDetector(const std::vector<std::string>& paths) {
+        for (const auto& path : paths) {
+            versions_.emplace(path, ReadVersion(path));
+        }
+    }
+
+    void RequireUnchangedFiles() const {
+        for (const auto& [path, version] : versions_) {
+            if (!std::filesystem::exists(path) || ReadVersion(path) != version) {
+                throw Error(ErrorCode::kInvalidInput,
+                            "file '{}' changed during the load, so nothing was committed; repeat the load once the "
+                            "file is complete",
+                            path);
+            }
+        }
+    }
+
+private:
+    using Version = std::tuple<ino_t, off_t, time_t, int64_t>;
+
+    static Version ReadVersion(const std::string& path) {
+        struct stat status{};
+        // Unlike stat, open makes a network file system refresh its cached attributes.
+        if (fstat(File(path, O_RDONLY).GetDescriptor(), &status) != 0) {
+            ThrowSystemError("fstat", path);
+        }
+        return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+    }
+
+    std::map<std::string, Version> versions_;
+};
 
 std::string ComputeFileDigest(const std::string& path, const std::stop_token& stop_token) {
     const File file(path, O_RDONLY);
@@ -26,8 +65,8 @@ std::string ComputeFileDigest(const std::string& path, const std::stop_token& st
     return digest.FinishDigest();
 }
 
-/// Covers the bytes of the files, but not their names or order, and the options that change their meaning.
-/// Throws INVALID_INPUT for an incomplete file.
+/// Covers the bytes and Hive directories of the files, but not their names or order, and the options that change their
+/// meaning. Throws INVALID_INPUT for an incomplete file.
 std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOptions& options,
                                  const std::vector<std::string>& paths) {
     std::vector<std::string> parts;
@@ -35,6 +74,9 @@ std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOp
     for (const auto& path : paths) {
         VerifyCompressedInput(path, stop_token);
         parts.push_back(ComputeFileDigest(path, stop_token));
+        for (const auto& [name, text] : ParseHiveDirectories(options.uses_hive_partitioning ? path : "")) {
+            parts.back() += std::format("/{}={}", name, text);
+        }
     }
     std::ranges::sort(parts);
     const CsvOptions& csv = options.csv;
@@ -78,9 +120,9 @@ proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& optio
 }
 
 /// Stores the rows of `files` as segments.
-proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
-                                   const std::vector<InputFile>& files, const LoadObserver& observer) {
-    const proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
+proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
+                               const proto::TableSchema& table, const std::vector<InputFile>& files,
+                               const LoadObserver& observer) {
     if (table.table_id() == 0) {
         observer.report_new_table(table);
     }
@@ -93,7 +135,8 @@ proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& tra
         request.mutable_replace_ranges()->Add(ranges.begin(), ranges.end());
     }
     if (!files.empty()) {
-        const auto source_sql = BuildInputQuery(session, table, files, options.csv, options.allows_missing_columns);
+        const auto source_sql = BuildInputQuery(session, table, files, options.csv, options.allows_missing_columns,
+                                                options.table.column_types);
         std::atomic<uint64_t> stored_bytes = 0;
         double read_percent = 0;
         const PeriodicTask progress_task("report_load_progress", std::chrono::milliseconds(250), [&] {
@@ -110,6 +153,21 @@ proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& tra
     return request;
 }
 
+/// A new table's types come from a sample. All rows are examined only if a value does not fit.
+proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
+                                   const std::vector<InputFile>& files, const LoadObserver& observer) {
+    proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
+    try {
+        return StoreRows(session, transaction, options, table, files, observer);
+    } catch (const Error& error) {
+        if (table.table_id() != 0 || !IsInexactValueError(error) ||
+            !WidenColumnTypes(session, files, options.csv, options.table.column_types, table)) {
+            throw;
+        }
+    }
+    return StoreRows(session, transaction, options, table, files, observer);
+}
+
 }  // namespace
 
 proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions& options,
@@ -119,6 +177,7 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     IngestSession session({.directory = resources.directory, .memory_limit_bytes = resources.memory_limit_bytes});
     const auto paths = ExpandInputPatterns(session, options.file_patterns);
+    const InputChangeDetector change_detector(paths);
     session.SetThreadCount(ChooseThreadCount(paths, resources.thread_count));
     std::packaged_task digest_task(ComputeContentDigest);
     auto content_digest = digest_task.get_future();
@@ -126,18 +185,22 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
 
     WriteTransaction transaction(connection, options.table.name);
     std::vector<InputFile> files;
-    files.reserve(paths.size());
-    for (const auto& path : paths) {
-        files.push_back(InspectInputFile(session, path, options.csv));
-    }
     proto::CommitRequest request;
     try {
+        for (const auto& path : paths) {
+            files.push_back(InspectInputFile(session, path, options.csv));
+        }
+        if (options.uses_hive_partitioning) {
+            AddPartitionColumns(files, options.csv);
+        }
         request = PrepareCommit(session, transaction, options, files, observer);
+        request.set_content_digest(content_digest.get());
     } catch (const Error& error) {
+        change_detector.RequireUnchangedFiles();  // A change is the likely cause of any other error.
         throw RestoreOriginalPaths(error, files);
     }
+    change_detector.RequireUnchangedFiles();
     request.set_batch_id(options.batch_id);
-    request.set_content_digest(content_digest.get());
     return transaction.Commit(std::move(request));
 }
 

@@ -15,6 +15,7 @@ struct LoadOptions {
     CsvOptions csv;
     bool creates_table = false;  ///< If it does not exist.
     bool allows_missing_columns = false;
+    bool uses_hive_partitioning = true;
     std::string batch_id;
     std::optional<std::string> replace_where;
 };

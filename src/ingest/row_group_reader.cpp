@@ -1,10 +1,13 @@
 #include "ingest/row_group_reader.hpp"
 
+#include <duckdb/common/type_visitor.hpp>
+
 #include <cmath>
 #include <ranges>
 #include <span>
 
 #include "ingest/row_expression.hpp"
+#include "ingest/table_definition.hpp"
 
 namespace splitplan {
 namespace {
@@ -15,27 +18,31 @@ using duckdb::PhysicalType;
 std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
                              PartitionCounter& partition_counter) {
     std::string partition_expression = "NULL";
-    std::vector<std::string> sort_positions;
+    std::vector<std::string> sort_keys;
     if (!table.partition_by().empty()) {
         partition_expression = partition_counter.WrapExpression(
             session, AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").sql);
-        sort_positions.push_back(std::to_string(table.columns_size() + 1));
+        sort_keys.push_back(std::to_string(table.columns_size() + 1));
     }
     for (const uint32_t column_id : table.cluster_column_ids()) {
         const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
-        sort_positions.push_back(std::to_string(column - table.columns().begin() + 1));
+        // DuckDB restores a column that is itself a sort key from that key, which lacks the sign of zero and of NaN.
+        const bool has_floats = duckdb::TypeVisitor::Contains(ParseTypeName(session, column->type()),
+                                                              std::mem_fn(&duckdb::LogicalType::IsFloating));
+        const auto position = column - table.columns().begin() + 1;
+        sort_keys.push_back(has_floats ? std::format("row(#{})", position) : std::to_string(position));
     }
     return std::format("SELECT *, {} FROM ({}) {} {}", partition_expression, source_sql,
-                       sort_positions.empty() ? "" : "ORDER BY", JoinSqlList(sort_positions));
+                       sort_keys.empty() ? "" : "ORDER BY", JoinSqlList(sort_keys));
 }
 
 template <typename Float>
-bool HasNegativeZero(duckdb::Vector& vector, uint64_t value_count) {
+bool HasNegativeZeroOrNan(duckdb::Vector& vector, uint64_t value_count) {
     return std::ranges::any_of(std::span(FlatVector::GetData<Float>(vector), value_count),
-                               [](Float value) { return value == 0 && std::signbit(value); });
+                               [](Float value) { return (value == 0 || std::isnan(value)) && std::signbit(value); });
 }
 
-/// Updates `byte_count` and `has_negative_zero` of `rows`.
+/// Updates `byte_count` and `has_negative_zero_or_nan` of `rows`.
 void MeasureVector(duckdb::Vector& vector, uint64_t value_count, RowGroupRows& rows) {
     vector.Flatten(value_count);
     const PhysicalType type = vector.GetType().InternalType();
@@ -47,9 +54,9 @@ void MeasureVector(duckdb::Vector& vector, uint64_t value_count, RowGroupRows& r
             rows.byte_count += validity.RowIsValid(index) && !strings[index].IsInlined() ? strings[index].GetSize() : 0;
         }
     } else if (type == PhysicalType::FLOAT) {
-        rows.has_negative_zero |= HasNegativeZero<float>(vector, value_count);
+        rows.has_negative_zero_or_nan |= HasNegativeZeroOrNan<float>(vector, value_count);
     } else if (type == PhysicalType::DOUBLE) {
-        rows.has_negative_zero |= HasNegativeZero<double>(vector, value_count);
+        rows.has_negative_zero_or_nan |= HasNegativeZeroOrNan<double>(vector, value_count);
     } else if (type == PhysicalType::LIST) {
         MeasureVector(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector), rows);
     } else if (type == PhysicalType::STRUCT) {

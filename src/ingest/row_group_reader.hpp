@@ -16,8 +16,8 @@ struct RowGroupRows {
     std::vector<duckdb::unique_ptr<duckdb::DataChunk>> chunks;
     duckdb::Value partition_value;
     uint64_t row_count = 0;
-    uint64_t byte_count = 0;  ///< Uncompressed.
-    bool has_negative_zero = false;
+    uint64_t byte_count = 0;                ///< Uncompressed.
+    bool has_negative_zero_or_nan = false;  ///< Whether a zero or a NaN has its sign bit set.
 };
 
 /// Throws LIMIT_EXCEEDED for too many partitions, and duckdb::Exception if the query fails. Not thread-safe.

@@ -1,8 +1,7 @@
 #include "ingest/schema_inference.hpp"
 
 #include <google/protobuf/util/message_differencer.h>
-
-#include <ranges>
+#include <duckdb/planner/expression_binder.hpp>
 
 #include "ingest/csv_inspection.hpp"
 #include "ingest/summary_rows.hpp"
@@ -13,11 +12,8 @@ namespace {
 
 constexpr size_t kSampleFileCount = 10;
 
-std::vector<duckdb::LogicalType> DetectColumnTypes(IngestSession& session, const TableOptions& options,
-                                                   const InputFile& file, const CsvOptions& csv_options) {
-    if (!file.is_csv) {
-        return file.column_types;
-    }
+std::vector<duckdb::LogicalType> SampleCsvTypes(IngestSession& session, const TableOptions& options,
+                                                const InputFile& file, const CsvOptions& csv_options) {
     auto types = DetectCsvTypes(session, file, csv_options);
     std::vector<size_t> text_indexes;
     for (size_t index = 0; index < types.size(); ++index) {
@@ -66,25 +62,31 @@ void ApplyTableOptions(IngestSession& session, const TableOptions& options, prot
 proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& options,
                                     const std::vector<InputFile>& files, const CsvOptions& csv_options) {
     duckdb::case_insensitive_map_t<duckdb::LogicalType> common_types;
-    for (const auto& file : files | std::views::take(kSampleFileCount)) {
-        for (size_t index = 0; const auto& type : DetectColumnTypes(session, options, file, csv_options)) {
-            auto& common_type = common_types.try_emplace(file.column_names.at(index++), type).first->second;
-            // Text in a later file is more likely a bad value, or a column without values, than the intended type.
-            if (type.id() != duckdb::LogicalTypeId::VARCHAR) {
-                common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, type);
-            }
+    for (size_t file_index = 0; const auto& file : files) {
+        std::vector<duckdb::LogicalType> types;
+        std::ranges::transform(file.columns, std::back_inserter(types), &InputColumn::default_type);
+        if (file_index++ < kSampleFileCount && file.is_csv) {
+            std::ranges::copy(SampleCsvTypes(session, options, file, csv_options), types.begin());
+        }
+        for (size_t index = 0; const auto& type : types) {
+            auto& common_type = common_types.try_emplace(file.columns[index++].name, type).first->second;
+            common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, type);
         }
     }
     proto::TableSchema table;
     table.set_name(options.name);
-    for (const auto& name : files.at(0).column_names) {
-        if (!options.column_types.contains(name)) {
-            RequireStorableType(name, common_types.at(name));
+    for (const auto& input : files.at(0).columns) {
+        const auto& common_type = common_types.at(input.name);
+        const auto type = common_type.id() == duckdb::LogicalTypeId::SQLNULL
+                              ? input.type
+                              : duckdb::ExpressionBinder::ExchangeNullType(common_type);
+        if (!options.column_types.contains(input.name)) {
+            RequireStorableType(input.name, type);
         }
         auto& column = *table.add_columns();
         column.set_column_id(table.columns_size());
-        column.set_name(name);
-        column.set_type(common_types.at(name).ToString());
+        column.set_name(input.name);
+        column.set_type(type.ToString());
     }
     ApplyTableOptions(session, options, table);
     return table;

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "ingest/input_file.hpp"
+#include "ingest/input_query.hpp"
 #include "proto/table.pb.h"
 
 namespace splitplan {
@@ -12,7 +12,7 @@ struct TableOptions {
     std::string name;
     std::string partition_by;
     std::vector<std::string> cluster_by;
-    duckdb::case_insensitive_map_t<std::string> column_types;  ///< By column name. Other types are detected.
+    DeclaredTypes column_types;  ///< Other types are detected.
 };
 
 proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& options,

@@ -50,8 +50,8 @@ public:
 
     void AddRowGroup(RowGroupRows rows) {
         encodings_.push_back(StartAsyncTask([this, rows = std::move(rows)]() mutable {
-            // DuckDB's dictionary would merge -0.0 and 0.0.
-            ParquetEncoder& encoder = rows.has_negative_zero ? plain_encoder_ : encoder_;
+            // DuckDB's dictionary would merge -0.0 with 0.0, and -NaN with NaN.
+            ParquetEncoder& encoder = rows.has_negative_zero_or_nan ? plain_encoder_ : encoder_;
             return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value,
                                    rows.row_count};
         }));

@@ -1,8 +1,6 @@
 #include "ingest/value_conversion.hpp"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
-#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/common/type_visitor.hpp>
 
 namespace splitplan {
 namespace {
@@ -10,35 +8,12 @@ namespace {
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 
-/// Returns the number of decimal places that the numeric literal `text` needs: 1 for "2.50", 3 for "1e-3".
-int64_t CountDecimalPlaces(duckdb::string_t text) {
-    const std::string_view literal(text.GetData(), text.GetSize());
-    int64_t fraction_digit_count = 0;
-    int64_t trailing_zero_count = 0;
-    int32_t exponent = 0;
-    bool is_in_fraction = false;
-    bool is_zero = true;
-    for (size_t index = 0; index < literal.size(); ++index) {
-        const char character = literal[index];
-        if (absl::ascii_isdigit(character)) {
-            fraction_digit_count += is_in_fraction ? 1 : 0;
-            trailing_zero_count = character == '0' ? trailing_zero_count + 1 : 0;
-            is_zero &= character == '0';
-        } else if (character == '.') {
-            is_in_fraction = true;
-        } else if (absl::ascii_tolower(character) == 'e' && absl::SimpleAtoi(literal.substr(index + 1), &exponent)) {
-            break;
-        }
-    }
-    return is_zero ? 0 : fraction_digit_count - trailing_zero_count - exponent;
-}
-
 std::string BuildTryCast(const std::string& value, const LogicalType& type) {
     return std::format("TRY_CAST({} AS {})", value, type.ToString());
 }
 
 ValueConversion BuildNumberConversion(std::string input, const std::string& output, const LogicalType& type,
-                                      const CsvOptions& options) {
+                                      const CsvOptions& options, bool is_declared) {
     if (!options.thousands_separator.empty()) {
         input = std::format(R"(regexp_replace({}, {}, '\1', 'g'))", input,
                             QuoteSqlString(R"(\Q)" + options.thousands_separator + R"(\E(\d\d\d))"));
@@ -50,14 +25,23 @@ ValueConversion BuildNumberConversion(std::string input, const std::string& outp
         .cast_sql = BuildTryCast(input, type),
         .remedy = "correct it, or describe it with --decimal-separator, --thousands-separator or --null-text"};
     if (type.IsFloating()) {
-        // A fraction becomes the nearest floating-point number, but an integer must keep every digit.
+        // An integer must keep every digit, even if the type is declared.
         conversion.is_exact_sql = std::format(
             R"(CASE WHEN abs({1}) < 16777216 THEN true WHEN NOT isfinite({1}) THEN NOT regexp_matches({0}, '\d') )"
             R"(ELSE regexp_matches({0}, '[.eE]') OR printf('%.0f', abs({1})) = trim({0}, ' ').ltrim('+-0') END)",
             input, output);
+        conversion.is_exact_sql +=
+            std::format(" AND ({} OR prints_as_{}({}, {}))", is_declared ? output + " <> 0" : "false", type.ToString(),
+                        output, input);
     } else {
         const int scale = type.id() == LogicalTypeId::DECIMAL ? duckdb::DecimalType::GetScale(type) : 0;
         conversion.is_exact_sql = std::format("count_decimal_places({}) <= {}", input, scale);
+    }
+    if (!is_declared) {
+        conversion.is_exact_sql += std::format(" AND NOT is_identifier_text({})", input);
+        conversion.remedy +=
+            "; a number with leading zeros, a plus sign or more digits than FLOAT or DOUBLE keeps is accepted if "
+            "--column-type names the column's type";
     }
     return conversion;
 }
@@ -106,26 +90,24 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
     return conversion;
 }
 
+bool ContainsBlob(const LogicalType& type) { return duckdb::TypeVisitor::Contains(type, LogicalTypeId::BLOB); }
+
 }  // namespace
 
-void RegisterConversionFunctions(IngestSession& session) {
-    duckdb::ExtensionLoader(*session.GetDatabase().instance, "splitplan")
-        .RegisterFunction(
-            duckdb::ScalarFunction("count_decimal_places", {LogicalTypeId::VARCHAR}, LogicalTypeId::BIGINT,
-                                   [](duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
-                                       duckdb::UnaryExecutor::Execute<duckdb::string_t, int64_t>(
-                                           arguments.data[0], result, arguments.size(), CountDecimalPlaces);
-                                   }));
-}
-
 ValueConversion BuildValueConversion(const std::string& input, const LogicalType& input_type, const std::string& output,
-                                     const LogicalType& output_type, const CsvOptions& options) {
+                                     const LogicalType& output_type, const CsvOptions& options, bool is_declared) {
     const bool is_text = input_type.id() == LogicalTypeId::VARCHAR;
     if (is_text && output_type.IsNumeric()) {
-        return BuildNumberConversion(input, output, output_type, options);
+        return BuildNumberConversion(input, output, output_type, options, is_declared);
     }
     if (is_text && output_type.IsTemporal()) {
         return BuildTemporalConversion(input, output, output_type, options);
+    }
+    // A cast would write escapes such as \xC3.
+    if (input_type.id() == LogicalTypeId::BLOB && output_type.id() == LogicalTypeId::VARCHAR) {
+        return {.cast_sql = BuildTryCast(std::format("TRY(decode({}))", input), output_type),
+                .is_exact_sql = "true",
+                .remedy = "binary data must be valid UTF-8 to be text"};
     }
     if (is_text && !output_type.IsNested()) {
         const bool keeps_spaces = output_type.InternalType() == duckdb::PhysicalType::VARCHAR;
@@ -133,8 +115,15 @@ ValueConversion BuildValueConversion(const std::string& input, const LogicalType
                 .is_exact_sql = "true",
                 .remedy = "correct it"};
     }
+    const std::string restored_input = BuildTryCast(output, input_type);
+    std::string is_exact_sql = std::format("{} IS NOT DISTINCT FROM {}", restored_input, input);
+    if (input_type.IsFloating()) {
+        is_exact_sql += std::format(" AND signbit({}) = signbit({})", restored_input, input);
+    } else if (input_type.IsNested() && ContainsBlob(input_type) != ContainsBlob(output_type)) {
+        is_exact_sql += std::format(R"( AND NOT contains({}::VARCHAR, '\x'))", input);
+    }
     return {.cast_sql = BuildTryCast(input, output_type),
-            .is_exact_sql = std::format("{} IS NOT DISTINCT FROM {}", BuildTryCast(output, input_type), input),
+            .is_exact_sql = is_exact_sql,
             .remedy = "cast the column in the file"};
 }
 

@@ -14,12 +14,11 @@ struct ValueConversion {
     std::string remedy;
 };
 
-/// Registers the functions that a ValueConversion calls.
-void RegisterConversionFunctions(IngestSession& session);
-
-/// `input` and `output` are the SQL names of the input value and of the result of `cast_sql`.
+/// `input` and `output` are the SQL names of the input value and of the result of `cast_sql`. `options` give the
+/// notation of text. `is_declared` means that the user chose `output_type`, which makes "007" a number and lets a
+/// fraction become the nearest FLOAT or DOUBLE. The SQL needs RegisterNumberTextFunctions.
 ValueConversion BuildValueConversion(const std::string& input, const duckdb::LogicalType& input_type,
                                      const std::string& output, const duckdb::LogicalType& output_type,
-                                     const CsvOptions& options);
+                                     const CsvOptions& options, bool is_declared);
 
 }  // namespace splitplan

@@ -1,0 +1,15 @@
+// SQL functions that tell whether a number keeps everything that its text says.
+#pragma once
+
+#include "ingest/ingest_session.hpp"
+
+namespace splitplan {
+
+/// Registers these functions of a numeric literal `text`:
+/// - count_decimal_places(text): 1 for "2.50", 3 for "1e-3".
+/// - is_identifier_text(text): true for "08450", "+4930123", "0x2A", "1_000" and "12E3", which DuckDB casts to numbers.
+/// - prints_as_float(number, text), prints_as_double(number, text): whether `number`, which was parsed from `text`, has
+///   its significant digits when printed in the shortest form or with as many digits.
+void RegisterNumberTextFunctions(IngestSession& session);
+
+}  // namespace splitplan
