@@ -16,7 +16,7 @@ of its partition. The stock shell reproduces it.
 ## Options
 
 1. Keep DuckDB's behaviour. The result would depend on the partition count.
-2. Rewrite the joins in every stage plan. Chosen: `staging/join_workarounds.cpp` mirrors the first join back to
+2. Rewrite the joins in every stage plan. Chosen: `corrections/joins.cpp` mirrors the first join back to
    `SEMI` or `ANTI`, and gives the second a first condition that is NULL whenever another left operand is.
 
 A first ASOF rewrite appended `true = true`, on the wrong guess that the index counted equality conditions. It changed

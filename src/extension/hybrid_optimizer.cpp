@@ -9,12 +9,11 @@
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
-#include "planner/expression_workarounds.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
-#include "planner/placement/struct_updates.hpp"
 #include "planner/placement/subexpressions.hpp"
+#include "planner/plan_preparation.hpp"
 
 namespace splitplan {
 namespace {
@@ -54,8 +53,7 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (ContainsRemoteTable(*plan)) {
         HideLocalStatistics(*plan);
-        RewriteStructUpdates(input.context, *plan);
-        VisitOperators(*plan, std::bind_front(PreserveUtcCasts, std::ref(input.context)));
+        PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
         BlockClientFilterPushdown(input.context, *plan);
         if (BindsEveryColumn(*plan)) {
             RequireCurrentSchemas(input.context);
@@ -73,12 +71,12 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
         return;
     }
     RejectAmbiguousDates(input.context, *plan);
-    VisitOperators(*plan, SplitNestedBetweens);
+    PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     EnableFileCacheRecording(*plan);
     PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
-    VisitOperators(*plan, BufferTryOperands);
+    PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     MarkSharedPins(*plan);
     AnnotateExplain(*plan);
 }

@@ -9,8 +9,7 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
 #include "base/file.hpp"
-#include "planner/expression_workarounds.hpp"
-#include "planner/plan_builder.hpp"
+#include "planner/plan_preparation.hpp"
 
 namespace splitplan {
 namespace {
@@ -24,9 +23,13 @@ public:
     duckdb::idx_t GetQueryMaxMemory() const override { return GetMaxMemory() / 3; }
 };
 
-/// partition_by and replace_where can contain TRY. This runs before the optimizer moves predicates into scans.
-void PrepareBoundPlan(duckdb::OptimizerExtensionInput& /*input*/, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
-    VisitOperators(*plan, BufferTryOperands);
+void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
+    PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
+}
+
+void PrepareOptimizedPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
+    PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
+    PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
 }
 
 duckdb::DuckDB OpenDatabase(const IngestResources& resources) {
@@ -58,7 +61,9 @@ std::string_view ChooseCsvRemedy(const std::string& message) {
 IngestSession::IngestSession(IngestResources resources)
     : resources_(std::move(resources)), database_(OpenDatabase(resources_)) {
     // DuckDB ignores the optimizer_extensions of the configuration that it is opened with.
-    database_.instance->config.optimizer_extensions.emplace_back().pre_optimize_function = PrepareBoundPlan;
+    auto& extension = database_.instance->config.optimizer_extensions.emplace_back();
+    extension.pre_optimize_function = PrepareBoundPlan;
+    extension.optimize_function = PrepareOptimizedPlan;
     if (resources_.loads_only_parquet) {
         duckdb::ExtensionHelper::LoadExtension(database_, "parquet");
     } else {

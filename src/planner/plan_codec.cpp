@@ -12,9 +12,9 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "planner/expression_workarounds.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/plan_preparation.hpp"
 #include "planner/validation/bind_data_validation.hpp"
 #include "planner/validation/compression_functions.hpp"
 #include "planner/validation/operator_validation.hpp"
@@ -114,7 +114,7 @@ duckdb::unique_ptr<duckdb::LogicalOperator> DeserializePlan(duckdb::ClientContex
         auto plan = ReadPlan(context, deserializer);
         plan->ResolveOperatorTypes();
         RebindCompressionFunctions(context, *plan);
-        VisitOperators(*plan, BufferTryOperands);
+        PreparePlan(PlanPhase::kExecutable, {.client = context}, plan);
         return plan;
     });
 }

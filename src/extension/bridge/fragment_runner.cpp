@@ -7,10 +7,10 @@
 
 #include "extension/bridge/upload_scan.hpp"
 #include "extension/catalog/remote_transaction.hpp"
-#include "planner/expression_workarounds.hpp"
 #include "planner/placement/input_reduction.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/plan_preparation.hpp"
 #include "planner/plan_statement.hpp"
 
 namespace splitplan {
@@ -81,7 +81,7 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<
     TableIndexAllocator indexes(*plan);
     BindInputs(*plan, plan, uploads, downloaded_rows, indexes);
     plan->ResolveOperatorTypes();
-    VisitOperators(*plan, BufferTryOperands);
+    PreparePlan(PlanPhase::kExecutable, {.client = context_}, plan);
 
     duckdb::Connection connection(*context_.db);
     ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));

@@ -14,7 +14,6 @@
 #include "planner/determinism.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/staging/column_lineage.hpp"
-#include "planner/staging/join_workarounds.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
 namespace splitplan::staging {
@@ -206,7 +205,6 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
     }
     auto& stage = *stage_plan_.add_stages();
     stage.set_stage_id(stage_plan_.stages_size() - 1);
-    ApplyJoinWorkarounds(context_, plan);
     stage.set_plan(SerializePlan(plan));
     stage.set_is_deterministic(IsDeterministic(plan));
     stage.set_estimated_row_count(RoundRowCount(row_count));

@@ -8,11 +8,11 @@
 #include <algorithm>
 #include <format>
 
-#include "planner/expression_workarounds.hpp"
 #include "planner/lateral_functions.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/plan_preparation.hpp"
 
 namespace splitplan::test {
 namespace {
@@ -161,7 +161,7 @@ std::string StagingFixture::PlanQuery(const std::string& sql) {
         if (is_optimizer_enabled) {
             plan = duckdb::Optimizer(*planner.binder, *client_.context).Optimize(std::move(plan));
         }
-        VisitOperators(*plan, SplitNestedBetweens);
+        PreparePlan(PlanPhase::kOptimized, {.client = *client_.context}, plan);
         RewriteLateralFunctions(*client_.context, plan);
         ReplaceTables(plan, data_, options.uploads);
         plan_bytes = SerializePlan(*plan);
@@ -196,7 +196,7 @@ StageExecution StagingFixture::ExpectCorrectResult(const std::string& sql, const
         auto expected_lines = FormatRows(FetchRows(*expected), expected->names, is_ordered);
         const auto actual_lines = FormatRows(execution.rows, expected->names, is_ordered);
         if (actual_lines != expected_lines && reference_sql.empty()) {
-            // The optimized reference can hit the right semi join defect that join_workarounds.cpp avoids.
+            // The optimized reference can hit the right semi join defect that MirrorRightSemiJoins avoids.
             duckdb::Connection unoptimized(reference_database);
             unoptimized.context->config.enable_optimizer = false;
             expected_lines = FormatRows(FetchRows(*unoptimized.Query(sql)), expected->names, is_ordered);

@@ -1,4 +1,4 @@
-#include "planner/staging/join_workarounds.hpp"
+#include "planner/corrections/joins.hpp"
 
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
@@ -6,27 +6,27 @@
 
 #include "planner/staging/join_properties.hpp"
 
-namespace splitplan::staging {
+namespace splitplan {
 namespace {
 
 using duckdb::ExpressionType;
+using duckdb::LogicalOperatorType;
 
-/// A right semi or anti hash join marks all build rows with an equal key, even those that fail another condition.
-void AvoidRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
+void MirrorRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
     if ((join.join_type == duckdb::JoinType::RIGHT_SEMI || join.join_type == duckdb::JoinType::RIGHT_ANTI) &&
-        !IsEquiJoin(join)) {
-        SwapJoinSides(join);
+        !staging::IsEquiJoin(join)) {
+        staging::SwapJoinSides(join);
+        join.filter_pushdown.reset();
     }
 }
 
-/// An ASOF join reliably checks only its first condition for a NULL on the left, so this prepends a condition whose
-/// left operand is NULL whenever that of another condition is.
 void ExtendAsofNullCheck(duckdb::LogicalComparisonJoin& join) {
     if (join.conditions.size() == 1) {
         return;
     }
     const auto truth = duckdb::Value::BOOLEAN(true);
-    auto null_check = MakeJoinCondition(ExpressionType::COMPARE_EQUAL, MakeConstant(truth), MakeConstant(truth));
+    auto null_check =
+        staging::MakeJoinCondition(ExpressionType::COMPARE_EQUAL, MakeConstant(truth), MakeConstant(truth));
     for (const auto& condition : join.conditions) {
         if (condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
             null_check.left = MakeValueOrNull(MakeIsNotNull(condition.left->Copy()), std::move(null_check.left));
@@ -35,7 +35,6 @@ void ExtendAsofNullCheck(duckdb::LogicalComparisonJoin& join) {
     join.conditions.insert(join.conditions.begin(), std::move(null_check));
 }
 
-/// A nested loop mark join is wrong for nested values that contain NULL, so this compares their sort keys.
 void CompareSortKeys(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& join) {
     duckdb::idx_t range_count = 0;
     if (join.join_type != duckdb::JoinType::MARK || join.HasEquality(range_count)) {
@@ -52,17 +51,28 @@ void CompareSortKeys(duckdb::ClientContext& context, duckdb::LogicalComparisonJo
     }
 }
 
-}  // namespace
-
-void ApplyJoinWorkarounds(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+void VisitJoins(duckdb::LogicalOperator& plan, LogicalOperatorType type,
+                const std::function<void(duckdb::LogicalComparisonJoin&)>& visit) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
-            const auto rewrite_join =
-                node.type == duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ? ExtendAsofNullCheck : AvoidRightSemiJoin;
-            rewrite_join(*join);
-            CompareSortKeys(context, *join);
+        if (node.type == type) {
+            visit(node.Cast<duckdb::LogicalComparisonJoin>());
         }
     });
 }
 
-}  // namespace splitplan::staging
+}  // namespace
+
+void MirrorRightSemiJoins(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitJoins(*plan, LogicalOperatorType::LOGICAL_COMPARISON_JOIN, MirrorRightSemiJoin);
+}
+
+void ExtendAsofNullChecks(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitJoins(*plan, LogicalOperatorType::LOGICAL_ASOF_JOIN, ExtendAsofNullCheck);
+}
+
+void CompareMarkJoinSortKeys(const PassContext& context, OperatorPointer& plan) {
+    VisitJoins(*plan, LogicalOperatorType::LOGICAL_COMPARISON_JOIN,
+               std::bind_front(CompareSortKeys, std::ref(context.client)));
+}
+
+}  // namespace splitplan

@@ -1,21 +1,21 @@
 // Rewrites of expressions that DuckDB 1.4.3 would evaluate unsafely, or differently once a plan is split.
 #pragma once
 
-#include <duckdb/planner/logical_operator.hpp>
+#include "planner/corrections/pass_context.hpp"
 
 namespace splitplan {
 
 /// DuckDB's optimizer merges two comparisons into a BETWEEN, which its executor cannot select with on a nested type.
-void SplitNestedBetweens(duckdb::LogicalOperator& node);
+void SplitNestedBetweens(const PassContext& context, OperatorPointer& plan);
 
 /// DuckDB casts the column of an IN, ANY or ALL subquery to TIMESTAMPTZ in UTC, but a deserialized cast uses the
-/// session's time zone. This makes the conversion in UTC explicit. Requires an active transaction.
-void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node);
+/// session's time zone. This makes the conversion in UTC explicit.
+void PreserveUtcCasts(const PassContext& context, OperatorPointer& plan);
 
 /// Gives the operand of each TRY its own result vector. After an error, TRY evaluates each row into a vector of one
 /// element, which COALESCE overruns, and writes NULLs to a validity mask that a function can share with its input
 /// column. Also marks every function of the operand as fallible, because DuckDB would otherwise reuse its incomplete
 /// output for a dictionary after an error. Serialization undoes this rewrite.
-void BufferTryOperands(duckdb::LogicalOperator& node);
+void BufferTryOperands(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

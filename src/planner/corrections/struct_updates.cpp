@@ -1,4 +1,4 @@
-#include "planner/placement/struct_updates.hpp"
+#include "planner/corrections/struct_updates.hpp"
 
 #include <duckdb/function/scalar/struct_functions.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -47,9 +47,9 @@ void RewriteCall(duckdb::ClientContext& context, duckdb::Expression& expression)
 
 }  // namespace
 
-void RewriteStructUpdates(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
-    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        ForEachSubexpression(node, [&](duckdb::Expression& expression) { RewriteCall(context, expression); });
+void RewriteStructUpdates(const PassContext& context, OperatorPointer& plan) {
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+        ForEachSubexpression(node, [&](duckdb::Expression& expression) { RewriteCall(context.client, expression); });
     });
 }
 

@@ -1,4 +1,4 @@
-#include "planner/expression_workarounds.hpp"
+#include "planner/corrections/expressions.hpp"
 
 #include <duckdb/planner/expression/bound_between_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
@@ -65,32 +65,40 @@ void BufferTryOperand(duckdb::Expression& expression) {
     }
 }
 
-}  // namespace
-
-void SplitNestedBetweens(duckdb::LogicalOperator& node) {
-    std::ranges::for_each(node.expressions, SplitNestedBetween);
-    VisitScanPredicates(node, SplitNestedBetween);
+void PreserveUtcCast(duckdb::ClientContext& context, duckdb::Expression& expression) {
+    using enum duckdb::LogicalTypeId;
+    auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
+    // A cast in the session's time zone holds its calendar in cast_data.
+    if (cast == nullptr || cast->return_type.id() != TIMESTAMP_TZ || cast->bound_cast.cast_data ||
+        cast->child->return_type.id() == TIMESTAMP_TZ || !cast->child->return_type.IsTemporal()) {
+        return;
+    }
+    auto timestamp = duckdb::BoundCastExpression::AddCastToType(context, std::move(cast->child), TIMESTAMP);
+    cast->child = BindScalarCall(context, "timezone", MakeExpressionList(MakeConstant("UTC"), std::move(timestamp)));
+    cast->bound_cast = duckdb::DefaultCasts::NopCast;
 }
 
-void PreserveUtcCasts(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
-    using enum duckdb::LogicalTypeId;
-    VisitExpressions(node, [&](duckdb::Expression& expression) {
-        auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
-        // A cast in the session's time zone holds its calendar in cast_data.
-        if (cast == nullptr || cast->return_type.id() != TIMESTAMP_TZ || cast->bound_cast.cast_data ||
-            cast->child->return_type.id() == TIMESTAMP_TZ || !cast->child->return_type.IsTemporal()) {
-            return;
-        }
-        auto timestamp = duckdb::BoundCastExpression::AddCastToType(context, std::move(cast->child), TIMESTAMP);
-        cast->child =
-            BindScalarCall(context, "timezone", MakeExpressionList(MakeConstant("UTC"), std::move(timestamp)));
-        cast->bound_cast = duckdb::DefaultCasts::NopCast;
+}  // namespace
+
+void SplitNestedBetweens(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        std::ranges::for_each(node.expressions, SplitNestedBetween);
+        VisitScanPredicates(node, SplitNestedBetween);
     });
 }
 
-void BufferTryOperands(duckdb::LogicalOperator& node) {
-    ForEachSubexpression(node, BufferTryOperand);
-    VisitScanPredicates(node, [](ExpressionPointer& predicate) { ForEachSubexpression(*predicate, BufferTryOperand); });
+void PreserveUtcCasts(const PassContext& context, OperatorPointer& plan) {
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+        VisitExpressions(node, std::bind_front(PreserveUtcCast, std::ref(context.client)));
+    });
+}
+
+void BufferTryOperands(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        ForEachSubexpression(node, BufferTryOperand);
+        VisitScanPredicates(node,
+                            [](ExpressionPointer& predicate) { ForEachSubexpression(*predicate, BufferTryOperand); });
+    });
 }
 
 }  // namespace splitplan

@@ -1,0 +1,15 @@
+// What a correction pass can use besides the plan.
+#pragma once
+
+#include <duckdb/optimizer/optimizer.hpp>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+struct PassContext {
+    duckdb::ClientContext& client;           ///< Has an active transaction.
+    duckdb::Optimizer* optimizer = nullptr;  ///< Required in PlanPhase::kBound only.
+};
+
+}  // namespace splitplan

@@ -1,0 +1,18 @@
+// Applies the corrections of DuckDB 1.4.3 to a plan. Every executor calls it: the client, workers and writers.
+#pragma once
+
+#include "planner/corrections/pass_context.hpp"
+
+namespace splitplan {
+
+/// A plan goes through each phase once, in this order.
+enum class PlanPhase : uint8_t {
+    kBound,       ///< Before DuckDB's optimizer, in the process that bound the statement.
+    kOptimized,   ///< After DuckDB's optimizer and before placement. The result must be serializable.
+    kExecutable,  ///< In the process that executes the plan, after its last deserialization.
+};
+
+/// Runs the passes of `phase`. They keep the types and order of the output columns of `plan`.
+void PreparePlan(PlanPhase phase, const PassContext& context, OperatorPointer& plan);
+
+}  // namespace splitplan
