@@ -4,6 +4,14 @@ add_executable(splitplan-main main.cpp)
 target_link_libraries(splitplan-main PRIVATE splitplan_cli)
 set_target_properties(splitplan-main PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 
+add_library(garage_preload MODULE garage_preload/main.cpp)
+set_target_properties(garage_preload PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
+target_link_libraries(garage_preload PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
+# Garage loads neither the C++ runtime nor that of a sanitizer.
+target_compile_options(garage_preload PRIVATE -fno-sanitize=all)
+target_link_options(garage_preload PRIVATE -fno-sanitize=all -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
+add_dependencies(splitplan-main garage_preload)
+
 add_duckdb_extension(shell_extension splitplan_shell shell_extension/main.cpp duckdb)
 target_include_directories(shell_extension PRIVATE ${CMAKE_BINARY_DIR}/include/cli
     ${CMAKE_BINARY_DIR}/include/extension)

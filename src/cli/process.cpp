@@ -44,7 +44,14 @@ std::vector<int> ListOpenDescriptors() {
 /// `streams` become the process's stdin, stdout and stderr.
 pid_t SpawnProcess(const Command& command, const std::array<int, 3>& streams, Lifetime lifetime) {
     const auto arguments = CreatePointerArray(command.arguments);
-    const auto environment = CreatePointerArray(command.environment, environ);
+    auto environment = CreatePointerArray(command.environment, environ);
+    // The dynamic linker uses the last entry of a name, so the overridden ones are removed.
+    for (const std::string_view entry : command.environment) {
+        std::erase_if(environment, [&](const char* other) {
+            return other != nullptr && other != entry.data() &&
+                   std::string_view(other).starts_with(entry.substr(0, entry.find('=') + 1));
+        });
+    }
     const auto open_descriptors = ListOpenDescriptors();
     const auto failure_message = std::format("cannot execute \"{}\"; check that it is installed\n", arguments.front());
     const pid_t parent_pid = getpid();

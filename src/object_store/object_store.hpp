@@ -11,12 +11,13 @@
 
 namespace splitplan {
 
-/// Methods throw OBJECT_NOT_FOUND, or UNAVAILABLE after bounded retries. Thread-safe.
+/// Methods throw UNAVAILABLE after bounded retries. Reads also throw OBJECT_NOT_FOUND, or CORRUPT_OBJECT if the store
+/// lists the object but has lost its content. Thread-safe.
 class ObjectStore {
 public:
     virtual ~ObjectStore() = default;
 
-    /// Returns once the object is durable.
+    /// Returns once the store has acknowledged the object and returned the same content.
     virtual void PutObject(const std::string& key, std::string_view content) = 0;
     virtual std::string GetObject(const std::string& key) = 0;
     /// Returns fewer than `byte_count` bytes only if the object ends within the range.

@@ -28,6 +28,7 @@
 
 #include "base/backoff.hpp"
 #include "base/error.hpp"
+#include "base/parallel_loop.hpp"
 #include "object_store/http_client.hpp"
 #include "object_store/object_store.hpp"
 #include "object_store/read_limiter.hpp"
@@ -44,6 +45,12 @@ using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr auto kRetryTimeout = 15s;
+/// Content counts as lost once that was the result of every read for this long, and of at least this many reads.
+constexpr auto kLossConfirmationTime = 5s;
+constexpr int kLossConfirmationCount = 12;
+/// A stored object is read back in concurrent ranges.
+constexpr size_t kVerificationRangeBytes = 8 << 20;
+constexpr size_t kVerificationThreadCount = 4;
 /// The limit of S3 without a multipart upload.
 constexpr size_t kMaxObjectBytes = 5'000'000'000;
 constexpr size_t kMinSpreadObjectBytes = 16 << 20;
@@ -108,6 +115,16 @@ Failure ReadBody(model::GetObjectResult& result, std::string& content) {
     return std::nullopt;
 }
 
+/// Returns true if the server began a successful response and closed the connection before its end.
+bool IsBodyTruncated(const model::GetObjectOutcome& outcome) {
+    // The SDK exposes CURLE_PARTIAL_FILE only in the message.
+    return !outcome.IsSuccess() && outcome.GetError().GetMessage().starts_with("curlCode: 18,");
+}
+
+std::string FormatRange(uint64_t offset, uint64_t byte_count) {
+    return std::format("bytes={}-{}", offset, offset + byte_count - 1);
+}
+
 Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
     if (page.IsSuccess() && page.GetResult().GetName().empty()) {
         return "the response has no body";
@@ -123,6 +140,25 @@ Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
 Failure GetPutFailure(const model::PutObjectOutcome& outcome) {
     return outcome.IsSuccess() && outcome.GetResult().GetETag().empty() ? "the response has no ETag"
                                                                         : GetFailure(outcome);
+}
+
+/// Repeats `read` while it throws CORRUPT_OBJECT, which broken connections can cause by chance, until the loss is
+/// confirmed.
+std::string ReadUnlessLost(const std::function<std::string()>& read) {
+    std::optional<Clock::time_point> deadline;
+    Backoff backoff(10ms, 500ms);
+    for (int read_count = 1;; ++read_count) {
+        try {
+            return read();
+        } catch (const Error& error) {
+            deadline = deadline.value_or(Clock::now() + kLossConfirmationTime);
+            if (error.GetCode() != ErrorCode::kCorruptObject ||
+                (read_count >= kLossConfirmationCount && Clock::now() > *deadline)) {
+                throw;
+            }
+        }
+        backoff.WaitBeforeRetry();
+    }
 }
 
 /// Garage refuses the whitespace that the SDK puts between XML elements.
@@ -171,7 +207,8 @@ public:
             Aws::Utils::Stream::PreallocatedStreamBuf buffer(bytes, content.size());
             auto request = model::PutObjectRequest().WithBucket(config_.bucket()).WithKey(key);
             request.SetBody(std::make_shared<Aws::IOStream>(&buffer));
-            return GetPutFailure(client.PutObject(request));
+            const Failure failure = GetPutFailure(client.PutObject(request));
+            return failure ? failure : VerifyContent(client, key, content);
         };
         // An endpoint hashes and replicates what it receives, so a single one would limit the rate of a bulk load.
         const bool should_spread = content.size() >= kMinSpreadObjectBytes && clients_.size() > 1;
@@ -181,17 +218,17 @@ public:
     }
 
     std::string GetObject(const std::string& key) override {
-        return ReadObject(model::GetObjectRequest().WithKey(key));
+        return ReadUnlessLost([&] { return ReadObject(CreateReadRequest(key, 0)); });
     }
 
     std::string GetObjectRange(const std::string& key, uint64_t offset, uint64_t byte_count) override {
         if (byte_count == 0) {
             return {};
         }
-        const std::string range = std::format("bytes={}-{}", offset, offset + byte_count - 1);
-        auto request = model::GetObjectRequest().WithKey(key).WithRange(range);
-        return byte_count < kMinLimitedReadBytes ? ReadObject(std::move(request), byte_count)
-                                                 : ReadWithinLimit(std::move(request), byte_count);
+        const auto request = CreateReadRequest(key, byte_count).WithRange(FormatRange(offset, byte_count));
+        return ReadUnlessLost([&] {
+            return byte_count < kMinLimitedReadBytes ? ReadObject(request) : ReadWithinLimit(request, byte_count);
+        });
     }
 
     bool HasObject(const std::string& key) override {
@@ -256,13 +293,59 @@ private:
         return keys;
     }
 
+    [[nodiscard]] model::GetObjectRequest CreateReadRequest(const std::string& key,
+                                                            uint64_t expected_byte_count) const {
+        auto request = model::GetObjectRequest().WithBucket(config_.bucket()).WithKey(key);
+        request.SetResponseStreamFactory([expected_byte_count] {
+            std::string buffer;
+            buffer.reserve(expected_byte_count);
+            return Aws::New<std::stringstream>("GetObject", std::move(buffer));
+        });
+        return request;
+    }
+
+    /// A store can acknowledge content that it truncated, or that it deduplicated against a damaged block. The read
+    /// makes Garage discard such a block, so the next attempt stores it again. See journal/object-store-durability.md.
+    [[nodiscard]] Failure VerifyContent(const S3Client& client, const std::string& key,
+                                        std::string_view content) const {
+        const auto verify_range = [&](size_t index) {
+            const size_t offset = index * kVerificationRangeBytes;
+            const std::string_view expected = content.substr(offset, kVerificationRangeBytes);
+            auto outcome = client.GetObject(
+                CreateReadRequest(key, expected.size()).WithRange(FormatRange(offset, expected.size())));
+            std::string actual;
+            const Failure failure = outcome.IsSuccess() ? ReadBody(outcome.GetResult(), actual) : GetFailure(outcome);
+            if (failure || actual != expected) {
+                throw Error(ErrorCode::kUnavailable,
+                            "the acknowledged object could not be read back, as on a full disk: {}",
+                            failure.value_or("its content differs"));
+            }
+        };
+        try {
+            RunParallelLoop((content.size() + kVerificationRangeBytes - 1) / kVerificationRangeBytes,
+                            kVerificationThreadCount, verify_range);
+        } catch (const Error& error) {
+            return std::string(error.GetMessage());
+        }
+        return std::nullopt;
+    }
+
+    /// Garage sends the headers of a response before it looks for the blocks. A truncated body therefore means lost
+    /// content if it occurs at every endpoint while their other responses are complete.
+    [[nodiscard]] bool IsContentMissing(const model::GetObjectRequest& request) const {
+        const auto listing = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(request.GetKey());
+        return std::ranges::all_of(clients_, [&](const auto& client) {
+            return IsBodyTruncated(client->GetObject(request)) && !GetListingFailure(client->ListObjectsV2(listing));
+        });
+    }
+
     /// A read counts as running during its retries, so retries do not add to the load.
-    std::string ReadWithinLimit(model::GetObjectRequest request, uint64_t byte_count) {
+    std::string ReadWithinLimit(const model::GetObjectRequest& request, uint64_t byte_count) {
         read_limiter_.EnqueueRead(byte_count, Clock::now()).get();
         const auto start_time = Clock::now();
         const absl::Cleanup finish_read = [&] { read_limiter_.FinishRead(byte_count, start_time, Clock::now()); };
         try {
-            return ReadObject(std::move(request), byte_count);
+            return ReadObject(request);
         } catch (const Error& error) {
             if (error.GetCode() == ErrorCode::kUnavailable &&
                 Clock::now() - last_success_time_.load() > kRetryTimeout) {
@@ -273,13 +356,7 @@ private:
     }
 
     /// A replica with an old disk can deny that an object exists; see journal/stale-object-replicas.md.
-    std::string ReadObject(model::GetObjectRequest request, uint64_t expected_byte_count = 0) {
-        request.SetResponseStreamFactory([expected_byte_count] {
-            std::string buffer;
-            buffer.reserve(expected_byte_count);
-            return Aws::New<std::stringstream>("GetObject", std::move(buffer));
-        });
-        request.SetBucket(config_.bucket());
+    std::string ReadObject(const model::GetObjectRequest& request) {
         auto content = TryReadObject(request, std::nullopt);
         for (size_t index = 0; !content && clients_.size() > 1 && index < clients_.size(); ++index) {
             content = TryReadObject(request, index);
@@ -308,6 +385,12 @@ private:
                 }
                 if (outcome.GetError().GetResponseCode() == HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE) {
                     return std::nullopt;
+                }
+                if (IsBodyTruncated(outcome) && IsContentMissing(request)) {
+                    throw Error(ErrorCode::kCorruptObject,
+                                "every endpoint of the object store answers, but none has the content of "
+                                "object_key={}; restore it from a backup",
+                                request.GetKey());
                 }
                 return GetFailure(outcome);
             },

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from fault.testbed import CLIENT_ADDRESS, DISK_BYTES, IsolatedHost, run_program
 from harness.bucket import Bucket
@@ -15,6 +16,7 @@ from harness.cluster import wait_until
 from harness.deployment import start_hosts
 
 TRIGGER_TIMEOUT_SECONDS = 8
+MAX_REMAINING_DISK_BYTES = 64 << 10
 
 
 @dataclass(frozen=True)
@@ -107,15 +109,21 @@ class FaultInjector:
         self._fail_socket_calls("interrupted_send_percent", percent=2)
 
     def fill_disk(self) -> None:
-        def shrink_disk():  # Fails if the host writes between the measurement and the remount.
-            with suppress(subprocess.CalledProcessError):
-                self.host.resize_disk(shutil.disk_usage(self.host.disk_directory).used)
-                return True
+        self._fill_disks({self.host: 0})
 
-        wait_until(shrink_disk)
-        time.sleep(self._duration_seconds)
-        self.host.resize_disk(DISK_BYTES)
-        self.host.start_processes()
+    def fill_disks_during_writes(self, host_count: int) -> None:
+        hosts = self._generator.sample(self._list_hosts(self.host.role), host_count)
+        self._fill_disks({host: self._generator.randrange(MAX_REMAINING_DISK_BYTES) for host in hosts})
+
+    def erase_disks_in_turn(self) -> None:
+        """Erases each disk of the role as soon as the previous host is ready."""
+        for host in self._list_hosts(self.host.role):
+            host.end_processes(signal.SIGKILL)
+            delete_files(host)
+            host.start_processes()
+
+    def restore_old_disks_in_turn(self) -> None:
+        self._restore_old_disks(self._list_hosts(self.host.role))
 
     def erase_disk(self) -> None:
         self.host.end_processes(signal.SIGKILL)
@@ -129,16 +137,7 @@ class FaultInjector:
         self.erase_disk()
 
     def restore_old_disk(self) -> None:
-        backup_directory = self.host.data_directory / "backup"
-        self.host.end_processes(signal.SIGKILL)
-        run_program("cp", "--archive", self.host.disk_directory, backup_directory)
-        self.host.start_processes()
-        time.sleep(1 + self._duration_seconds)
-        self.host.end_processes(signal.SIGKILL)
-        delete_files(self.host)
-        run_program("cp", "--archive", "--no-target-directory", backup_directory, self.host.disk_directory)
-        shutil.rmtree(backup_directory)
-        self.host.start_processes()
+        self._restore_old_disks([self.host])
 
     def corrupt_cache_files(self) -> None:
         for path in self._list_cache_files():
@@ -159,6 +158,27 @@ class FaultInjector:
 
     def delete_segment(self) -> None:
         self._damage_segment(lambda bucket, key, _: bucket.delete_object(key))
+
+    def _fill_disks(self, free_bytes_by_host: dict[IsolatedHost, int]) -> None:
+        for host, free_bytes in free_bytes_by_host.items():
+            wait_until(partial(try_shrink_disk, host, free_bytes))
+        time.sleep(self._duration_seconds)
+        for host in free_bytes_by_host:
+            host.resize_disk(DISK_BYTES)
+        start_hosts(list(free_bytes_by_host))
+
+    def _restore_old_disks(self, hosts: list[IsolatedHost]) -> None:
+        for host in hosts:
+            host.end_processes(signal.SIGKILL)
+            run_program("cp", "--archive", host.disk_directory, host.data_directory / "backup")
+            host.start_processes()
+        time.sleep(1 + self._duration_seconds)
+        for host in hosts:
+            host.end_processes(signal.SIGKILL)
+            delete_files(host)
+            run_program("cp", "--archive", "--no-target-directory", host.data_directory / "backup", host.disk_directory)
+            shutil.rmtree(host.data_directory / "backup")
+            host.start_processes()
 
     def _damage_segment(self, damage_object) -> None:
         coordinator = self._list_hosts("coordinator")[0]
@@ -227,6 +247,14 @@ def wait_for_trigger(shims) -> None:
         wait_until(lambda: any(shim.trigger_count for shim in shims), TRIGGER_TIMEOUT_SECONDS)
     except TimeoutError as error:
         raise FaultNotTriggeredError(f"trigger_count=0 after {TRIGGER_TIMEOUT_SECONDS} s") from error
+
+
+def try_shrink_disk(host: IsolatedHost, free_bytes: int) -> bool:
+    """Fails if the host writes more than `free_bytes` between the measurement and the remount."""
+    with suppress(subprocess.CalledProcessError):
+        host.resize_disk(shutil.disk_usage(host.disk_directory).used + free_bytes)
+        return True
+    return False
 
 
 def delete_files(host: IsolatedHost) -> None:

@@ -2,22 +2,25 @@
 
 import argparse
 import re
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import RecordingOptions
+from fault.clients import Poller, Reader, RecordingOptions
 from fault.history import read_history, record_operation
-from fault.injector import Fault, FaultInjector, FaultNotTriggeredError
+from fault.injector import Fault, FaultInjector, FaultNotTriggeredError, delete_files
 from fault.recorder import record_history
 from fault.schedule import FAULT_TYPES, generate_schedule
 from fault.testbed import DEFAULT_SETTINGS, HOST_COUNTS, RELAY_SETTINGS, SETTINGS, IsolatedHost, start_testbed
 from fault.workload import list_table_names
 from harness.cluster import wait_until
+from harness.deployment import start_hosts
 from harness.metrics import fetch_metrics
 
 RELAY_WORKER_COUNT = 6
@@ -75,6 +78,22 @@ def finish_round(history_path: Path, hosts: list[IsolatedHost]) -> None:
     record_server_counters(history_path, hosts)
 
 
+def read_with_empty_caches(options: RecordingOptions, hosts: list[IsolatedHost]) -> None:
+    """Records final reads that only the object store can serve. A backup then verifies every byte of the snapshot."""
+    stateless_hosts = [host for host in hosts if host.role in ("worker", "coordinator")]
+    for host in stateless_hosts:
+        host.end_processes(signal.SIGKILL)
+        delete_files(host)
+    start_hosts(hosts)
+    for client_type in (Reader, Poller):
+        with client_type(options, 0) as client:
+            client.read_final_state()
+    coordinator = next(host for host in hosts if host.role == "coordinator")
+    with TemporaryDirectory() as backup_directory:
+        config_path = coordinator.disk_directory / "config.json"
+        coordinator.run_command("backup", "create", backup_directory, "--config", config_path)
+
+
 def choose_configuration(uses_relays: bool, uses_default_settings: bool) -> tuple[int, dict]:
     """Returns the worker count and the settings."""
     if not uses_relays:
@@ -108,6 +127,7 @@ def main() -> int:
         for faults in generate_schedule(arguments.seed, fault_types, arguments.fault_count, arguments.max_round_size):
             list(executor.map(partial(inject_fault, options, hosts), faults))
             finish_round(options.history_path, hosts)
+    read_with_empty_caches(options, hosts)
     return print_report(options.history_path)
 
 

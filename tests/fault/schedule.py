@@ -25,6 +25,8 @@ FAULT_TYPES = (
     *itertools.product(("drop_catalog_reply", "drop_commit_reply", "kill_cluster"), ["coordinator"]),
     *itertools.product(("fill_disk", "erase_disk", "restore_old_disk"), DISK_ROLES),
     *itertools.product(["erase_disk_after_outage"], ("catalog", "object_store")),
+    *itertools.product(["fill_disks_during_writes"], ["object_store"], (1, 2, 3)),
+    *itertools.product(("erase_disks_in_turn", "restore_old_disks_in_turn"), ["object_store"]),
     *itertools.product(("corrupt_cache_files", "delete_cache_files"), ["worker"]),
     *itertools.product(("corrupt_segment", "delete_segment"), ["object_store"]),
     *itertools.product(["fail_http_requests"], ["object_store"], HTTP_SETTINGS),

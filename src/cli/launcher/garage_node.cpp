@@ -24,6 +24,10 @@ constexpr size_t kEd25519KeyBytes = 32;
 constexpr std::chrono::seconds kAdminCallTimeout{20};
 /// Garage uses capacities as relative weights, not as limits.
 constexpr uint64_t kNodeCapacityBytes = uint64_t{1} << 40;
+/// These files in the node's directory exist from the server's start until it has caught up.
+constexpr const char* kCatchUpMarkerName = "catching_up";
+constexpr const char* kEmptyDiskMarkerName = "started_empty";
+constexpr const char* kPreloadLibraryName = "garage_preload.so";
 
 constexpr std::string_view kConfigTemplate = R"(metadata_dir = {}
 data_dir = {}
@@ -39,7 +43,18 @@ bootstrap_peers = {}
 [s3_api]
 s3_region = "{}"
 api_bind_addr = "{}"
+
+# Without an admin_token, this address serves only /metrics and the health checks.
+[admin]
+api_bind_addr = "{}"
 )";
+
+/// A restart with unchanged files needs no free disk space.
+void WriteFileIfChanged(const std::filesystem::path& path, std::string_view content) {
+    if (!std::filesystem::exists(path) || ReadFile(path) != content) {
+        WriteFileAtomically(path, content);
+    }
+}
 
 bool ContainsId(const json& items, const std::string& id) {
     return std::ranges::any_of(items, [&](const json& item) { return item.at("id") == id; });
@@ -58,17 +73,40 @@ GarageNode::GarageNode(const proto::Topology& topology, const proto::Node& node,
 Command GarageNode::PrepareServer() const {
     const auto metadata_directory = directory_ / "metadata";
     CreatePrivateDirectory(metadata_directory);
+    if (stores_.size() > 1) {
+        WriteFileIfChanged(directory_ / kCatchUpMarkerName, "");
+        if (!std::filesystem::exists(metadata_directory / "cluster_layout")) {
+            WriteFileIfChanged(directory_ / kEmptyDiskMarkerName, "");
+        }
+    }
     const std::string key_pair = DeriveKeyPair(node_);
-    WriteFileAtomically(metadata_directory / "node_key", key_pair);
-    WriteFileAtomically(metadata_directory / "node_key.pub", key_pair.substr(kEd25519KeyBytes));
+    WriteFileIfChanged(metadata_directory / "node_key", key_pair);
+    WriteFileIfChanged(metadata_directory / "node_key.pub", key_pair.substr(kEd25519KeyBytes));
     const std::string peer_address = GetAddress(node_, PortKind::kPeer);
     // JSON strings and arrays are valid TOML.
-    WriteFileAtomically(directory_ / "garage.toml",
-                        std::format(kConfigTemplate, json(metadata_directory).dump(), json(directory_ / "data").dump(),
-                                    GetReplicationFactor(stores_.size()), GetListenAddress(peer_address), peer_address,
-                                    topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
-                                    topology_.settings().object_store().region(), GetPlaintextS3Address(node_)));
-    return CreateCommand({"server"});
+    WriteFileIfChanged(directory_ / "garage.toml",
+                       std::format(kConfigTemplate, json(metadata_directory).dump(), json(directory_ / "data").dump(),
+                                   GetReplicationFactor(stores_.size()), GetListenAddress(peer_address), peer_address,
+                                   topology_.garage_rpc_secret(), json(ListOtherPeers()).dump(),
+                                   topology_.settings().object_store().region(), GetPlaintextS3Address(node_),
+                                   GetListenAddress(GetAddress(node_, PortKind::kMetrics))));
+    Command command = CreateCommand({"server"});
+    command.environment.push_back(PreparePreloadVariable());
+    return command;
+}
+
+/// The dynamic linker skips a library that is missing or whose path has a space or colon. The path is therefore that of
+/// a link, relative to the server's working directory.
+std::string GarageNode::PreparePreloadVariable() const {
+    const auto library_path = std::filesystem::canonical(GetBundledProgramPath(kPreloadLibraryName));
+    const auto link_path = directory_ / kPreloadLibraryName;
+    if (std::filesystem::weakly_canonical(link_path) != library_path) {
+        std::filesystem::remove(link_path);
+        std::filesystem::create_symlink(library_path, link_path);
+    }
+    const char* inherited_paths = std::getenv("LD_PRELOAD");  // NOLINT(concurrency-mt-unsafe)
+    return std::format("LD_PRELOAD={}/{} {}", node_.name(), kPreloadLibraryName,
+                       inherited_paths == nullptr ? "" : inherited_paths);
 }
 
 void GarageNode::InitializeServer() {
@@ -81,6 +119,42 @@ void GarageNode::InitializeServer() {
     }
     // Garage does not sync its layout. The file exists once the node has received one.
     File(directory_ / "metadata" / "cluster_layout", O_RDONLY).Sync();
+    if (std::filesystem::exists(directory_ / kEmptyDiskMarkerName)) {
+        GetRepair().StartTableRepair();
+    }
+}
+
+void GarageNode::CatchUpWithPeers() {
+    if (!std::filesystem::exists(directory_ / kCatchUpMarkerName)) {
+        return;
+    }
+    ReconnectPeers();
+    if (std::filesystem::exists(directory_ / kEmptyDiskMarkerName)) {
+        GetRepair().CheckPeers();
+    }
+    GetRepair().AdvanceRepair();
+    std::filesystem::remove(directory_ / kEmptyDiskMarkerName);
+    std::filesystem::remove(directory_ / kCatchUpMarkerName);
+}
+
+void GarageNode::CheckRedundancy() {
+    if (stores_.size() == 1) {
+        return;
+    }
+    GetRepair().CheckPeers();
+    if (std::filesystem::exists(directory_ / kCatchUpMarkerName)) {
+        throw Error(ErrorCode::kUnavailable, "this host has not caught up with the others; `up` completes that");
+    }
+    GetRepair().CheckBlocks();
+}
+
+GarageRepair& GarageNode::GetRepair() {
+    if (!repair_) {
+        repair_.emplace(std::bind_front(&GarageNode::CallAdminApi, this, node_),
+                        CreateS3ObjectStore(GetHostSettings(topology_, node_.host()).object_store()),
+                        GetReplicationFactor(stores_.size()));
+    }
+    return *repair_;
 }
 
 /// Connections are one-way, and Garage retries a peer that was not listening only after 30 s or more. Connecting again

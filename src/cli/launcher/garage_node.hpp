@@ -3,10 +3,12 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "cli/launcher/garage_repair.hpp"
 #include "cli/process.hpp"
 #include "proto/cluster.pb.h"
 
@@ -26,7 +28,15 @@ public:
     /// and creates the access key and the bucket. Idempotent; throws until the nodes that it needs are running.
     void InitializeServer();
 
+    /// Throws UNAVAILABLE until the initialized server has copied what it lacks from its running peers. A server that
+    /// started with an empty disk needs all of its peers.
+    void CatchUpWithPeers();
+    /// Throws UNAVAILABLE if the server has not caught up, lacks a block, or has no connection to a peer.
+    void CheckRedundancy();
+
 private:
+    GarageRepair& GetRepair();
+    [[nodiscard]] std::string PreparePreloadVariable() const;
     [[nodiscard]] std::string DeriveKeyPair(const proto::Node& node) const;
     [[nodiscard]] std::string GetNodeId(const proto::Node& node) const;
     [[nodiscard]] std::string GetPeerAddress(const proto::Node& node) const;
@@ -44,6 +54,7 @@ private:
     std::filesystem::path directory_;
     std::vector<proto::Node> stores_;
     std::set<std::string> connected_peer_names_;
+    std::optional<GarageRepair> repair_;
 };
 
 }  // namespace splitplan

@@ -35,12 +35,7 @@ public:
     void LaunchNodes(const std::vector<proto::Node>& nodes) {
         StartMissingNodes(nodes);
         // The object store comes first, so that its initialization overlaps with the catalog's election.
-        for (const auto& node : nodes) {
-            if (node.role() == proto::Node::object_store) {
-                GarageNode garage(topology_, node, processes_.GetDataDirectory() / node.name());
-                RetryUntilReady(node.name(), nodes, [&] { garage.InitializeServer(); });
-            }
-        }
+        RetryOnObjectStores(nodes, &GarageNode::InitializeServer);
         for (const auto& node : nodes) {
             RetryUntilReady(node.name(), nodes, [&] { probe_.CheckNode(node); });
         }
@@ -54,7 +49,20 @@ public:
         RetryUntilReady("the object store", nodes, [&] { probe_.CheckBucket(); });
     }
 
+    void WaitForReplicas(const std::vector<proto::Node>& nodes) {
+        RetryOnObjectStores(nodes, &GarageNode::CatchUpWithPeers);
+    }
+
 private:
+    void RetryOnObjectStores(const std::vector<proto::Node>& nodes, void (GarageNode::*step)()) {
+        for (const auto& node : nodes) {
+            if (node.role() == proto::Node::object_store) {
+                GarageNode garage(topology_, node, processes_.GetDataDirectory() / node.name());
+                RetryUntilReady(node.name(), nodes, [&] { (garage.*step)(); });
+            }
+        }
+    }
+
     void StartMissingNodes(const std::vector<proto::Node>& nodes) {
         for (const auto& node : nodes) {
             if (processes_.IsNodeRunning(node.name())) {
@@ -125,6 +133,8 @@ void LaunchHost(const proto::Topology& topology, ProcessTable& processes, const 
         launcher.WaitForObjectStore(storage_nodes);
     }
     launcher.LaunchNodes(stateless_nodes);
+    // This can take long, and the other nodes do not depend on it.
+    launcher.WaitForReplicas(storage_nodes);
 }
 
 }  // namespace splitplan
