@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/json_file.hpp"
 #include "cli/commands.hpp"
+#include "cli/launcher/garage_node.hpp"
 #include "cli/launcher/local_cluster.hpp"
 #include "cli/launcher/process_table.hpp"
 
@@ -80,12 +81,24 @@ void AddUpCommand(CLI::App& cluster) {
 }
 
 void PrintStatus(const std::filesystem::path& data_directory) {
-    const proto::ClusterRecord status = ReadClusterStatus(data_directory);
+    proto::ClusterRecord status = ReadClusterStatus(data_directory);
+    try {
+        for (const auto& process : status.processes()) {
+            if (process.role() == proto::Node::object_store && process.is_running()) {
+                CheckObjectStoreRedundancy(data_directory / process.name());
+            }
+        }
+    } catch (const Error& error) {
+        status.set_missing_redundancy(error.GetMessage());
+    }
     std::cout << FormatJson(status);
     const auto stopped_count = std::ranges::count(status.processes(), false, &proto::ProcessRecord::is_running);
     if (stopped_count > 0) {
         throw Error(ErrorCode::kUnavailable, "{} of {} processes are not running; `up` restarts them", stopped_count,
                     status.processes_size());
+    }
+    if (!status.missing_redundancy().empty()) {
+        throw Error(ErrorCode::kUnavailable, "the object store lacks redundancy: {}", status.missing_redundancy());
     }
 }
 

@@ -188,9 +188,15 @@ def check_liveness(history: list[Operation]) -> Iterator[Violation]:
         yield Violation("liveness", "no final read succeeded, so durability is unchecked")
 
 
+def check_scrub(history: list[Operation]) -> Iterator[Violation]:
+    for scrub in list_successes(history, "scrub"):
+        if scrub.response["damaged_object_count"] > 0:
+            yield Violation("P1", "objects of the last snapshot are missing or corrupt", scrub)
+
+
 def find_violations(history: list[Operation]) -> list[Violation]:
     checks = (check_acknowledgements, check_results, check_transactions, check_real_time_order)
-    checks += (check_downloads, check_uploads, check_user_isolation, check_errors, check_liveness)
+    checks += (check_downloads, check_uploads, check_user_isolation, check_errors, check_liveness, check_scrub)
     return [violation for check in checks for violation in check(history)]
 
 
@@ -218,6 +224,7 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
         "faults": Counter(fault.request["name"] for fault in list_successes(history, "fault")),
         "untriggered_fault_count": sum(bool(fault.error) for fault in operations["fault"]),
         "server_counters": sum_counters(history),
+        "scrubbed_bytes": sum(scrub.response["byte_count"] for scrub in list_successes(history, "scrub")),
         "batch_count": len(map_commits(history)),
         "retried_read_count": sum(read.response["retry_count"] > 0 for read in reads),
         "cached_read_count": sum(read.response["result_cache_hit_count"] > 0 for read in reads),

@@ -9,7 +9,6 @@ from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
 from fault.clients import Poller, Reader, RecordingOptions
@@ -79,19 +78,24 @@ def finish_round(history_path: Path, hosts: list[IsolatedHost]) -> None:
 
 
 def read_with_empty_caches(options: RecordingOptions, hosts: list[IsolatedHost]) -> None:
-    """Records final reads that only the object store can serve. A backup then verifies every byte of the snapshot."""
+    """Records final reads that only the object store can serve. The scrub verifies every byte of the snapshot."""
     stateless_hosts = [host for host in hosts if host.role in ("worker", "coordinator")]
     for host in stateless_hosts:
-        host.end_processes(signal.SIGKILL)
+        host.end_processes(signal.SIGTERM)
         delete_files(host)
     start_hosts(hosts)
     for client_type in (Reader, Poller):
         with client_type(options, 0) as client:
             client.read_final_state()
-    coordinator = next(host for host in hosts if host.role == "coordinator")
-    with TemporaryDirectory() as backup_directory:
-        config_path = coordinator.disk_directory / "config.json"
-        coordinator.run_command("backup", "create", backup_directory, "--config", config_path)
+    addresses = [host.processes[0]["metrics_address"] for host in hosts if host.role == "coordinator"]
+
+    def find_scrub_metrics():
+        return next((item for item in map(fetch_metrics, addresses) if item.get("splitplan_scrub_passes_total")), None)
+
+    with record_operation(options.history_path, "scrub", "runner") as operation:
+        metrics = wait_until(find_scrub_metrics, OPERATION_TIMEOUT_SECONDS)
+        operation.response["byte_count"] = int(metrics["splitplan_scrub_bytes_total"])
+        operation.response["damaged_object_count"] = int(metrics["splitplan_damaged_objects"])
 
 
 def choose_configuration(uses_relays: bool, uses_default_settings: bool) -> tuple[int, dict]:

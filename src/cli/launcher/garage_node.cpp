@@ -8,6 +8,7 @@
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "base/json_file.hpp"
 #include "cli/installation.hpp"
 #include "cli/launcher/topology.hpp"
 #include "object_store/object_store.hpp"
@@ -64,6 +65,18 @@ bool ContainsId(const json& items, const std::string& id) {
 
 size_t GetReplicationFactor(size_t store_count) { return std::min(store_count, kMaxReplicationFactor); }
 
+void CheckObjectStoreRedundancy(const std::filesystem::path& node_directory) {
+    if (!std::filesystem::exists(node_directory / kTopologyFileName)) {
+        return;
+    }
+    const auto topology = ReadJsonFile<proto::Topology>(node_directory / kTopologyFileName);
+    for (const auto& node : topology.nodes()) {
+        if (node.name() == node_directory.filename()) {
+            GarageNode(topology, node, node_directory).CheckRedundancy();
+        }
+    }
+}
+
 GarageNode::GarageNode(const proto::Topology& topology, const proto::Node& node, std::filesystem::path node_directory)
     : topology_(topology),
       node_(node),
@@ -74,6 +87,7 @@ Command GarageNode::PrepareServer() const {
     const auto metadata_directory = directory_ / "metadata";
     CreatePrivateDirectory(metadata_directory);
     if (stores_.size() > 1) {
+        WriteFileIfChanged(directory_ / kTopologyFileName, FormatJson(topology_));
         WriteFileIfChanged(directory_ / kCatchUpMarkerName, "");
         if (!std::filesystem::exists(metadata_directory / "cluster_layout")) {
             WriteFileIfChanged(directory_ / kEmptyDiskMarkerName, "");
@@ -138,9 +152,6 @@ void GarageNode::CatchUpWithPeers() {
 }
 
 void GarageNode::CheckRedundancy() {
-    if (stores_.size() == 1) {
-        return;
-    }
     GetRepair().CheckPeers();
     if (std::filesystem::exists(directory_ / kCatchUpMarkerName)) {
         throw Error(ErrorCode::kUnavailable, "this host has not caught up with the others; `up` completes that");

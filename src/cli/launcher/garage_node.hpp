@@ -16,6 +16,9 @@ namespace splitplan {
 
 size_t GetReplicationFactor(size_t store_count);
 
+/// Calls GarageNode::CheckRedundancy for the server that was started in `node_directory`, if it has peers.
+void CheckObjectStoreRedundancy(const std::filesystem::path& node_directory);
+
 /// Node keys are derived from the RPC secret, so every host knows its peers' ids before they start.
 class GarageNode {
 public:

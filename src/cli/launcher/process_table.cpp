@@ -112,7 +112,8 @@ void ProcessTable::StartNode(const proto::Node& node, const Command& command) {
     process.set_name(node.name());
     process.set_role(node.role());
     process.set_address(GetServiceAddress(node));
-    if (node.role() == proto::Node::worker || node.role() == proto::Node::coordinator) {
+    if (node.role() == proto::Node::worker || node.role() == proto::Node::coordinator ||
+        node.role() == proto::Node::object_store) {
         process.set_metrics_address(GetAddress(node, PortKind::kMetrics));
     }
     CreatePrivateDirectory(GetLogPath(node.name()).parent_path());

@@ -37,11 +37,13 @@ Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& comm
       collection_idle_factor_(config.collection_interval_seconds() == 0 ? kCollectionIdleFactor : 0),
       rewrites_(workers, channels, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "maintenance"),
+      scrub_(config, committer.GetDatabase()),
       compaction_task_("compaction", GetInterval(config.compaction_interval_seconds(), kDefaultCompactionInterval),
                        [this] { RunCompaction(); }),
       collection_task_("garbage collection",
                        GetInterval(config.collection_interval_seconds(), kDefaultCollectionInterval),
-                       [this] { RunCollection(); }) {}
+                       [this] { RunCollection(); }),
+      scrub_task_("scrub", BackgroundScrub::kStepInterval, [this] { RunScrubStep(); }) {}
 
 Maintenance::~Maintenance() {
     stop_source_.request_stop();
@@ -93,6 +95,12 @@ void Maintenance::RunCollection() {
     if (result.deleted_object_count > 0) {
         spdlog::info("collected garbage: horizon_snapshot_id={} deleted_object_count={}", result.horizon_snapshot_id,
                      result.deleted_object_count);
+    }
+}
+
+void Maintenance::RunScrubStep() {
+    if (election_.TryAcquireLeadership()) {
+        scrub_.RunStep(stop_source_.get_token());
     }
 }
 

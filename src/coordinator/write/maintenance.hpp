@@ -1,4 +1,4 @@
-// Background compaction and garbage collection.
+// Background compaction, garbage collection and scrubbing.
 #pragma once
 
 #include <chrono>
@@ -7,6 +7,7 @@
 
 #include "base/periodic_task.hpp"
 #include "catalog/leader_election.hpp"
+#include "coordinator/write/background_scrub.hpp"
 #include "coordinator/write/rewrite_client.hpp"
 #include "storage/committer.hpp"
 #include "storage/garbage_collector.hpp"
@@ -16,7 +17,7 @@ namespace splitplan {
 /// Returns the options that `config` selects.
 CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config);
 
-/// Runs on the one coordinator that wins an election. The election only avoids duplicate work: both jobs are safe
+/// Runs on the one coordinator that wins an election. The election only avoids duplicate work: the jobs are safe
 /// when they run on several coordinators at once.
 class Maintenance {
 public:
@@ -36,6 +37,7 @@ private:
     void RunCompaction();
     void CompactChangedTable(const proto::TableState& table, TableProgress& progress);
     void RunCollection();
+    void RunScrubStep();
 
     Committer& committer_;
     CollectionOptions collection_options_;
@@ -45,8 +47,10 @@ private:
     LeaderElection election_;
     std::map<uint64_t, TableProgress> progress_by_table_id_;
     Clock::time_point next_collection_time_;
+    BackgroundScrub scrub_;
     PeriodicTask compaction_task_;
     PeriodicTask collection_task_;
+    PeriodicTask scrub_task_;
 };
 
 }  // namespace splitplan
