@@ -11,6 +11,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr const char* kPutResponse = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n";
+
 std::string MakeResponse(int status, const std::string& body, size_t missing_byte_count = 0) {
     return std::format("HTTP/1.1 {} Status\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status,
                        body.size() + missing_byte_count, body);
@@ -80,8 +82,8 @@ private:
 };
 
 TEST(S3ObjectStoreTest, RetriesServerErrorsAndTruncatedReads) {
-    const ScriptedServer server(
-        {MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "con", 4), MakeResponse(200, "content")});
+    const ScriptedServer server({MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "con", 4),
+                                 MakeResponse(200, "con", 4), MakeListing(""), MakeResponse(200, "content")});
     EXPECT_EQ(server.CreateClient()->GetObject("key"), "content");
 }
 
@@ -138,10 +140,17 @@ TEST(S3ObjectStoreTest, RepeatsListingsThatHaveStatus200ButAreInvalid) {
 }
 
 TEST(S3ObjectStoreTest, RepeatsPutUntilResponseHasEntityTag) {
-    ScriptedServer server({MakeErrorResponse(200, "InternalError"), MakeResponse(200, "<html></html>"),
-                           "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n"});
+    ScriptedServer server({MakeErrorResponse(200, "InternalError"), MakeResponse(200, "<html></html>"), kPutResponse,
+                           MakeResponse(206, "content")});
     server.CreateClient()->PutObject("key", "content");
-    EXPECT_EQ(server.CollectRequests().size(), 3);
+    EXPECT_EQ(server.CollectRequests().size(), 4);
+}
+
+TEST(S3ObjectStoreTest, RepeatsPutUntilContentIsReadBack) {
+    ScriptedServer server({kPutResponse, MakeResponse(206, "con", 4), kPutResponse, MakeResponse(206, "CONTENT"),
+                           kPutResponse, MakeResponse(206, "content")});
+    server.CreateClient()->PutObject("key", "content");
+    EXPECT_EQ(server.CollectRequests().size(), 6);
 }
 
 TEST(S3ObjectStoreTest, RefusesObjectAboveTheSingleUploadLimit) {
