@@ -32,7 +32,8 @@ for source in $(ldd build/libexec/splitplan-main "build/$extension" "$environmen
     libraries+=("$output_directory/lib/$soname")
 done
 
-built_files=("$output_directory"/{bin/splitplan,libexec/splitplan-main,"$extension","$shell_extension"})
+built_files=("$output_directory"/{bin/splitplan,libexec/{splitplan-main,garage_preload.so}})
+built_files+=("$output_directory"/{"$extension","$shell_extension"})
 x86_64-conda-linux-gnu-strip --strip-debug "${built_files[@]}" "$output_directory/lib/libstdc++-splitplan.so.6"
 for library in "${libraries[@]}"; do
     patchelf --set-soname "${library##*/}" "$library"
