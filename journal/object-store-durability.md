@@ -49,3 +49,12 @@ For an object without blocks, Garage sends status 206 and closes the connection,
 reports `CORRUPT_OBJECT` only if every endpoint truncates the body but completes a listing, 12 times in a row and for 5 s. A
 timeout, a 503 or an unreachable endpoint stays retryable. One endpoint in front of a Garage cluster of more than three hosts
 can still be misjudged while all hosts of a block are down.
+
+## Fault runs
+
+`python -m fault.runner DIR --seed 15 --fault-count 300`, on one shared machine with 32 cores. The schedule has 8 faults that fill
+object store disks during writes, and 6 that replace all three disks in turn. One such replacement took 27 to 51 s.
+
+The first run preceded the scrub. All 300 faults triggered, and the checker found no violation in 3,919 batches, 11,442 reads
+and 107,447 polls. The runner itself failed after the final reads with empty caches, on a command that did not exist yet, so its
+history was checked separately.
