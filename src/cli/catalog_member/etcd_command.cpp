@@ -61,7 +61,8 @@ Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::Secur
         // A peer must present a certificate of the cluster's CA, but can connect from any of its interfaces.
         arguments.emplace_back("--experimental-peer-skip-client-san-verification");
     }
-    return {.arguments = std::move(arguments)};
+    // etcd would send its peer traffic to a proxy that the environment names.
+    return {.arguments = std::move(arguments), .environment = {"NO_PROXY=*"}};
 }
 
 }  // namespace splitplan
