@@ -131,6 +131,19 @@ std::pair<std::string, duckdb::LogicalType> BuildInputValue(const FileGroup& gro
     return {column.decoding_sql.empty() ? GetInputColumnAlias(column_index) : column.decoding_sql, column.type};
 }
 
+/// DuckDB rejects some casts between nested types when it binds them, with an error that names no file or column.
+void RequireNestedCast(IngestSession& session, const InputFile& file, const proto::ColumnSchema& column,
+                       const duckdb::LogicalType& input_type) {
+    try {
+        session.RunQuery(std::format("SELECT TRY_CAST(input AS {}) FROM (SELECT NULL::{} AS input)",
+                                     ParseTypeName(session, column.type()).ToString(), input_type.ToString()));
+    } catch (const Error& error) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "file '{}', column '{}': type {} has no cast to {} ({}); cast the column in the file", file.path,
+                    column.name(), input_type.ToString(), column.type(), error.GetMessage());
+    }
+}
+
 struct InputQueryBuilder {
     [[nodiscard]] std::string BuildQuery(const std::vector<InputFile>& files) const {
         RegisterNumberTextFunctions(session);
@@ -157,6 +170,9 @@ struct InputQueryBuilder {
                 value = std::format("value_{}", index);
                 inputs.push_back(std::format("{} AS {}", input_sql, value));
                 if (input_type != type) {
+                    if (input_type.IsNested()) {
+                        RequireNestedCast(session, file, column, input_type);
+                    }
                     const std::string output = std::format("output_{}", index);
                     const CsvOptions notation =
                         file.columns[index].decoding_sql.empty() ? ApplyDateFormat(file, index, options) : CsvOptions();

@@ -35,7 +35,12 @@ int64_t CountDecimalPlaces(duckdb::string_t text) {
 }
 
 bool IsIdentifierText(duckdb::string_t text) {
-    std::string_view literal = absl::StripAsciiWhitespace({text.GetData(), text.GetSize()});
+    std::string_view literal(text.GetData(), text.GetSize());
+    // Letters and '_' sort after the digits; spaces and signs sort before them.
+    if (literal.empty() || (literal[0] > '0' && std::ranges::max(literal) <= '9')) {
+        return false;
+    }
+    literal = absl::StripAsciiWhitespace(literal);
     const bool has_plus_sign = literal.starts_with('+');
     literal.remove_prefix(has_plus_sign || literal.starts_with('-') ? 1 : 0);
     const size_t digit_count =
@@ -77,9 +82,13 @@ bool PrintsAsText(Float number, duckdb::string_t text) {
     if (text.GetSize() <= std::numeric_limits<Float>::digits10 && std::isnormal(number)) {
         return true;
     }
-    const Digits digits = ExtractSignificantDigits({text.GetData(), text.GetSize()});
+    const std::string_view literal(text.GetData(), text.GetSize());
+    std::array<char, 128> buffer{};
+    if (literal == std::string_view(buffer.begin(), std::to_chars(buffer.begin(), buffer.end(), number).ptr)) {
+        return true;
+    }
+    const Digits digits = ExtractSignificantDigits(literal);
     const auto prints_digits = [&](auto... precision) {
-        std::array<char, 128> buffer{};
         const auto [end, error] =
             std::to_chars(buffer.begin(), buffer.end(), number, std::chars_format::scientific, precision...);
         return error == std::errc() && ExtractSignificantDigits({buffer.begin(), end}) == digits;

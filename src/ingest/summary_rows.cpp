@@ -133,8 +133,10 @@ void RejectTextOutliers(IngestSession& session, const InputFile& file, const std
     std::vector<std::string> aggregates;
     for (const size_t column_index : column_indexes) {
         const std::string column = GetInputColumnAlias(column_index);
+        // Text that starts with a digit, such as 08450, is an identifier and not a label.
         aggregates.push_back(
-            std::format("CASE WHEN {0} IN (arg_min_null({1}, row_index), arg_max_null({1}, row_index)) THEN {0} END",
+            std::format("CASE WHEN {0} IN (arg_min_null({1}, row_index), arg_max_null({1}, row_index)) "
+                        R"(AND NOT regexp_matches({0}, '^\s*[-+]?\d') THEN {0} END)",
                         BuildTextOutlierSql(column), column));
     }
     const auto outliers = AggregateRows(session, BuildSampleSql(file), JoinSqlList(aggregates));

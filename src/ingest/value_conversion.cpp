@@ -86,8 +86,21 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
         conversion.remedy += "; a two-digit year is %y";
     } else {
         conversion.remedy += "; none is detected if the order of day, month and year is ambiguous or varies";
+        if (type.id() == LogicalTypeId::TIMESTAMP_TZ) {
+            // The cast applies a named zone to the later values of its vector too, so each branch gets its own vector.
+            conversion.cast_sql = std::format("CASE WHEN regexp_matches({0}, ' [A-Za-z]') THEN {1} ELSE {1} END", input,
+                                              conversion.cast_sql);
+        }
     }
     return conversion;
+}
+
+/// DuckDB has no cast from TIMESTAMPTZ to TIMESTAMP_NS, and its TRY_CAST from TIMESTAMP throws on overflow.
+std::string BuildTypedCast(const std::string& value, const LogicalType& target_type) {
+    if (target_type.id() == LogicalTypeId::TIMESTAMP_NS) {
+        return std::format("TRY({}::TIMESTAMP_NS)", BuildTryCast(value, LogicalTypeId::TIMESTAMP));
+    }
+    return BuildTryCast(value, target_type);
 }
 
 bool ContainsBlob(const LogicalType& type) { return duckdb::TypeVisitor::Contains(type, LogicalTypeId::BLOB); }
@@ -115,14 +128,17 @@ ValueConversion BuildValueConversion(const std::string& input, const LogicalType
                 .is_exact_sql = "true",
                 .remedy = "correct it"};
     }
-    const std::string restored_input = BuildTryCast(output, input_type);
+    const std::string restored_input = BuildTypedCast(output, input_type);
     std::string is_exact_sql = std::format("{} IS NOT DISTINCT FROM {}", restored_input, input);
     if (input_type.IsFloating()) {
         is_exact_sql += std::format(" AND signbit({}) = signbit({})", restored_input, input);
-    } else if (input_type.IsNested() && ContainsBlob(input_type) != ContainsBlob(output_type)) {
+    } else if (duckdb::TypeVisitor::Contains(input_type, std::mem_fn(&LogicalType::IsFloating))) {
+        is_exact_sql += std::format(" AND {}::VARCHAR = {}::VARCHAR", restored_input, input);
+    }
+    if (input_type.IsNested() && ContainsBlob(input_type) != ContainsBlob(output_type)) {
         is_exact_sql += std::format(R"( AND NOT contains({}::VARCHAR, '\x'))", input);
     }
-    return {.cast_sql = BuildTryCast(input, output_type),
+    return {.cast_sql = BuildTypedCast(input, output_type),
             .is_exact_sql = is_exact_sql,
             .remedy = "cast the column in the file"};
 }

@@ -170,6 +170,19 @@ def test_type_holds_the_values_of_all_files(cluster, table, tmp_path, values):
     assert_stored_values(cluster, table, values)
 
 
+@pytest.mark.parametrize("values", [["08450", "31200", "75410"], ["31200", "75410", "08450"]])
+def test_only_identifier_is_not_taken_for_totals_or_units(cluster, table, tmp_path, values):
+    cluster.load_files(table, write_columns(tmp_path / "input.csv", value=values), "--create")
+    assert_stored_values(cluster, table, values)
+
+
+def test_named_time_zone_applies_only_to_its_row(cluster, table, tmp_path):
+    texts = ["2026-03-01 10:00:00 Europe/Berlin", "2026-03-01 10:00:00", "2026-03-01 10:00:00+03"]
+    path = write_columns(tmp_path / "input.csv", value=texts)
+    cluster.load_files(table, path, "--create", "--column-type", "value=TIMESTAMPTZ")
+    assert_stored_values(cluster, table, [datetime(2026, 3, 1, hour, tzinfo=UTC) for hour in (9, 10, 7)])
+
+
 def test_null_marker_after_the_sample_is_refused(cluster, table, tmp_path):
     path = write_columns(tmp_path / "input.csv", value=[1] * 110_000 + [2.5, "NA", 1])
     assert_load_fails(cluster, table, [path, "--create"], "input.csv", "column 'value'", "'NA'", "--null-text")
@@ -225,7 +238,12 @@ def test_nanoseconds_need_timestamp_ns(cluster, table, tmp_path):
         ([b"a", None, b"\xff"], "VARCHAR", None),
         ([["é".encode()]], "VARCHAR[]", None),
         ([-0.0], "DECIMAL(9,2)", None),
+        ([[-0.0]], "INTEGER[]", None),
         ([0.1], "FLOAT", None),
+        ([{"b": 2}], "STRUCT(a BIGINT)", None),
+        (pl.Series([1000]).cast(pl.Datetime("ns")), "TIMESTAMPTZ", [datetime(1970, 1, 1, 0, 0, 0, 1, UTC)]),
+        ([datetime(2026, 3, 1, tzinfo=UTC)], "TIMESTAMP_NS", [datetime(2026, 3, 1)]),
+        ([datetime(9999, 3, 1)], "TIMESTAMP_NS", None),
         ([{"a": 1, "b": 2}], "STRUCT(a BIGINT)", None),
         (pl.Series([1]).cast(pl.Time), "TIME", None),
         ([time(23, 59, 59, 999999)], "TIME", [time(23, 59, 59, 999999)]),
@@ -289,7 +307,7 @@ def replace_file(path):
 
 @pytest.mark.parametrize("change_file", [overwrite_with_same_size_and_time, replace_file, Path.unlink])
 def test_file_that_changes_during_the_load_commits_nothing(cluster, table, tmp_path, change_file):
-    path = write_columns(tmp_path / "input.csv", id=range(60))
+    path = write_columns(tmp_path / "input.csv", id=range(300))
     command = [BINARY_PATH, "load", table, path, "--create", "--partition-by", "id", "--temp-dir", tmp_path]
     with subprocess.Popen(command, env=cluster.get_environment(), stderr=subprocess.PIPE, text=True) as process:
         wait_until(lambda: list(tmp_path.glob("splitplan-*/*.parquet")))
