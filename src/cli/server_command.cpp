@@ -1,6 +1,7 @@
 // `splitplan coordinator` and `splitplan worker`.
 #include "base/json_file.hpp"
 #include "base/logging.hpp"
+#include "base/memory_clearing.hpp"
 #include "base/shutdown_signal.hpp"
 #include "cli/commands.hpp"
 #include "cli/metrics_server.hpp"
@@ -16,6 +17,7 @@ namespace {
 using ServerFunction = void (*)(const proto::NodeConfig& config);
 
 void RunServer(const std::string& config_path, ServerFunction server_function) {
+    EnableMemoryClearing();
     BlockShutdownSignals();
     const auto config = ReadJsonFile<proto::NodeConfig>(config_path);
     ConfigureServerLogging(config.name());

@@ -9,6 +9,8 @@
 #include <set>
 #include <span>
 
+#include "base/memory_clearing.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -76,12 +78,14 @@ private:
 /// itself and grows its arenas by single pages, so few blocks contain an aligned 2 MiB page.
 class ExtentPool {
 public:
-    char* AllocateExtent(size_t byte_count) {
-        const std::scoped_lock lock(mutex_);
-        char* address = resident_extents_.TakeBytes(byte_count);
-        if (address == nullptr) {
-            address = released_extents_.TakeBytes(byte_count);
+    void* AllocateExtent(size_t byte_count) {
+        std::unique_lock lock(mutex_);
+        if (char* address = resident_extents_.TakeBytes(byte_count)) {
+            used_bytes_ += byte_count;
+            lock.unlock();
+            return ClearAllocation(address, byte_count);
         }
+        char* address = released_extents_.TakeBytes(byte_count);  // The kernel clears these pages.
         if (address == nullptr) {
             MapRegion(hwy::RoundUpTo(byte_count, kRegionBytes));
             address = released_extents_.TakeBytes(byte_count);

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/memory_clearing.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -25,14 +27,15 @@ public:
 
     data_ptr_t AllocateBuffer(idx_t byte_count) {
         if (IsPooledSize(byte_count)) {
-            const std::scoped_lock lock(mutex_);
+            std::unique_lock lock(mutex_);
             const auto position =
                 std::ranges::find_if(buffers_, [&](Buffer buffer) { return buffer.size() == byte_count; });
             if (position != buffers_.end()) {
                 auto* pointer = position->data();
                 buffers_.erase(position);
                 pooled_bytes_ -= byte_count;
-                return pointer;
+                lock.unlock();
+                return static_cast<data_ptr_t>(ClearAllocation(pointer, byte_count));
             }
         }
         return Allocator::DefaultAllocate(nullptr, byte_count);

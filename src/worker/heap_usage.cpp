@@ -5,7 +5,6 @@
 #include <unistd.h>
 #include <duckdb/common/allocator.hpp>
 
-#include <new>
 #include <sstream>
 
 #include "base/file.hpp"
@@ -13,8 +12,6 @@
 
 namespace splitplan {
 namespace {
-
-constinit thread_local int64_t thread_heap_bytes = 0;
 
 uint64_t GetAnonymousResidentBytes() {
     uint64_t virtual_pages = 0;
@@ -30,8 +27,6 @@ uint64_t GetAnonymousResidentBytes() {
 }
 
 }  // namespace
-
-int64_t GetThreadHeapBytes() { return thread_heap_bytes; }
 
 void ConfigureMalloc(uint32_t thread_count) {
     // glibc ignores this limit if more than 8 arenas already exist. Setting it earlier was part of a change that slowed
@@ -52,24 +47,3 @@ bool TryShrinkResidentMemory(uint64_t limit_bytes) {
 }
 
 }  // namespace splitplan
-
-// The standard library defines the array and nothrow forms in terms of these. Sanitizers replace every form.
-#ifndef NDEBUG_SANITIZER
-
-void* operator new(size_t byte_count) {
-    void* pointer = malloc(byte_count);
-    if (pointer == nullptr) {
-        throw std::bad_alloc();
-    }
-    splitplan::thread_heap_bytes += static_cast<int64_t>(malloc_usable_size(pointer));
-    return pointer;
-}
-
-void operator delete(void* pointer) noexcept {
-    splitplan::thread_heap_bytes -= static_cast<int64_t>(malloc_usable_size(pointer));
-    free(pointer);
-}
-
-void operator delete(void* pointer, size_t byte_count) noexcept { operator delete(pointer); }
-
-#endif

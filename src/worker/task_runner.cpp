@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/file.hpp"
+#include "base/memory_clearing.hpp"
 #include "storage/fault_point.hpp"
+#include "worker/allocation_hooks.hpp"
 #include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
@@ -229,6 +231,7 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
 
 proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
     const uint64_t start_cpu_microseconds = GetThreadCpuMicroseconds();
+    ClearUnusedStack();
     proto::TaskResult result;
     try {
         TaskExecution(stage, task, scheduled_task, result).ExecuteTask();

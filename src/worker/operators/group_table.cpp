@@ -9,7 +9,7 @@
 #include <algorithm>
 
 #include "planner/value_summaries.hpp"
-#include "worker/heap_usage.hpp"
+#include "worker/allocation_hooks.hpp"
 
 namespace splitplan {
 namespace {
