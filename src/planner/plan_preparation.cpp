@@ -17,11 +17,13 @@ struct Pass {
 constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = RewriteStructUpdates},
     {.phase = PlanPhase::kBound, .run = PreserveUtcCasts},
+    {.phase = PlanPhase::kBound, .run = CompleteUnionCasts},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
     {.phase = PlanPhase::kExecutable, .run = CompareMarkJoinSortKeys},
     {.phase = PlanPhase::kExecutable, .run = BufferTryOperands},
+    {.phase = PlanPhase::kExecutable, .run = CompleteUnionCasts},
 });
 
 }  // namespace

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 
+#include "planner/corrections/union_casts.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
@@ -49,6 +50,15 @@ void VisitScanPredicates(duckdb::LogicalOperator& node, PredicateVisitor visit) 
             VisitFilterPredicates(*filter, visit);
         }
     }
+}
+
+/// Visits every subexpression of `plan`, including those in the predicates of its scans.
+template <void (*Visit)(duckdb::Expression&)>
+void VisitPlanSubexpressions(duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+        ForEachSubexpression(node, Visit);
+        VisitScanPredicates(node, [](ExpressionPointer& predicate) { ForEachSubexpression(*predicate, Visit); });
+    });
 }
 
 void BufferTryOperand(duckdb::Expression& expression) {
@@ -94,11 +104,11 @@ void PreserveUtcCasts(const PassContext& context, OperatorPointer& plan) {
 }
 
 void BufferTryOperands(const PassContext& /*context*/, OperatorPointer& plan) {
-    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
-        ForEachSubexpression(node, BufferTryOperand);
-        VisitScanPredicates(node,
-                            [](ExpressionPointer& predicate) { ForEachSubexpression(*predicate, BufferTryOperand); });
-    });
+    VisitPlanSubexpressions<BufferTryOperand>(*plan);
+}
+
+void CompleteUnionCasts(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitPlanSubexpressions<CompleteUnionCast>(*plan);
 }
 
 }  // namespace splitplan

@@ -18,4 +18,7 @@ void PreserveUtcCasts(const PassContext& context, OperatorPointer& plan);
 /// output for a dictionary after an error. Serialization undoes this rewrite.
 void BufferTryOperands(const PassContext& context, OperatorPointer& plan);
 
+/// Applies CompleteUnionCast. It must precede constant folding, and serialization undoes it.
+void CompleteUnionCasts(const PassContext& context, OperatorPointer& plan);
+
 }  // namespace splitplan

@@ -1,0 +1,124 @@
+#include "planner/corrections/union_casts.hpp"
+
+#include <duckdb/function/cast/bound_cast_data.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
+#include <algorithm>
+#include <span>
+
+namespace splitplan {
+namespace {
+
+using duckdb::BoundCastInfo;
+using duckdb::CastParameters;
+using duckdb::idx_t;
+using duckdb::Vector;
+
+/// The leading fields of a type that DuckDB defines in union_casts.cpp.
+struct UnionToUnionCastData : duckdb::BoundCastData {
+    static constexpr std::string_view kMangledName = "N6duckdb23UnionUnionBoundCastDataE";
+
+    duckdb::vector<idx_t> tag_map;
+    duckdb::vector<BoundCastInfo> member_casts;
+};
+
+struct WrappedCastData final : duckdb::BoundCastData {
+    explicit WrappedCastData(BoundCastInfo wrapped_cast) : cast(std::move(wrapped_cast)) {}
+    [[nodiscard]] duckdb::unique_ptr<BoundCastData> Copy() const override {
+        return duckdb::make_uniq<WrappedCastData>(cast.Copy());
+    }
+
+    BoundCastInfo cast;
+};
+
+duckdb::unique_ptr<duckdb::FunctionLocalState> CreateWrappedState(duckdb::CastLocalStateParameters& parameters) {
+    BoundCastInfo& cast = parameters.cast_data->Cast<WrappedCastData>().cast;
+    duckdb::CastLocalStateParameters wrapped_parameters(parameters, cast.cast_data);
+    return cast.init_local_state == nullptr ? nullptr : cast.init_local_state(wrapped_parameters);
+}
+
+void WrapCast(BoundCastInfo& cast, duckdb::cast_function_t wrapper) {
+    cast = BoundCastInfo(wrapper, duckdb::make_uniq<WrappedCastData>(std::move(cast)), CreateWrappedState);
+}
+
+/// Runs the wrapped cast, which makes the failed rows NULL, and reports success so that its caller continues.
+bool CastIgnoringFailures(Vector& source, Vector& result, idx_t row_count, CastParameters& parameters) {
+    BoundCastInfo& cast = parameters.cast_data->Cast<WrappedCastData>().cast;
+    CastParameters wrapped_parameters(parameters, cast.cast_data, parameters.local_state);
+    cast.function(source, result, row_count, wrapped_parameters);
+    return true;
+}
+
+/// Returns false for NULL, and for a UNION whose member is NULL.
+bool HasValue(const Vector& vector, idx_t row) {
+    const duckdb::Value value = vector.GetValue(row);
+    return !value.IsNull() &&
+           (value.type().id() != duckdb::LogicalTypeId::UNION || !duckdb::UnionValue::GetValue(value).IsNull());
+}
+
+bool CastToUnion(Vector& source, Vector& result, idx_t row_count, CastParameters& parameters) {
+    CastIgnoringFailures(source, result, row_count, parameters);
+    if (parameters.error_message == nullptr || parameters.error_message->empty()) {
+        return true;
+    }
+    // The members of `result` can share their validity masks with those of `source`. A parent list assumes this
+    // capacity.
+    Vector copy(result.GetType(), std::max<idx_t>(duckdb::NextPowerOfTwo(row_count), STANDARD_VECTOR_SIZE));
+    duckdb::VectorOperations::Copy(result, copy, row_count, 0, 0);
+    for (idx_t row = 0; row < row_count; ++row) {
+        if (!HasValue(copy, row) && HasValue(source, row)) {
+            duckdb::FlatVector::SetNull(copy, row, true);
+        }
+    }
+    if (result.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR) {
+        copy.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+    }
+    result.Reference(copy);
+    return false;
+}
+
+/// Returns no casts unless `data` belongs to a cast from a UNION or from the type of one member.
+std::span<BoundCastInfo> GetMemberCasts(duckdb::BoundCastData& data) {
+    if (auto* to_union = dynamic_cast<duckdb::UnionBoundCastData*>(&data)) {
+        return {&to_union->member_cast_info, 1};
+    }
+    if (typeid(data).name() == UnionToUnionCastData::kMangledName) {
+        return static_cast<UnionToUnionCastData&>(data).member_casts;
+    }
+    return {};
+}
+
+void WrapUnionCasts(BoundCastInfo& cast) {
+    duckdb::BoundCastData* data = cast.cast_data.get();
+    if (data == nullptr) {
+        return;
+    }
+    if (auto* list = dynamic_cast<duckdb::ListBoundCastData*>(data)) {
+        WrapUnionCasts(list->child_cast_info);
+    } else if (auto* array = dynamic_cast<duckdb::ArrayBoundCastData*>(data)) {
+        WrapUnionCasts(array->child_cast_info);
+    } else if (auto* fields = dynamic_cast<duckdb::StructBoundCastData*>(data)) {
+        std::ranges::for_each(fields->child_cast_info, WrapUnionCasts);
+    } else if (auto* struct_to_map = dynamic_cast<duckdb::StructToMapBoundCastData*>(data)) {
+        std::ranges::for_each(struct_to_map->value_casts, WrapUnionCasts);
+    } else if (auto* map = dynamic_cast<duckdb::MapBoundCastData*>(data)) {
+        WrapUnionCasts(map->key_cast);
+        WrapUnionCasts(map->value_cast);
+    } else if (const auto member_casts = GetMemberCasts(*data); !member_casts.empty()) {
+        for (BoundCastInfo& member_cast : member_casts) {
+            WrapUnionCasts(member_cast);
+            WrapCast(member_cast, CastIgnoringFailures);
+        }
+        WrapCast(cast, CastToUnion);
+    }
+}
+
+}  // namespace
+
+void CompleteUnionCast(duckdb::Expression& expression) {
+    if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression); cast != nullptr && cast->try_cast) {
+        WrapUnionCasts(cast->bound_cast);
+    }
+}
+
+}  // namespace splitplan
