@@ -55,7 +55,8 @@ include(cmake/module.cmake)
 add_subdirectory(proto)
 
 # A module can depend only on modules that precede it in this list.
-foreach(module base rpc object_store catalog storage dispatch bridge scan planner ingest worker coordinator extension cli)
+foreach(module base rpc object_store catalog storage dispatch bridge scan planner icu ingest worker coordinator
+        extension cli)
     add_subdirectory(src/${module})
 endforeach()
 

@@ -63,10 +63,28 @@ std::optional<int64_t> MapToInteger(const duckdb::Value& value) {
     }
 }
 
-bool HasByteOrder(const duckdb::Value& value) {
-    const auto& type = value.type();
-    return !value.IsNull() && (type.id() == LogicalTypeId::BLOB ||
-                               (type.id() == LogicalTypeId::VARCHAR && duckdb::StringType::GetCollation(type).empty()));
+bool HasByteOrder(const duckdb::LogicalType& type) {
+    return type.id() == LogicalTypeId::BLOB ||
+           (type.id() == LogicalTypeId::VARCHAR && duckdb::StringType::GetCollation(type).empty());
+}
+
+bool HasByteOrder(const duckdb::Value& value) { return !value.IsNull() && HasByteOrder(value.type()); }
+
+/// Returns NULL, which is unbounded, unless the conversion preserves order and `type` can represent the result.
+duckdb::Value ConvertBound(duckdb::Value bound, const duckdb::LogicalType& type, bool is_maximum) {
+    // A cast between VARCHAR and BLOB would add or interpret escape sequences.
+    if (bound.IsNull() || bound.type() == type || (HasByteOrder(bound) && HasByteOrder(type))) {
+        return bound;
+    }
+    const bool is_date_bound = bound.type().id() == LogicalTypeId::DATE && type.id() == LogicalTypeId::TIMESTAMP;
+    if (is_date_bound && is_maximum) {
+        // Every timestamp before the next midnight casts to the maximum date.
+        const auto date = bound.GetValue<duckdb::date_t>();
+        bound = duckdb::Value::IsFinite(date) ? duckdb::Value::DATE(date + 1) : duckdb::Value();
+    }
+    const bool preserves_order = is_date_bound || (bound.type().IsIntegral() && type.IsIntegral()) ||
+                                 (bound.type().id() == LogicalTypeId::TIMESTAMP && type.id() == LogicalTypeId::DATE);
+    return preserves_order && bound.DefaultTryCastAs(type) ? bound : duckdb::Value();
 }
 
 /// Returns a string of at most kMaxTextBytes that is not less than `text`, if one exists.
@@ -101,6 +119,12 @@ proto::ColumnRange MakeColumnRange(uint32_t column_id, const duckdb::Value& mini
         range.mutable_maximum()->set_integer(*integer);
     }
     return range;
+}
+
+proto::ColumnRange MakePredicateRange(uint32_t column_id, const duckdb::LogicalType& column_type,
+                                      const duckdb::Value& minimum, const duckdb::Value& maximum) {
+    return MakeColumnRange(column_id, ConvertBound(minimum, column_type, /*is_maximum=*/false),
+                           ConvertBound(maximum, column_type, /*is_maximum=*/true));
 }
 
 }  // namespace splitplan

@@ -102,7 +102,11 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
     const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
     const auto cause = Error::Parse(error.RawMessage());
-    if (is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) || !VerifyCachedSchemas(context)) {
+    const bool has_failed_lookup =
+        error.Type() == duckdb::ExceptionType::CATALOG || error.Type() == duckdb::ExceptionType::IO ||
+        error.Type() == duckdb::ExceptionType::AUTOLOAD || error.Type() == duckdb::ExceptionType::PERMISSION;
+    if (is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
+        !VerifyCachedSchemas(context, has_failed_lookup)) {
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
     RethrowWithCsvHints(context, error);

@@ -39,6 +39,9 @@ public:
     duckdb::RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
                                               duckdb::PreparedStatementMode mode) override;
 
+    /// The result of CanFoldEnumLabels for the plan that DuckDB is optimizing.
+    bool can_fold_enum_labels = false;
+
 private:
     bool can_rebind_ = false;
     mutable std::mutex mutex_;

@@ -7,9 +7,11 @@
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/catalog/schema_validation.hpp"
+#include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "planner/placement/client_function_pullup.hpp"
+#include "planner/placement/folded_labels.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -52,6 +54,7 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
 
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (ContainsRemoteTable(*plan)) {
+        ConnectionState::Get(input.context)->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
         HideLocalStatistics(*plan);
         PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
         BlockClientFilterPushdown(input.context, *plan);
@@ -73,7 +76,11 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     EnableFileCacheRecording(*plan);
-    PlaceOperators(input.optimizer.binder, plan, [](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
+    const auto possible_labels = ConnectionState::Get(input.context)->can_fold_enum_labels
+                                     ? CollectConstantStrings(*plan)
+                                     : std::set<std::string>();
+    PlaceOperators(input.optimizer.binder, plan, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
+        fragment.possible_labels = possible_labels;
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);

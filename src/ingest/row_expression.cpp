@@ -37,7 +37,8 @@ void CollectRanges(duckdb::ClientContext& context, const proto::TableSchema& tab
         if (column.GetExpressionClass() == ExpressionClass::BOUND_REF && constant.IsFoldable() &&
             duckdb::ExpressionExecutor::TryEvaluateScalar(context, constant, is_lower_bound ? minimum : maximum)) {
             const auto column_index = static_cast<int>(column.Cast<duckdb::BoundReferenceExpression>().index);
-            ranges.push_back(MakeColumnRange(table.columns(column_index).column_id(), minimum, maximum));
+            ranges.push_back(
+                MakePredicateRange(table.columns(column_index).column_id(), column.return_type, minimum, maximum));
         }
     };
     const ExpressionType type = predicate.GetExpressionType();

@@ -5,6 +5,7 @@
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/main/client_context.hpp>
+#include <duckdb/main/extension_helper.hpp>
 #include <duckdb/planner/extension_callback.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
@@ -164,7 +165,8 @@ void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& setti
     }
 }
 
-std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory) {
+std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory,
+                                                   void (*load_icu)(duckdb::DuckDB&)) {
     duckdb::DBConfig config;
     config.options.maximum_threads = 1;
     config.options.maximum_memory = memory_limit_bytes;
@@ -179,7 +181,13 @@ std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, 
     // A worker replaces only the general hash aggregate by operators that bound the memory of value summaries.
     config.SetOptionByName("perfect_ht_threshold", duckdb::Value::UBIGINT(0));
     config.options.lock_configuration = true;
+    config.options.load_extensions = load_icu == nullptr;
     auto database = std::make_unique<duckdb::DuckDB>(nullptr, &config);
+    if (load_icu != nullptr) {
+        duckdb::ExtensionHelper::LoadExtension(*database, "core_functions");  // icu overloads these functions.
+        load_icu(*database);
+        duckdb::ExtensionHelper::LoadAllExtensions(*database);
+    }
     // The default is the free space at the first spill, which omits what the disk cache can release.
     database->instance->GetBufferManager().SetSwapLimit(INT64_MAX);
     RegisterPlanLeaves(*database->instance);

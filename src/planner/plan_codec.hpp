@@ -44,6 +44,8 @@ void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& setti
 
 /// Creates an in-memory instance for untrusted plans: no background threads, optimizer, external access or extension
 /// loading, and with the plan leaves registered. An empty `spill_directory` disables spilling.
-std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory);
+/// If `load_icu` is set, it replaces the icu extension of libduckdb.
+std::unique_ptr<duckdb::DuckDB> CreatePlanDatabase(uint64_t memory_limit_bytes, const std::string& spill_directory,
+                                                   void (*load_icu)(duckdb::DuckDB&) = nullptr);
 
 }  // namespace splitplan

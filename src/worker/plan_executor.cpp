@@ -41,8 +41,9 @@ private:
 
 }  // namespace
 
-PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory)
-    : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory)) {}
+PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory,
+                           IcuLibrary icu_library)
+    : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory, icu_library)) {}
 
 void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks, SpillMode spill_mode) {
     has_exhausted_memory_ = false;
@@ -90,32 +91,36 @@ PlanExecutorPool::PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem:
                                    uint32_t initial_count)
     : memory_limit_bytes_(memory_limit_bytes), spill_directory_(std::move(spill_directory)) {
     CreatePrivateDirectory(spill_directory_);
-    while (idle_executors_.size() < initial_count) {
-        idle_executors_.push_back(CreateExecutor());
+    auto& executors = idle_executors_[IcuLibrary::kShared];
+    while (executors.size() < initial_count) {
+        executors.push_back(CreateExecutor(IcuLibrary::kShared));
     }
 }
 
-PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor() {
-    const auto release = [this](PlanExecutor* executor) { ReleaseExecutor(std::unique_ptr<PlanExecutor>(executor)); };
+PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor(IcuLibrary icu_library) {
+    const auto release = [this, icu_library](PlanExecutor* executor) {
+        ReleaseExecutor(icu_library, std::unique_ptr<PlanExecutor>(executor));
+    };
     {
         const std::scoped_lock lock(mutex_);
-        if (!idle_executors_.empty()) {
-            Lease lease(idle_executors_.back().release(), release);
-            idle_executors_.pop_back();
+        if (auto& executors = idle_executors_[icu_library]; !executors.empty()) {
+            Lease lease(executors.back().release(), release);
+            executors.pop_back();
             return lease;
         }
     }
-    return {CreateExecutor().release(), release};
+    return {CreateExecutor(icu_library).release(), release};
 }
 
-std::unique_ptr<PlanExecutor> PlanExecutorPool::CreateExecutor() {
-    return std::make_unique<PlanExecutor>(memory_limit_bytes_, spill_directory_ / std::to_string(created_count_++));
+std::unique_ptr<PlanExecutor> PlanExecutorPool::CreateExecutor(IcuLibrary icu_library) {
+    return std::make_unique<PlanExecutor>(memory_limit_bytes_, spill_directory_ / std::to_string(created_count_++),
+                                          icu_library);
 }
 
-void PlanExecutorPool::ReleaseExecutor(std::unique_ptr<PlanExecutor> executor) {
+void PlanExecutorPool::ReleaseExecutor(IcuLibrary icu_library, std::unique_ptr<PlanExecutor> executor) {
     if (executor->IsReusable()) {
         const std::scoped_lock lock(mutex_);
-        idle_executors_.push_back(std::move(executor));
+        idle_executors_[icu_library].push_back(std::move(executor));
     }
 }
 

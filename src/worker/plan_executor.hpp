@@ -5,9 +5,11 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "base/error.hpp"
+#include "icu/icu_library.hpp"
 #include "planner/plan_codec.hpp"
 
 namespace splitplan {
@@ -29,7 +31,8 @@ enum class SpillMode : uint8_t {
 /// One DuckDB instance, with its own memory limit and spill directory. Not thread-safe.
 class PlanExecutor {
 public:
-    PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory);
+    PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory,
+                 IcuLibrary icu_library = IcuLibrary::kShared);
 
     /// Throws Error. All operator state is destroyed before the method returns or throws.
     void ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks,
@@ -57,17 +60,17 @@ public:
 
     PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem::path spill_directory, uint32_t initial_count);
 
-    Lease AcquireExecutor();
+    Lease AcquireExecutor(IcuLibrary icu_library);
 
 private:
-    std::unique_ptr<PlanExecutor> CreateExecutor();
-    void ReleaseExecutor(std::unique_ptr<PlanExecutor> executor);
+    std::unique_ptr<PlanExecutor> CreateExecutor(IcuLibrary icu_library);
+    void ReleaseExecutor(IcuLibrary icu_library, std::unique_ptr<PlanExecutor> executor);
 
     uint64_t memory_limit_bytes_;
     std::filesystem::path spill_directory_;
     std::atomic<uint64_t> created_count_ = 0;
     std::mutex mutex_;
-    std::vector<std::unique_ptr<PlanExecutor>> idle_executors_;
+    std::map<IcuLibrary, std::vector<std::unique_ptr<PlanExecutor>>> idle_executors_;
 };
 
 /// Returns the Error that `exception` is or wraps, or the one that corresponds to its DuckDB exception type.

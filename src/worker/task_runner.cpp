@@ -72,7 +72,7 @@ public:
 
     void ExecuteTask() {
         CheckCancellation();
-        executor_ = stage_.worker.executors.AcquireExecutor();
+        executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()));
         try {
             ProduceUnitsWithinMemoryLimit();
         } catch (const Error& error) {

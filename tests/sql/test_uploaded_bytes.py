@@ -324,6 +324,23 @@ def test_keys_only_allows_literal_and_locally_computed_labels(client, find_sent_
     assert find_sent_labels(sql) == set()
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT channel, typeof(tier) FROM orders JOIN tiers USING (quantity)",
+        "SELECT channel || upper(typeof([NULL::tier])) FROM orders",
+        "SELECT channel, enum_range(NULL::tier) FROM orders",
+        "SELECT count(*) FROM orders WHERE channel = enum_last(NULL::tier)",
+        "PIVOT orders ON channel IN tier USING count(*) GROUP BY quantity",
+        "SET pivot_filter_threshold = 0; PIVOT orders ON channel IN tier USING count(*) GROUP BY quantity",
+    ],
+)
+def test_keys_only_refuses_labels_in_folded_constants(client, proxy, find_sent_labels, sql):
+    with pytest.raises(duckdb.Error, match="UPLOAD_POLICY_VIOLATION"):
+        client.execute(KEYS_ONLY).execute(sql)
+    assert not decode_traffic(proxy).plans
+
+
 def test_prepared_statement_sends_the_labels_of_its_current_rows(find_sent_labels):
     sql = f"PREPARE statement AS SELECT DISTINCT [tier, NULL][length(channel) - 2] || channel FROM {TIER_ORDERS}"
     assert find_sent_labels(f"{sql}; EXECUTE statement") == UPLOADED_LABELS

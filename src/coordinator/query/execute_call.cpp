@@ -169,6 +169,7 @@ private:
         query.request_prototype.set_max_download_bytes(GetMaxDownloadBytes());
         *query.request_prototype.mutable_snapshot() = pin.snapshot();
         *query.request_prototype.mutable_settings() = start_.settings();
+        query.request_prototype.set_icu_version(start_.icu_version());
         for (const proto::Upload& upload : start_.uploads()) {
             query.uploads_by_digest.emplace(upload.digest(), upload);
         }

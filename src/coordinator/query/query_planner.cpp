@@ -75,7 +75,9 @@ double EstimateRangeSelectivity(ScanResolver& scans, const proto::StageScan& sca
 
 }  // namespace
 
-QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) { GetValidInstance(); }
+QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) {
+    GetValidInstance(IcuLibrary::kShared);
+}
 
 PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count) {
     StagePlannerOptions options = options_;
@@ -88,7 +90,7 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
     options.estimate_range_selectivity = std::bind_front(EstimateRangeSelectivity, std::ref(scans));
     options.worker_count = std::max(worker_count, 1U);
     try {
-        duckdb::Connection connection(*GetValidInstance());
+        duckdb::Connection connection(*GetValidInstance(SelectIcuLibrary(start.icu_version())));
         ApplyPlanSettings(*connection.context, start.settings());
         connection.context->transaction.BeginTransaction();
         auto plan = DeserializeClientPlan(*connection.context, start.plan());
@@ -105,12 +107,13 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
     }
 }
 
-std::shared_ptr<duckdb::DuckDB> QueryPlanner::GetValidInstance() {
+std::shared_ptr<duckdb::DuckDB> QueryPlanner::GetValidInstance(IcuLibrary icu_library) {
     const std::scoped_lock lock(mutex_);
-    if (!instance_ || duckdb::ValidChecker::IsInvalidated(*instance_->instance)) {
-        instance_ = CreatePlanDatabase(kPlanningMemoryBytes, /*spill_directory=*/"");
+    auto& instance = instances_[icu_library];
+    if (!instance || duckdb::ValidChecker::IsInvalidated(*instance->instance)) {
+        instance = CreatePlanDatabase(kPlanningMemoryBytes, /*spill_directory=*/"", icu_library);
     }
-    return instance_;
+    return instance;
 }
 
 }  // namespace splitplan

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 
 #include <duckdb/main/database.hpp>
 
 #include "coordinator/query/scan_resolver.hpp"
+#include "icu/icu_library.hpp"
 #include "planner/stage_planner.hpp"
 
 namespace splitplan {
@@ -18,7 +20,7 @@ struct PlannedQuery {
     std::map<uint32_t, proto::Stage> output_mergers;  ///< By stage_id. Empty without the partial-result cache.
 };
 
-/// Plans every query on one shared DuckDB instance, which it replaces if a plan invalidates it. Thread-safe.
+/// Plans queries on one DuckDB instance per ICU library, which it replaces if a plan invalidates it. Thread-safe.
 class QueryPlanner {
 public:
     /// Only the size limits of `options` are used.
@@ -28,11 +30,11 @@ public:
     PlannedQuery PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count);
 
 private:
-    std::shared_ptr<duckdb::DuckDB> GetValidInstance();
+    std::shared_ptr<duckdb::DuckDB> GetValidInstance(IcuLibrary icu_library);
 
     StagePlannerOptions options_;
     std::mutex mutex_;
-    std::shared_ptr<duckdb::DuckDB> instance_;
+    std::map<IcuLibrary, std::shared_ptr<duckdb::DuckDB>> instances_;
 };
 
 }  // namespace splitplan

@@ -130,6 +130,7 @@ std::string CachedStages::ComputeFingerprint(const proto::Stage& stage) {
     proto::RunTasksRequest request;
     request.set_user(query_.request_prototype.user());
     *request.mutable_settings() = query_.request_prototype.settings();
+    request.set_icu_version(query_.request_prototype.icu_version());
     // The stage holds the plan, the table's schema and the digests of the uploads.
     *request.mutable_stage() = stage;
     request.mutable_stage()->clear_estimated_row_count();

@@ -5,6 +5,7 @@
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
+#include "planner/icu_version.hpp"
 #include "planner/placement/anonymous_plan.hpp"
 #include "planner/placement/enum_labels.hpp"
 #include "planner/plan_codec.hpp"
@@ -31,6 +32,9 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     *start.mutable_snapshot() = RemoteTransaction::Get(context, catalog).GetSnapshotSelector(context);
     start.set_plan(SerializeRemotePlan(plan, uploads));
     *start.mutable_settings() = RefreshExecutionSettings(context, fragment.settings);
+    if (DependsOnIcu(plan, fragment.settings)) {
+        start.set_icu_version(GetIcuVersion(context));
+    }
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
     start.set_local_consumer(fragment.local_reason);

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "extension/settings.hpp"
 #include "planner/placement/enum_labels.hpp"
+#include "planner/placement/folded_labels.hpp"
 
 namespace splitplan {
 namespace {
@@ -47,12 +48,27 @@ void RejectLabelReaders(const RemoteFragment& fragment, const std::string& state
     }
 }
 
+/// Folding can transform labels arbitrarily, so this allows only the strings that occur in the text of `statement`.
+void RejectFoldedLabels(const RemoteFragment& fragment, const std::string& statement) {
+    for (const auto& text : CollectConstantStrings(*fragment.plan)) {
+        if (fragment.possible_labels.contains(text) &&
+            !absl::StrContains(statement, duckdb::KeywordHelper::EscapeQuotes(text, '\''))) {
+            throw Error(ErrorCode::kUploadPolicyViolation,
+                        "the cluster needs the constant {}, which can derive from the labels of a local ENUM and which "
+                        "splitplan_upload_policy='keys_only' forbids; select it from a local subquery, write it as a "
+                        "literal, or RESET splitplan_upload_policy",
+                        duckdb::KeywordHelper::WriteQuoted(text));
+        }
+    }
+}
+
 }  // namespace
 
 void CheckUploadPolicy(duckdb::ClientContext& context, const RemoteFragment& fragment) {
     if (GetUploadPolicy(context) == UploadPolicy::kKeysOnly) {
         RejectUploadedValues(fragment);
         RejectLabelReaders(fragment, context.GetCurrentQuery());
+        RejectFoldedLabels(fragment, context.GetCurrentQuery());
     }
 }
 

@@ -71,6 +71,7 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
         auto* table = cached_schema_->FindTable(name);
         // If the warehouse is on the search path, DuckDB looks every file name up as a table first.
         if (table == nullptr && name.find('.') != std::string::npos) {
+            has_assumed_file_name_ = true;
             return nullptr;
         }
         if (table != nullptr && context.transaction.IsAutoCommit()) {
@@ -96,8 +97,9 @@ uint64_t RemoteTransaction::GetSchemaVersion(duckdb::ClientContext& context) {
     return (current_schema_ && !is_cached_schema_used_ ? current_schema_ : cached_schema_)->GetVersion();
 }
 
-bool RemoteTransaction::VerifyCachedSchema(duckdb::ClientContext& context) {
+bool RemoteTransaction::VerifyCachedSchema(duckdb::ClientContext& context, bool has_failed_lookup) {
     const std::scoped_lock lock(mutex_);
+    is_cached_schema_used_ |= has_failed_lookup && std::exchange(has_assumed_file_name_, false);
     return !std::exchange(is_cached_schema_used_, false) ||
            GetCurrentSchema(context).GetVersion() == cached_schema_->GetVersion();
 }
@@ -152,7 +154,7 @@ duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duck
     return duckdb::make_uniq<RemoteTransactionManager>(database);
 }
 
-bool VerifyCachedSchemas(duckdb::ClientContext& context) {
+bool VerifyCachedSchemas(duckdb::ClientContext& context, bool has_failed_lookup) {
     if (!context.transaction.HasActiveTransaction()) {
         return true;
     }
@@ -161,7 +163,8 @@ bool VerifyCachedSchemas(duckdb::ClientContext& context) {
     const auto databases = context.ActiveTransaction().OpenedTransactions();
     for (duckdb::AttachedDatabase& database : databases) {
         if (auto* catalog = dynamic_cast<RemoteCatalog*>(&database.GetCatalog())) {
-            is_current = RemoteTransaction::Get(context, *catalog).VerifyCachedSchema(context) && is_current;
+            is_current =
+                RemoteTransaction::Get(context, *catalog).VerifyCachedSchema(context, has_failed_lookup) && is_current;
         }
     }
     return is_current;

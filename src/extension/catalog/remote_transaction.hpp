@@ -29,7 +29,8 @@ public:
     /// Returns the version of the schemas that a statement would be bound to.
     uint64_t GetSchemaVersion(duckdb::ClientContext& context);
     /// Returns false if FindTable has, since the last call, used cached schemas that differ from the current ones.
-    bool VerifyCachedSchema(duckdb::ClientContext& context);
+    /// A name that it took for a file name counts as such a use only if `has_failed_lookup`.
+    bool VerifyCachedSchema(duckdb::ClientContext& context, bool has_failed_lookup);
 
     /// Pins the head until the transaction ends, unless the transaction already has a pin.
     void RetainPin(duckdb::ClientContext& context);
@@ -47,6 +48,7 @@ private:
     std::unique_ptr<PinLease> pin_lease_;
     std::shared_ptr<const DatabaseSchema> cached_schema_;
     bool is_cached_schema_used_ = false;
+    bool has_assumed_file_name_ = false;
     std::shared_ptr<const DatabaseSchema> current_schema_;
     std::map<uint64_t, std::shared_ptr<const DatabaseSchema>> schemas_by_snapshot_id_;
     uint64_t round_trip_count_ = 0;
@@ -55,6 +57,6 @@ private:
 duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database);
 
 /// Calls VerifyCachedSchema for every warehouse that the active transaction has used. Returns false if any call does.
-bool VerifyCachedSchemas(duckdb::ClientContext& context);
+bool VerifyCachedSchemas(duckdb::ClientContext& context, bool has_failed_lookup = false);
 
 }  // namespace splitplan

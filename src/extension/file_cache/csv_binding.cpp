@@ -13,6 +13,7 @@
 #include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "extension/settings.hpp"
+#include "planner/icu_version.hpp"
 #include "planner/plan_codec.hpp"
 #include "rpc/channel.hpp"
 
@@ -56,6 +57,7 @@ std::string ComputeEntryName(duckdb::ClientContext& context, const CsvBindData& 
     add_field(std::format("{} {} {}", SPLITPLAN_VERSION, kProtocolVersion, duckdb::DuckDB::LibraryVersion()));
     add_field(data.file_path.native());
     add_field(data.arguments[0].ToString());  // The filename and hive_partitioning options read the path as written.
+    add_field(GetIcuVersion(context));
     add_field(GetSetting(context, "TimeZone").ToString());
     add_field(GetSetting(context, "Calendar").ToString());
     add_field(data.options.empty() ? "" : DescribeUserTypes(context));

@@ -71,8 +71,8 @@ void CollectRanges(ClientContext& context, duckdb::LogicalGet& get, duckdb::Func
             }
             const auto& binding = range.operand->Cast<duckdb::BoundColumnRefExpression>().binding;
             if (const auto& column = get.GetColumnIds()[binding.column_index]; !column.IsVirtualColumn()) {
-                data->Cast<CsvBindData>().ranges.push_back(
-                    MakeColumnRange(column.GetPrimaryIndex(), range.minimum, range.maximum));
+                data->Cast<CsvBindData>().ranges.push_back(MakePredicateRange(
+                    column.GetPrimaryIndex(), range.operand->return_type, range.minimum, range.maximum));
             }
         }
     }

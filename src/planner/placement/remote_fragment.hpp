@@ -4,6 +4,7 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -66,6 +67,8 @@ struct RemoteFragment {
     std::vector<DownloadColumn> downloads;
     /// Why the operator that consumes the download runs on the client. Empty if it is the query's result.
     std::string local_reason;
+    /// The statement's constant strings before placement, if they can derive from ENUM labels.
+    std::set<std::string> possible_labels;
 };
 
 }  // namespace splitplan

@@ -43,6 +43,11 @@ RangeList ExtractComparisonRanges(ExpressionType type, const duckdb::Expression&
     }
 }
 
+/// DuckDB compares values of different types through a cast, which need not preserve order.
+bool AreComparable(const Value& left, const Value& right) {
+    return !left.IsNull() && !right.IsNull() && left.type() == right.type();
+}
+
 /// Returns ranges that hold if all of `first` or all of `second` hold.
 RangeList UniteRanges(const RangeList& first, const RangeList& second) {
     RangeList united;
@@ -50,8 +55,8 @@ RangeList UniteRanges(const RangeList& first, const RangeList& second) {
         const auto other = std::ranges::find_if(
             second, [&](const auto& candidate) { return candidate.operand->Equals(*range.operand); });
         if (other != second.end()) {
-            const bool has_minimum = !range.minimum.IsNull() && !other->minimum.IsNull();
-            const bool has_maximum = !range.maximum.IsNull() && !other->maximum.IsNull();
+            const bool has_minimum = AreComparable(range.minimum, other->minimum);
+            const bool has_maximum = AreComparable(range.maximum, other->maximum);
             united.push_back({range.operand, has_minimum ? std::min(range.minimum, other->minimum) : Value(),
                               has_maximum ? std::max(range.maximum, other->maximum) : Value()});
         }

@@ -8,7 +8,8 @@
 
 namespace splitplan::staging {
 
-/// States that `operand` is not NULL and lies within inclusive bounds of its own type. A NULL bound is unbounded.
+/// States that `operand` is not NULL and lies within inclusive bounds. A NULL bound is unbounded.
+/// A bound can have another type: DuckDB's optimizer gives the operand of a regular expression BLOB bounds.
 struct OperandRange {
     const duckdb::Expression* operand;
     duckdb::Value minimum;

@@ -9,28 +9,14 @@
 namespace splitplan::staging {
 namespace {
 
-using duckdb::Value;
-
 struct ScanKeyFilter {
     LogicalRemoteScan* scan;
     proto::KeyFilter filter;
 };
 
-/// Returns NULL, which is unbounded, if `type` cannot represent `bound`.
-Value CastBound(Value bound, const duckdb::LogicalType& type) {
-    return bound.DefaultTryCastAs(type) ? bound : Value(type);
-}
-
 void AddRange(const ConstrainedColumn& column, const OperandRange& range) {
-    const auto& type = column.scan->column_types[column.column_index];
-    auto maximum = range.maximum;
-    if (!maximum.IsNull() && maximum.type().id() == duckdb::LogicalTypeId::DATE && maximum.type() != type) {
-        // Every timestamp before the next midnight casts to the maximum date.
-        const auto date = maximum.GetValue<duckdb::date_t>();
-        maximum = Value::IsFinite(date) ? Value::DATE(date + 1) : Value();
-    }
-    auto bounds = MakeColumnRange(column.scan->column_ids[column.column_index], CastBound(range.minimum, type),
-                                  CastBound(maximum, type));
+    auto bounds = MakePredicateRange(column.scan->column_ids[column.column_index],
+                                     column.scan->column_types[column.column_index], range.minimum, range.maximum);
     if (bounds.has_minimum() || bounds.has_maximum()) {
         column.scan->ranges.push_back(std::move(bounds));
     }
