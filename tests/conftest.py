@@ -56,4 +56,5 @@ def pytest_collection_modifyitems(items):
         items.sort(key=lambda item: item.path.stem != module_name)
     for item in items:
         if item.path.name not in ("test_cpp_modules.py", "test_fuzzer.py", "test_schedules.py"):
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+            store_name = item.callspec.params["store_name"] if "store_name" in item.fixturenames else ""
+            item.add_marker(pytest.mark.xdist_group(item.path.stem + store_name))

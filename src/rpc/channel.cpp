@@ -205,10 +205,19 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const std::string& addres
     const std::scoped_lock lock(mutex_);
     auto& channel = channels_[address];
     if (!channel) {
-        channel = CreateAuthenticatedChannel(address, GetCredentials(address),
-                                             {std::string(kClusterSecretHeader), cluster_secret_}, kNodePolicy);
+        grpc::ChannelArguments arguments;
+        CountSockets(arguments, socket_counts_[address] = std::make_shared<std::atomic<uint64_t>>());
+        channel =
+            CreateAuthenticatedChannel(address, GetCredentials(address),
+                                       {std::string(kClusterSecretHeader), cluster_secret_}, kNodePolicy, arguments);
     }
     return channel;
+}
+
+uint64_t ChannelPool::CountConnectionAttempts(const std::string& address) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = socket_counts_.find(address);
+    return entry == socket_counts_.end() ? 0 : entry->second->load();
 }
 
 std::shared_ptr<grpc::Channel> ChannelPool::CreateBackgroundChannel(const std::string& address) const {

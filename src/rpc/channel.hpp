@@ -59,6 +59,9 @@ public:
     /// because replacing the connections of a slow server would add a TLS handshake per node to its load.
     std::shared_ptr<grpc::Channel> CreateBackgroundChannel(const std::string& address) const;
 
+    /// While the result is constant, all replies on the channel of GetChannel come from one process.
+    uint64_t CountConnectionAttempts(const std::string& address);
+
 private:
     std::shared_ptr<grpc::ChannelCredentials> GetCredentials(const std::string& address) const;
 
@@ -66,6 +69,7 @@ private:
     std::string cluster_secret_;
     std::mutex mutex_;
     std::unordered_map<std::string, std::shared_ptr<grpc::Channel>> channels_;
+    std::unordered_map<std::string, std::shared_ptr<std::atomic<uint64_t>>> socket_counts_;
 };
 
 }  // namespace splitplan

@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <functional>
+
 // ChannelArguments::SetSocketMutator is public, but gRPC does not install the header that defines its argument.
 // NOLINTNEXTLINE(readability-identifier-naming)
 struct grpc_socket_mutator {
@@ -19,17 +21,34 @@ struct grpc_socket_mutator {
 };
 
 namespace splitplan {
+namespace {
 
-void LimitUnsentBytes(grpc::ChannelArguments& arguments) {
+struct SocketCallback : grpc_socket_mutator {
+    std::function<void(int descriptor)> function;
+};
+
+void SetSocketCallback(grpc::ChannelArguments& arguments, std::function<void(int descriptor)> function) {
     static constexpr grpc_socket_mutator::Methods kMethods{
         .configure_socket =
-            [](int descriptor, grpc_socket_mutator*) {
-                setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
+            [](int descriptor, grpc_socket_mutator* mutator) {
+                static_cast<SocketCallback*>(mutator)->function(descriptor);
                 return true;
             },
         .compare = [](grpc_socket_mutator*, grpc_socket_mutator*) { return 0; },
-        .destroy = [](grpc_socket_mutator* mutator) { delete mutator; }};
-    arguments.SetSocketMutator(new grpc_socket_mutator{.methods = &kMethods, .reference_count = {1}});
+        .destroy = [](grpc_socket_mutator* mutator) { delete static_cast<SocketCallback*>(mutator); }};
+    arguments.SetSocketMutator(new SocketCallback{{.methods = &kMethods, .reference_count = {1}}, std::move(function)});
+}
+
+}  // namespace
+
+void LimitUnsentBytes(grpc::ChannelArguments& arguments) {
+    SetSocketCallback(arguments, [](int descriptor) {
+        setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
+    });
+}
+
+void CountSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count) {
+    SetSocketCallback(arguments, [socket_count = std::move(socket_count)](int /*descriptor*/) { ++*socket_count; });
 }
 
 }  // namespace splitplan

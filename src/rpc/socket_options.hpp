@@ -3,6 +3,9 @@
 
 #include <grpcpp/support/channel_arguments.h>
 
+#include <atomic>
+#include <memory>
+
 namespace splitplan {
 
 inline constexpr int kMaxUnsentBytes = 16 << 10;
@@ -10,5 +13,8 @@ inline constexpr int kMaxUnsentBytes = 16 << 10;
 /// Sets TCP_NOTSENT_LOWAT to kMaxUnsentBytes on the channel's sockets. By default the kernel accepts megabytes of an
 /// upload, behind which a ping would time out on a slow link. The limit does not apply to bytes in flight.
 void LimitUnsentBytes(grpc::ChannelArguments& arguments);
+
+/// Increments `socket_count` before each connection attempt of the channel. Excludes LimitUnsentBytes.
+void CountSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<uint64_t>> socket_count);
 
 }  // namespace splitplan

@@ -5,16 +5,15 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 
-#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "storage/manifest_store.hpp"
+#include "storage/record_object.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr const char* kRecordPrefix = "commits/";
 constexpr const char* kHorizonPrefix = "horizons/";
-constexpr size_t kDigestBytes = 32;
 /// More successors than concurrent commits explain are cheaper to list.
 constexpr size_t kMaxProbedRecordCount = 8;
 
@@ -106,19 +105,14 @@ void CommitLog::WriteRecord(const proto::CommitRecord& record, Clock::time_point
     last_write_content_ = content;
     last_write_end_time_ = result.get_future();
     lock.unlock();
-    object_store_.PutObject(MakeRecordKey(GetLogPosition(record)), ComputeDigest(content) + content);
+    WriteRecordObject(object_store_, MakeRecordKey(GetLogPosition(record)), record);
     end_time = Clock::now();
 }
 
 proto::CommitRecord CommitLog::ReadRecord(const LogPosition& position) {
     const std::string key = MakeRecordKey(position);
-    const std::string object = object_store_.GetObject(key);
-    const std::string content = object.substr(std::min(kDigestBytes, object.size()));
     proto::CommitRecord record;
-    if (!object.starts_with(ComputeDigest(content)) || !record.ParseFromString(content)) {
-        throw Error(ErrorCode::kCorruptObject, "object_key={} does not match its digest; restore it from a backup",
-                    key);
-    }
+    ReadRecordObject(object_store_, key, record);
     CheckFormatVersion(record.format_version(), key);
     return record;
 }

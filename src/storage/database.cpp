@@ -37,6 +37,13 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       manifests_(object_store),
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
+      count_catalog_connections_([endpoints = config.endpoints(), &channels] {
+          uint64_t connection_count = 0;
+          for (const auto& address : endpoints) {
+              connection_count += channels.CountConnectionAttempts(address);
+          }
+          return connection_count;
+      }),
       head_call_([this] { return ReadHead(); }),
       pin_task_("pin advance", options.pin_advance_interval, [this] { AdvancePin(); }),
       verification_task_("head verification", options.head_verification_interval, [this] {
@@ -174,8 +181,9 @@ SnapshotPointer Database::ReadHead() {
             node_pin_.ReplaceLostPin(pin_key);
         } else {
             // A catalog that restarts with an old disk can repeat a head that was verified before later commits.
-            const bool may_have_restarted = state.raft_term != last_read_raft_term_ ||
-                                            std::chrono::steady_clock::now() - last_read_end_time_ > kMaxHeadReadGap;
+            const uint64_t connection_count = count_catalog_connections_();
+            const bool may_have_restarted =
+                state.raft_term != last_read_raft_term_ || connection_count != last_read_connection_count_;
             if (!head_ || may_have_restarted || is_catalog_stale_ ||
                 head_->GetReference().manifest_key() != state.head->snapshot().manifest_key()) {
                 // A commit through this process has verified its head before the acknowledgement.
@@ -183,7 +191,7 @@ SnapshotPointer Database::ReadHead() {
                 is_catalog_stale_ = false;
             }
             last_read_raft_term_ = state.raft_term;
-            last_read_end_time_ = std::chrono::steady_clock::now();  // A slow verification must not cause another.
+            last_read_connection_count_ = connection_count;
             return head_;
         }
     }

@@ -15,9 +15,6 @@
 
 namespace splitplan {
 
-/// A longer time without a catalog read makes Database verify its cached head again.
-inline constexpr std::chrono::seconds kMaxHeadReadGap{1};
-
 struct DatabaseOptions {
     std::chrono::milliseconds pin_advance_interval{200};
     std::chrono::milliseconds head_verification_interval{2000};
@@ -88,7 +85,8 @@ private:
     NodePin node_pin_;
     SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
     uint64_t last_read_raft_term_ = 0;
-    std::chrono::steady_clock::time_point last_read_end_time_;
+    uint64_t last_read_connection_count_ = 0;
+    std::function<uint64_t()> count_catalog_connections_;
     std::atomic<bool> is_catalog_stale_ = false;
     std::mutex verification_mutex_;
     std::string verified_head_;  ///< The serialized record that last passed VerifyHead.

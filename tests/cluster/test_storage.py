@@ -6,12 +6,14 @@ import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 
 import pytest
 
 from harness.bucket import Bucket
 from harness.catalog import expire_coordinator_leases
 from harness.cluster import BINARY_PATH, REPOSITORY_ROOT, run_cluster, wait_until
+from harness.minio import run_minio
 
 LEASE_TTL_SECONDS = 30
 SMALL_CLUSTER = ("--workers", 2, "--worker-threads", 2)
@@ -25,17 +27,29 @@ COMPACTION_POINTS = ["compaction.before_rewrite", "compaction.before_commit", *C
 COLLECTION_STEPS = ["horizon", "listing", "writer_check", "marking", "deletion", "batch_expiry"]
 
 
-def run_cluster_with_maintenance(directory, **maintenance):
-    settings_path = directory / "settings.json"
-    settings_path.write_text(json.dumps({"maintenance": maintenance}))
-    options = ("--coordinators", 2, "--lease-ttl", LEASE_TTL_SECONDS, "--settings", settings_path)
-    return run_cluster(directory / "cluster", *SMALL_CLUSTER, *options)
+@pytest.fixture(scope="module", params=["garage", "minio"])
+def store_name(request):
+    return request.param
+
+
+@contextmanager
+def run_storage_cluster(directory, store_name, *options, **settings):
+    with run_minio(directory / "minio") if store_name == "minio" else nullcontext({}) as object_store:
+        settings_path = directory / "settings.json"
+        settings_path.write_text(json.dumps({"object_store": object_store, **settings}))
+        with run_cluster(directory / "cluster", *SMALL_CLUSTER, *options, "--settings", settings_path) as cluster:
+            yield cluster
+
+
+def run_cluster_with_maintenance(directory, store_name, **maintenance):
+    options = ("--coordinators", 2, "--lease-ttl", LEASE_TTL_SECONDS)
+    return run_storage_cluster(directory, store_name, *options, maintenance=maintenance)
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with run_cluster_with_maintenance(tmp_path_factory.mktemp("storage"), is_disabled=True) as running_cluster:
-        yield running_cluster
+def cluster(tmp_path_factory, store_name):
+    with run_cluster_with_maintenance(tmp_path_factory.mktemp("storage"), store_name, is_disabled=True) as cluster:
+        yield cluster
 
 
 @pytest.fixture
@@ -154,9 +168,9 @@ def test_concurrent_replacements_are_serializable(cluster, numbers):
         assert read_numbers(cluster, f"AT (VERSION => {replacement.result()})") == expected
 
 
-def test_background_maintenance_continues_after_its_coordinator_dies(tmp_path):
+def test_background_maintenance_continues_after_its_coordinator_dies(tmp_path, store_name):
     settings = {"retention_seconds": 0, "compaction_interval_seconds": 1, "collection_interval_seconds": 1}
-    with run_cluster_with_maintenance(tmp_path, **settings) as cluster:
+    with run_cluster_with_maintenance(tmp_path, store_name, **settings) as cluster:
         append_numbers(cluster, 0, 1, "--create")
         for name, first_number in (("coordinator-0", 1), ("coordinator-1", 13)):
             cluster.start_processes()
@@ -172,18 +186,18 @@ def restore_catalog(cluster):
     return json.loads(cluster.run_command("catalog", "restore", "--config", get_config_path(cluster)).stdout)
 
 
-def test_restore_rebuilds_lost_catalog(tmp_path):
-    with run_cluster(tmp_path, *SMALL_CLUSTER) as cluster:
+def test_restore_rebuilds_lost_catalog(tmp_path, store_name):
+    with run_storage_cluster(tmp_path, store_name) as cluster:
         (tmp_path / "batch.csv").write_text("n\n10\n")
         append_numbers(cluster, 0, 10, "--create")
         result = cluster.load_files("numbers", tmp_path / "batch.csv", "--batch-id", "second")
         cluster.stop_processes()
-        for directory in tmp_path.glob("catalog-?"):
+        for directory in cluster.data_directory.glob("catalog-?"):
             shutil.rmtree(directory)
 
         # `cluster up` waits for the coordinator, which does not serve from an empty catalog.
-        with subprocess.Popen([BINARY_PATH, "cluster", "up", "--data-dir", tmp_path]) as launcher:
-            wait_until(lambda: "catalog restore" in (tmp_path / "logs" / "coordinator-0.log").read_text())
+        with subprocess.Popen([BINARY_PATH, "cluster", "up", "--data-dir", cluster.data_directory]) as launcher:
+            wait_until(lambda: "catalog restore" in (cluster.data_directory / "logs/coordinator-0.log").read_text())
             assert restore_catalog(cluster)["catalog_epoch"] == 2
         assert launcher.returncode == 0
         cluster.start_processes()  # Reads the endpoint, which moves if another cluster took its port.
@@ -192,9 +206,9 @@ def test_restore_rebuilds_lost_catalog(tmp_path):
         assert read_numbers(cluster) == list(range(11))
 
 
-def test_opens_database_of_format_version_1(tmp_path):
+def test_opens_database_of_format_version_1(tmp_path, store_name):
     fixture_directory = REPOSITORY_ROOT / "tests" / "fixtures" / "format_version_1"
-    with run_cluster(tmp_path, *SMALL_CLUSTER) as cluster:
+    with run_storage_cluster(tmp_path, store_name) as cluster:
         for path in fixture_directory.rglob("*"):
             if path.is_file():
                 Bucket(cluster).put_object(str(path.relative_to(fixture_directory)), path.read_bytes())

@@ -2,10 +2,21 @@
 
 import json
 import subprocess
+from typing import Any
 from urllib.parse import quote
 from xml.etree import ElementTree
 
 from harness.cluster import LocalCluster
+
+
+def send_s3_request(config: dict[str, Any], method: str, path: str, content: bytes = b"") -> bytes:
+    command = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*", "--request", method]
+    command += ["--aws-sigv4", f"aws:amz:{config['region']}:s3", "--data-binary", "@-"]
+    command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    command += ["--cacert", config["ca_file"]] if config.get("ca_file") else []
+    command += ["--user", f"{config['access_key_id']}:{config['secret_access_key']}"]
+    command += [f"{config['endpoints'][0]}/{config['bucket']}{path}"]
+    return subprocess.run(command, input=content, stdout=subprocess.PIPE, check=True).stdout
 
 
 class Bucket:
@@ -20,24 +31,14 @@ class Bucket:
         return [key for key in keys[1:] if key.endswith(suffix)]
 
     def get_object(self, key: str) -> bytes:
-        return self._send_request("GET", f"/{key}")
+        return send_s3_request(self.config, "GET", f"/{key}")
 
     def put_object(self, key: str, content: bytes) -> None:
-        self._send_request("PUT", f"/{key}", content)
+        send_s3_request(self.config, "PUT", f"/{key}", content)
 
     def delete_object(self, key: str) -> None:
-        self._send_request("DELETE", f"/{key}")
+        send_s3_request(self.config, "DELETE", f"/{key}")
 
     def _list_page(self, start_after: str) -> list[str]:
-        page = self._send_request("GET", f"?list-type=2&start-after={quote(start_after, safe='')}")
+        page = send_s3_request(self.config, "GET", f"?list-type=2&start-after={quote(start_after, safe='')}")
         return [str(key.text) for key in ElementTree.fromstring(page).iterfind(".//{*}Key")]
-
-    def _send_request(self, method: str, path: str, content: bytes = b"") -> bytes:
-        config = self.config
-        command = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*", "--request", method]
-        command += ["--aws-sigv4", f"aws:amz:{config['region']}:s3", "--data-binary", "@-"]
-        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        command += ["--cacert", config["ca_file"]] if config.get("ca_file") else []
-        command += ["--user", f"{config['access_key_id']}:{config['secret_access_key']}"]
-        command += [f"{config['endpoints'][0]}/{config['bucket']}{path}"]
-        return subprocess.run(command, input=content, stdout=subprocess.PIPE, check=True).stdout

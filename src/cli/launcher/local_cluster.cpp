@@ -8,6 +8,7 @@
 #include "cli/launcher/host_launcher.hpp"
 #include "cli/launcher/port_allocator.hpp"
 #include "cli/launcher/topology.hpp"
+#include "rpc/address.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {
@@ -34,10 +35,10 @@ void SetNodeCount(proto::Topology& topology, proto::Node::Role role, std::option
     std::ranges::stable_sort(nodes, {}, &proto::Node::role);
 }
 
-proto::Topology CreateDefaultTopology() {
+proto::Topology CreateDefaultTopology(bool has_existing_store) {
     proto::Topology topology = GenerateSecrets();
     SetNodeCount(topology, proto::Node::catalog, kCatalogMemberCount);
-    SetNodeCount(topology, proto::Node::object_store, 1);
+    SetNodeCount(topology, proto::Node::object_store, has_existing_store ? 0 : 1);
     SetNodeCount(topology, proto::Node::worker, kDefaultWorkerCount);
     SetNodeCount(topology, proto::Node::coordinator, 1);
     return topology;
@@ -89,8 +90,18 @@ std::string StartLocalCluster(const LocalClusterOptions& options) {
         throw Error(ErrorCode::kInvalidArgument, "--data-dir \"{}\" belongs to a deployment; use `splitplan deploy up`",
                     options.data_directory.native());
     }
-    auto topology =
-        std::filesystem::exists(topology_path) ? ReadJsonFile<proto::Topology>(topology_path) : CreateDefaultTopology();
+    const bool has_existing_store = !options.settings.object_store().endpoints().empty();
+    auto topology = std::filesystem::exists(topology_path) ? ReadJsonFile<proto::Topology>(topology_path)
+                                                           : CreateDefaultTopology(has_existing_store);
+    if (has_existing_store) {
+        if (!ListNodes(topology, proto::Node::object_store).empty()) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "--data-dir \"{}\" has its own object store; object_store.endpoints needs a new directory",
+                        options.data_directory.native());
+        }
+        std::ranges::for_each(options.settings.object_store().endpoints(), RequireSecureUrl);
+        topology.mutable_settings()->clear_object_store();
+    }
     topology.mutable_settings()->MergeFrom(options.settings);
     SetNodeCount(topology, proto::Node::worker, options.worker_count);
     SetNodeCount(topology, proto::Node::coordinator, options.coordinator_count);

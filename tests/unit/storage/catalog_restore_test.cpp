@@ -78,7 +78,6 @@ TEST_F(CatalogRestoreTest, CachedHeadIsVerifiedAfterAnOutageThatRepeatsTheTerm) 
     server.RestartProcess([&](const auto& directory) {
         std::filesystem::remove_all(directory);
         std::filesystem::rename(backup_directory, directory);
-        std::this_thread::sleep_for(kMaxHeadReadGap);
     });
     EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
 }

@@ -1,0 +1,214 @@
+#include "storage/backup.hpp"
+
+#include <absl/strings/strip.h>
+#include <absl/time/clock.h>
+
+#include "base/error.hpp"
+#include "base/parallel_loop.hpp"
+#include "storage/catalog_restore.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/object_keys.hpp"
+#include "storage/record_object.hpp"
+#include "storage/snapshot_objects.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr const char* kBackupPrefix = "backups/";
+constexpr const char* kBackupSuffix = ".backup";
+/// Each holds one object in memory.
+constexpr size_t kCopyThreadCount = 8;
+
+bool IsDataLoss(const Error& error) {
+    return error.GetCode() == ErrorCode::kObjectNotFound || error.GetCode() == ErrorCode::kCorruptObject;
+}
+
+/// Reads the tree from `store`, where a cache could hide its loss.
+SnapshotObjects ListStoredObjects(ObjectStore& store, const proto::CommitRecord& head) {
+    ManifestStore manifests(store, 0);
+    return ListSnapshotObjects(manifests, head.snapshot());
+}
+
+void ForEachObject(const SnapshotObjects& objects,
+                   const std::function<void(const std::string& key, const ObjectChecksums&)>& function) {
+    const std::vector<std::reference_wrapper<const SnapshotObjects::value_type>> entries(objects.begin(),
+                                                                                         objects.end());
+    RunParallelLoop(entries.size(), kCopyThreadCount,
+                    [&](size_t index) { std::apply(function, entries[index].get()); });
+}
+
+std::string ReadValidObject(ObjectStore& store, const std::string& key, const ObjectChecksums& checksums) {
+    std::string content = store.GetObject(key);
+    if (!checksums.IsValidContent(content)) {
+        throw Error(ErrorCode::kCorruptObject,
+                    "object_key={} does not match its checksums; replace it with an intact copy", key);
+    }
+    return content;
+}
+
+bool HasValidObject(ObjectStore& store, const std::string& key, const ObjectChecksums& checksums) {
+    try {
+        return store.HasObject(key) && checksums.IsValidContent(store.GetObject(key));
+    } catch (const Error& error) {
+        if (!IsDataLoss(error)) {
+            throw;
+        }
+        return false;
+    }
+}
+
+void CopyObjects(const SnapshotObjects& objects, ObjectStore& source, ObjectStore& destination, BackupResult& result) {
+    std::mutex mutex;
+    ForEachObject(objects, [&](const std::string& key, const ObjectChecksums& checksums) {
+        if (HasValidObject(destination, key, checksums)) {
+            return;
+        }
+        destination.PutObject(key, ReadValidObject(source, key, checksums));
+        const size_t byte_count = ReadValidObject(destination, key, checksums).size();
+        const std::scoped_lock lock(mutex);
+        ++result.copied_object_count;
+        result.copied_bytes += byte_count;
+    });
+}
+
+/// Removes the objects that the latest backup verified and that still exist. A damaged backup removes none.
+void ExcludeSharedObjects(ObjectStore& repository, SnapshotObjects& objects) {
+    const std::vector<std::string> backup_ids = ListBackupIds(repository);
+    if (backup_ids.empty()) {
+        return;
+    }
+    try {
+        const auto shared_objects =
+            ListStoredObjects(repository, ReadBackupRecord(repository, backup_ids.back()).head());
+        for (const std::string& key : repository.ListObjects(kDataPrefix, "")) {
+            if (shared_objects.contains(key)) {
+                objects.erase(key);
+            }
+        }
+    } catch (const Error& error) {
+        if (!IsDataLoss(error)) {
+            throw;
+        }
+    }
+}
+
+proto::BackupRecord MakeBackupRecord(Catalog& catalog, const PinnedSnapshot& snapshot) {
+    proto::BackupRecord backup;
+    *backup.mutable_head() = snapshot.GetRecord();
+    catalog.ScanHistory(1, [&](const proto::CommitRecord& record) {
+        const bool is_earlier = record.snapshot().snapshot_id() < snapshot.GetId();
+        if (is_earlier && !record.batch_id().empty()) {
+            *backup.add_earlier_batches() = record;
+        }
+        return is_earlier;
+    });
+    return backup;
+}
+
+BackupResult MakeResult(std::string backup_id, const proto::CommitRecord& head, const SnapshotObjects& objects) {
+    return {.backup_id = std::move(backup_id),
+            .snapshot_id = head.snapshot().snapshot_id(),
+            .object_count = objects.size()};
+}
+
+/// Accepts the commit records of an interrupted restore of `backup`.
+void RequireEmptyDatabase(Catalog& catalog, CommitLog& commit_log, const proto::BackupRecord& backup) {
+    uint64_t snapshot_id = catalog.ReadHead().head.value_or(proto::CommitRecord()).snapshot().snapshot_id();
+    std::vector<LogPosition> positions = commit_log.ListPositions();
+    std::erase_if(positions, [](const LogPosition& position) { return position.snapshot_id == 0; });
+    if (snapshot_id == 0 && !positions.empty()) {
+        const std::string manifest_key = commit_log.ReadRecord(positions.back()).snapshot().manifest_key();
+        const auto is_last_record = [&](const auto& record) {
+            return record.snapshot().manifest_key() == manifest_key;
+        };
+        if (!is_last_record(backup.head()) && std::ranges::none_of(backup.earlier_batches(), is_last_record)) {
+            snapshot_id = positions.back().snapshot_id;
+        }
+    }
+    if (snapshot_id > 0) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "the database already has snapshot_id={}; restore the backup into a new cluster", snapshot_id);
+    }
+}
+
+}  // namespace
+
+BackupResult CreateBackup(Database& database, ObjectStore& repository, SharedObjectCheck check) {
+    const SnapshotPointer snapshot = database.PinHead();
+    if (snapshot->GetId() == 0) {
+        throw Error(ErrorCode::kInvalidArgument, "the database has no commit; there is nothing to back up");
+    }
+    if (!CommitLog(repository).ListPositions({}).empty()) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "the backup's location holds a database, whose garbage collection would delete the backup; "
+                    "choose another location");
+    }
+    SnapshotObjects objects = ListSnapshotObjects(database.GetManifests(), snapshot->GetReference());
+    const std::string time = absl::FormatTime("%Y%m%dT%H%M%E6SZ", absl::Now(), absl::UTCTimeZone());
+    BackupResult result = MakeResult(std::format("{}-{}", time, snapshot->GetId()), snapshot->GetRecord(), objects);
+    if (check == SharedObjectCheck::kExistence) {
+        ExcludeSharedObjects(repository, objects);
+    }
+    ReachFaultPoint("backup.before_copy");
+    try {
+        CopyObjects(objects, database.GetObjectStore(), repository, result);
+    } catch (const Error&) {
+        database.CheckRetained(snapshot->GetId());
+        throw;
+    }
+    ReachFaultPoint("backup.before_record");
+    WriteRecordObject(repository, kBackupPrefix + result.backup_id + kBackupSuffix,
+                      MakeBackupRecord(database.GetCatalog(), *snapshot));
+    return result;
+}
+
+std::vector<std::string> ListBackupIds(ObjectStore& repository) {
+    std::vector<std::string> backup_ids;
+    for (std::string_view key : repository.ListObjects(kBackupPrefix, "")) {
+        if (absl::ConsumeSuffix(&key, kBackupSuffix)) {
+            backup_ids.emplace_back(absl::StripPrefix(key, kBackupPrefix));
+        }
+    }
+    return backup_ids;
+}
+
+proto::BackupRecord ReadBackupRecord(ObjectStore& repository, const std::string& backup_id) {
+    const std::string key = kBackupPrefix + backup_id + kBackupSuffix;
+    proto::BackupRecord backup;
+    ReadRecordObject(repository, key, backup);
+    CheckFormatVersion(backup.head().format_version(), key);
+    return backup;
+}
+
+BackupResult VerifyBackup(ObjectStore& repository, const std::string& backup_id) {
+    const proto::CommitRecord head = ReadBackupRecord(repository, backup_id).head();
+    const SnapshotObjects objects = ListStoredObjects(repository, head);
+    ForEachObject(objects, std::bind_front(ReadValidObject, std::ref(repository)));
+    return MakeResult(backup_id, head, objects);
+}
+
+BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id, Catalog& catalog,
+                           ObjectStore& object_store) {
+    const proto::BackupRecord backup = ReadBackupRecord(repository, backup_id);
+    const SnapshotObjects objects = ListStoredObjects(repository, backup.head());
+    CommitLog commit_log(object_store);
+    RequireEmptyDatabase(catalog, commit_log, backup);
+    // The fences stop commits, and the collection that would delete objects of unregistered writers.
+    for (uint64_t epoch = 2; epoch <= backup.head().snapshot().catalog_epoch() + 1; ++epoch) {
+        commit_log.WriteFence(epoch);
+    }
+    RequireEmptyDatabase(catalog, commit_log, backup);  // A commit can have been acknowledged before the fences.
+
+    BackupResult result = MakeResult(backup_id, backup.head(), objects);
+    CopyObjects(objects, repository, object_store, result);
+    // With this horizon, RestoreCatalog refuses the log until it has the head's record.
+    commit_log.WriteHorizon(result.snapshot_id);
+    RunParallelLoop(backup.earlier_batches_size(), kCopyThreadCount,
+                    [&](size_t index) { commit_log.WriteRecord(backup.earlier_batches(static_cast<int>(index))); });
+    ReachFaultPoint("backup.before_restored_head");
+    commit_log.WriteRecord(backup.head());
+    RestoreCatalog(catalog, object_store);
+    return result;
+}
+
+}  // namespace splitplan
