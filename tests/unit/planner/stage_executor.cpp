@@ -10,6 +10,7 @@
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
+#include "planner/plan_preparation.hpp"
 
 namespace splitplan::test {
 namespace {
@@ -149,8 +150,10 @@ private:
 
     RowList ExecuteTask(const proto::Stage& stage, const RowList& split, const InputRows& inputs) {
         OperatorPointer plan;
-        worker_.context->RunFunctionInTransaction(
-            [&] { plan = DeserializeClientPlan(*worker_.context, stage.plan()); });
+        worker_.context->RunFunctionInTransaction([&] {
+            plan = DeserializeClientPlan(*worker_.context, stage.plan());
+            PreparePlan(PlanPhase::kExecutable, {.client = *worker_.context}, plan);
+        });
         ReplaceLeaves(plan, split, inputs);
         plan->ResolveOperatorTypes();
         return FetchRows(*worker_.Query(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan))));
