@@ -49,3 +49,5 @@ None of these stops a read beyond a buffer into another user's *live* data. Only
 ## Poisoned allocations
 
 `SPLITPLAN_ALLOCATION_FILL_BYTE=165` makes the servers fill allocations with that byte instead of zero.
+With it, the 302 tests of `tests/sql` passed, and `python -m fuzzer.runner --first-seed 71000 --seed-count 6 --query-count 400`
+found no mismatch in 4,527 compared results. Fresh huge pages and stacks stay zero in this mode, and the client is not covered.
