@@ -9,6 +9,8 @@ using etcdserverpb::Compare;
 using etcdserverpb::KeyValue;
 
 constexpr uint32_t kDefaultLeaseTtlSeconds = 60;
+/// etcd's recommended maximum. A week of batch ids must fit.
+constexpr uint64_t kDefaultQuotaBytes = uint64_t{8} << 30;
 /// Each record takes two of the 128 operations that etcd allows in a transaction.
 constexpr size_t kRecordsPerTransaction = 64;
 
@@ -56,7 +58,17 @@ void DeleteRecord(EtcdTransaction& transaction, const proto::CommitRecord& recor
 
 Catalog::Catalog(const proto::CatalogConfig& config, ChannelPool& channels)
     : client_(config, channels),
-      lease_ttl_(config.lease_ttl_seconds() == 0 ? kDefaultLeaseTtlSeconds : config.lease_ttl_seconds()) {}
+      lease_ttl_(config.lease_ttl_seconds() == 0 ? kDefaultLeaseTtlSeconds : config.lease_ttl_seconds()),
+      quota_bytes_(config.quota_bytes() == 0 ? kDefaultQuotaBytes : config.quota_bytes()) {}
+
+void Catalog::CheckQuota() {
+    if (const uint64_t used_bytes = client_.GetUsedBytes(); used_bytes > quota_bytes_) {
+        throw Error(ErrorCode::kUnavailable,
+                    "the catalog is full: it uses {} bytes and catalog.quota_bytes={}; run `splitplan gc`, with a "
+                    "shorter --retention and --batch-id-retention if necessary, or raise the quota",
+                    used_bytes, quota_bytes_);
+    }
+}
 
 HeadState Catalog::ReadHead(const PinKey& pin) {
     return std::make_from_tuple<HeadState>(ReadRecordAndLease(kHeadKey, MakePinKey(pin)));

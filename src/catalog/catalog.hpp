@@ -47,6 +47,9 @@ public:
     EtcdClient& GetClient() { return client_; }
     [[nodiscard]] std::chrono::seconds GetLeaseTtl() const { return lease_ttl_; }
 
+    /// Throws if the catalog uses more than catalog.quota_bytes. Only commits are subject to the quota.
+    void CheckQuota();
+
     /// Reads the head and the existence of `pin` at one revision.
     HeadState ReadHead(const PinKey& pin = {});
     /// Sets the head and the horizon, unless the catalog already has a head.
@@ -91,6 +94,7 @@ private:
 
     EtcdClient client_;
     std::chrono::seconds lease_ttl_;
+    uint64_t quota_bytes_;
 };
 
 }  // namespace splitplan

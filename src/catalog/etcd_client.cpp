@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 
 #include "base/backoff.hpp"
 #include "base/error.hpp"
@@ -11,10 +12,12 @@ namespace splitplan {
 namespace {
 
 using namespace std::chrono_literals;
+using etcdserverpb::AlarmRequest;
 using etcdserverpb::Compare;
 
 constexpr auto kReadTimeout = 300ms;
 constexpr auto kWriteTimeout = 1500ms;
+constexpr auto kCompactionTimeout = 5min;
 constexpr auto kFailoverTimeout = 10s;
 constexpr auto kBackgroundTimeout = 2500ms;
 constexpr int64_t kPageKeyCount = 1000;
@@ -30,6 +33,26 @@ Message& SetRange(Message& message, const KeyRange& range) {
     message.set_key(range.begin);
     message.set_range_end(range.end);
     return message;
+}
+
+/// A NOSPACE alarm persists across restarts, and blocks writes even on members that have no quota. Ignores failures,
+/// which the caller's next write detects.
+void DisarmSpaceAlarms(etcdserverpb::Maintenance::Stub& maintenance) {
+    const auto send_request = [&](AlarmRequest::AlarmAction action, uint64_t member_id) {
+        AlarmRequest request;
+        request.set_action(action);
+        request.set_member_id(member_id);
+        request.set_alarm(etcdserverpb::NOSPACE);
+        grpc::ClientContext context;
+        context.set_deadline(gpr_time_from_millis(kWriteTimeout.count(), GPR_TIMESPAN));
+        etcdserverpb::AlarmResponse response;
+        std::ignore = maintenance.Alarm(&context, request, &response);
+        return response;
+    };
+    const auto response = send_request(AlarmRequest::GET, 0);
+    for (const auto& alarm : response.alarms()) {
+        send_request(AlarmRequest::DEACTIVATE, alarm.member_id());
+    }
 }
 
 }  // namespace
@@ -179,6 +202,30 @@ void EtcdClient::RevokeLease(LeaseId lease_id) {
     });
 }
 
+uint64_t EtcdClient::GetUsedBytes() {
+    etcdserverpb::StatusResponse response;
+    CallWithFailover(kReadTimeout, [&](Member& member, grpc::ClientContext& context) {
+        return member.maintenance->Status(&context, {}, &response);
+    });
+    return static_cast<uint64_t>(response.db_size_in_use());
+}
+
+void EtcdClient::CompactRevisions() {
+    // etcd counts the pages of the first pass as free only after later backend commits, which the second pass forces.
+    for (int pass_index = 0; pass_index < 2; ++pass_index) {
+        etcdserverpb::CompactionRequest request;
+        // The write creates a revision that has not been compacted.
+        request.set_revision(RunTransaction(EtcdTransaction().PutValue("compaction", "")).header().revision());
+        request.set_physical(true);
+        CallWithFailover(kCompactionTimeout, [&](Member& member, grpc::ClientContext& context) {
+            etcdserverpb::CompactionResponse response;
+            const grpc::Status status = member.values->Compact(&context, request, &response);
+            const bool is_already_compacted = status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
+            return is_already_compacted ? grpc::Status::OK : status;
+        });
+    }
+}
+
 void EtcdClient::SelectLeader() {
     const size_t first_index = current_index_;
     for (size_t offset = 0; offset < members_.size(); ++offset) {
@@ -231,6 +278,7 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         backoff = Backoff(100ms, 1s);
         attempt_timeout = kBackgroundTimeout;
     }
+    bool has_disarmed_alarms = false;
     for (size_t attempt_count = 1;; ++attempt_count) {
         size_t index = current_index_;
         Member& member = members_[index];
@@ -247,9 +295,14 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         }
         // The same status code also reports a temporary overload.
         if (status.error_message().ends_with("database space exceeded")) {
-            throw Error(ErrorCode::kUnavailable,
-                        "the catalog has exceeded its space quota and refuses writes; run `splitplan gc`, then "
-                        "`etcdctl defrag` on each member and `etcdctl alarm disarm`");
+            if (std::exchange(has_disarmed_alarms, true)) {
+                throw Error(ErrorCode::kUnavailable,
+                            "a catalog member exceeds etcd's --quota-backend-bytes (address={}); restart each member "
+                            "with this version of splitplan, which disables that quota",
+                            member.address);
+            }
+            DisarmSpaceAlarms(*member.maintenance);
+            continue;
         }
         const bool is_last_attempt = !has_retries_ || std::chrono::steady_clock::now() > deadline;
         // When all nodes start together, leaving a slow TLS handshake would only add one on another member.

@@ -78,6 +78,11 @@ public:
     /// Deletes the lease's keys. Does nothing if the lease has ended.
     void RevokeLease(LeaseId lease_id);
 
+    /// Returns the size of one member's database without its free pages. Superseded revisions count until compacted.
+    uint64_t GetUsedBytes();
+    /// Deletes all superseded revisions. Members other than the current one can finish after the call returns.
+    void CompactRevisions();
+
     /// Directs later calls to the leader, if one answers, which saves a round trip between members.
     void SelectLeader();
 

@@ -46,6 +46,12 @@ void AddMaintenanceCommands(CLI::App& app) {
             "--retention", [collection](uint32_t seconds) { collection->set_retention_seconds(seconds); },
             "Seconds of history to keep (default: the coordinator's setting)")
         ->type_name("SECONDS");
+    collect
+        ->add_option_function<uint32_t>(
+            "--batch-id-retention",
+            [collection](uint32_t seconds) { collection->set_batch_id_retention_seconds(seconds); },
+            "Seconds to keep batch ids (default: 7 days). A repeated load whose batch id has expired commits again")
+        ->type_name("SECONDS");
 
     AddRequestCommand(app, "pins", "List the pinned snapshots and their holders", &WriteStub::ListPins, FormatPins);
 

@@ -101,6 +101,7 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
         if (auto record = FindCommit(commit.write, commit.change.table.name())) {
             return std::move(*record);
         }
+        database_.GetCatalog().CheckQuota();
         if (auto record = AdvanceHead(commit)) {
             if (observe_commit_) {
                 observe_commit_(record->table_id(), commit.change.added_segments);

@@ -39,8 +39,9 @@ Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::Secur
         "--initial-cluster-state=" + cluster_state,
         "--pre-vote",
         "--auto-compaction-retention=5m",
-        // etcd's recommended maximum. A week of batch ids must fit.
-        "--quota-backend-bytes=8589934592",
+        // etcd's quota also refuses the pins and leases that reads and collection need. catalog.quota_bytes replaces
+        // it.
+        "--quota-backend-bytes=-1",
         // Bounds the log that a rejoining member replays.
         "--snapshot-count=10000",
         // The check refuses any change for 5 s after a member connects. The supervisor removes only its own stopped

@@ -165,7 +165,12 @@ public:
             }
             CollectionOptions options = GetCollectionOptions(maintenance);
             options.pin_advance_timeout = kPinAdvanceTimeout;
+            if (request->has_batch_id_retention_seconds()) {
+                options.batch_id_retention = std::chrono::seconds(request->batch_id_retention_seconds());
+                options.min_batch_id_count = 0;
+            }
             const CollectionResult result = splitplan::CollectGarbage(database_, options);
+            catalog_.GetClient().CompactRevisions();
             response->set_horizon_snapshot_id(result.horizon_snapshot_id);
             response->set_deleted_object_count(result.deleted_object_count);
             response->set_undeleted_object_count(result.undeleted_object_count);

@@ -97,11 +97,22 @@ TEST(EtcdClientTest, ExceededQuotaNamesItsRemedyAndAllowsReadsAndDeletions) {
     EtcdClient client(server.GetConfig(), server.GetChannels());
     client.PutValue("small", "value");
     EXPECT_THAT([&] { client.PutValue("large", std::string(1 << 20, 'x')); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("alarm disarm")));
-    EXPECT_THAT([&] { client.GrantLease(60s); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+                testing::ThrowsMessage<Error>(testing::HasSubstr("restart each member")));
+    EXPECT_TRUE(client.RenewLease(client.GrantLease(60s)));  // Fits in the quota once the alarm is disarmed.
     EXPECT_EQ(client.GetValue("small"), "value");
     client.RunTransaction(EtcdTransaction().DeleteRange({.begin = "small"}));
     EXPECT_EQ(client.GetValue("small"), std::nullopt);
+}
+
+TEST(EtcdClientTest, DisarmsTheAlarmOfAPreviousQuota) {
+    EtcdServer server(1 << 20);
+    EtcdClient client(server.GetConfig(), server.GetChannels());
+    const std::string value(1 << 20, 'x');
+    EXPECT_THAT([&] { client.PutValue("large", value); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    server.SetQuota(0);
+    server.RestartProcess();
+    client.PutValue("large", value, client.GrantLease(60s));
+    EXPECT_EQ(client.GetValue("large"), value);
 }
 
 TEST_F(CatalogTest, HorizonAndPinsExcludeEachOther) {

@@ -35,6 +35,9 @@ public:
         StartProcess();
     }
 
+    /// Applies at the next restart.
+    void SetQuota(uint64_t quota_bytes) { quota_bytes_ = quota_bytes; }
+
     [[nodiscard]] const proto::CatalogConfig& GetConfig() const { return config_; }
     ChannelPool& GetChannels() { return channels_; }
 
