@@ -2,7 +2,11 @@
 
 #include <array>
 
+#include "planner/corrections/asof_predicates.hpp"
+#include "planner/corrections/collations.hpp"
+#include "planner/corrections/date_truncation.hpp"
 #include "planner/corrections/expressions.hpp"
+#include "planner/corrections/function_calls.hpp"
 #include "planner/corrections/joins.hpp"
 #include "planner/corrections/struct_updates.hpp"
 
@@ -15,10 +19,16 @@ struct Pass {
 };
 
 constexpr auto kPasses = std::to_array<Pass>({
+    {.phase = PlanPhase::kBound, .run = RewriteAsofPredicates},
     {.phase = PlanPhase::kBound, .run = RewriteStructUpdates},
     {.phase = PlanPhase::kBound, .run = PreserveUtcCasts},
     {.phase = PlanPhase::kBound, .run = CompleteUnionCasts},
+    {.phase = PlanPhase::kBound, .run = RewriteDateTruncComparisons},
+    {.phase = PlanPhase::kBound, .run = CompleteToBaseSignatures},
+    {.phase = PlanPhase::kBound, .run = ComputeBitstringRanges},
+    {.phase = PlanPhase::kBound, .run = ApplyCollations},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
+    {.phase = PlanPhase::kOptimized, .run = AdjustLeadOffsets},
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
     {.phase = PlanPhase::kExecutable, .run = CompareMarkJoinSortKeys},

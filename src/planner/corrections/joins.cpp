@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
+#include <algorithm>
 #include <utility>
 
 #include "planner/staging/join_properties.hpp"
@@ -14,7 +15,7 @@ using duckdb::LogicalOperatorType;
 
 void MirrorRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
     if ((join.join_type == duckdb::JoinType::RIGHT_SEMI || join.join_type == duckdb::JoinType::RIGHT_ANTI) &&
-        !staging::IsEquiJoin(join)) {
+        std::ranges::any_of(join.conditions, [](const auto& condition) { return condition.comparison != ExpressionType::COMPARE_EQUAL && condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM; })) {
         staging::SwapJoinSides(join);
         join.filter_pushdown.reset();
     }
@@ -51,10 +52,12 @@ void CompareSortKeys(duckdb::ClientContext& context, duckdb::LogicalComparisonJo
     }
 }
 
+/// A delim join counts as a comparison join.
 void VisitJoins(duckdb::LogicalOperator& plan, LogicalOperatorType type,
                 const std::function<void(duckdb::LogicalComparisonJoin&)>& visit) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
-        if (node.type == type) {
+        const bool is_delim_join = node.type == LogicalOperatorType::LOGICAL_DELIM_JOIN;
+if ((is_delim_join ? LogicalOperatorType::LOGICAL_COMPARISON_JOIN : node.type) == type) {
             visit(node.Cast<duckdb::LogicalComparisonJoin>());
         }
     });

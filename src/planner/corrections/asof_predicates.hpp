@@ -1,0 +1,12 @@
+// Corrects ASOF joins whose condition has more than equalities and one inequality.
+#pragma once
+
+#include "planner/corrections/pass_context.hpp"
+
+namespace splitplan {
+
+/// Matches the nearest right row that satisfies the whole condition. DuckDB tests only the nearest row.
+/// Throws UNSUPPORTED for a right or full join whose further predicate reads both sides.
+void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan);
+
+}  // namespace splitplan

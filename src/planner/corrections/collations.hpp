@@ -1,0 +1,11 @@
+// Applies collations in the operators in which DuckDB 1.4.3 compares the bytes of strings.
+#pragma once
+
+#include "planner/corrections/pass_context.hpp"
+
+namespace splitplan {
+
+/// Covers GROUP BY ALL, DISTINCT in aggregate and window functions, UNION, INTERSECT and EXCEPT.
+void ApplyCollations(const PassContext& context, OperatorPointer& plan);
+
+}  // namespace splitplan

@@ -1,0 +1,29 @@
+#include "planner/corrections/window_builder.hpp"
+
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
+
+namespace splitplan {
+
+WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type, ExpressionList partitions) {
+    auto call = duckdb::make_uniq<duckdb::BoundWindowExpression>(type, return_type, nullptr, nullptr);
+    call->partitions = std::move(partitions);
+    call->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+    call->end = duckdb::WindowBoundary::UNBOUNDED_FOLLOWING;
+    return call;
+}
+
+WindowPointer MakeRowNumber(ExpressionList partitions) {
+    return MakeWindowCall(duckdb::ExpressionType::WINDOW_ROW_NUMBER, duckdb::LogicalTypeId::BIGINT, std::move(partitions));
+}
+
+ExpressionPointer AddWindowColumn(const PassContext& context, OperatorPointer& plan, WindowPointer call) {
+    auto window = duckdb::make_uniq<duckdb::LogicalWindow>(context.optimizer->binder.GenerateTableIndex());
+    auto reference = MakeColumnReference(call->return_type, {window->window_index, 0});
+    window->expressions.push_back(std::move(call));
+    window->AddChild(std::move(plan));
+    plan = std::move(window);
+    return reference;
+}
+
+}  // namespace splitplan
