@@ -24,23 +24,29 @@ duckdb::JoinCondition& GetInequality(LogicalComparisonJoin& join) {
 bool ReadsRightSide(LogicalComparisonJoin& join) {
     std::unordered_set<duckdb::idx_t> table_indexes;
     duckdb::LogicalJoin::GetExpressionBindings(*join.predicate, table_indexes);
-    return std::ranges::any_of(join.children[staging::kRightSide]->GetColumnBindings(), [&](const auto& binding) { return table_indexes.contains(binding.table_index); });
+    return std::ranges::any_of(join.children[staging::kRightSide]->GetColumnBindings(),
+                               [&](const auto& binding) { return table_indexes.contains(binding.table_index); });
 }
 
 /// Returns the join that yields every pair of rows that satisfies the condition of the ASOF join `join`.
 OperatorPointer MakeRegularJoin(duckdb::ClientContext& context, LogicalComparisonJoin& join) {
-    return LogicalComparisonJoin::CreateJoin(context, join.join_type, duckdb::JoinRefType::REGULAR, std::move(join.children[staging::kLeftSide]),
-        std::move(join.children[staging::kRightSide]), std::move(join.conditions), MakeExpressionList(std::move(join.predicate)));
+    return LogicalComparisonJoin::CreateJoin(context, join.join_type, duckdb::JoinRefType::REGULAR,
+                                             std::move(join.children[staging::kLeftSide]),
+                                             std::move(join.children[staging::kRightSide]), std::move(join.conditions),
+                                             MakeExpressionList(std::move(join.predicate)));
 }
 
 OperatorPointer SelectNearestMatches(const PassContext& context, LogicalComparisonJoin& join) {
     auto left_row_id = AddWindowColumn(context, join.children[staging::kLeftSide], MakeRowNumber({}));
     auto rank = MakeRowNumber(MakeExpressionList(std::move(left_row_id)));
     const auto& inequality = GetInequality(join);
-    const bool prefers_greatest = inequality.comparison == COMPARE_GREATERTHAN || inequality.comparison == COMPARE_GREATERTHANOREQUALTO;
-    rank->orders.emplace_back(prefers_greatest ? duckdb::OrderType::DESCENDING : duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, inequality.right->Copy());
+    const bool prefers_greatest =
+        inequality.comparison == COMPARE_GREATERTHAN || inequality.comparison == COMPARE_GREATERTHANOREQUALTO;
+    rank->orders.emplace_back(prefers_greatest ? duckdb::OrderType::DESCENDING : duckdb::OrderType::ASCENDING,
+                              duckdb::OrderByNullType::NULLS_LAST, inequality.right->Copy());
     auto matches = MakeRegularJoin(context.client, join);
-    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(MakeComparison(COMPARE_EQUAL, AddWindowColumn(context, matches, std::move(rank)), MakeConstant(duckdb::Value::BIGINT(1))));
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(MakeComparison(
+        COMPARE_EQUAL, AddWindowColumn(context, matches, std::move(rank)), MakeConstant(duckdb::Value::BIGINT(1))));
     filter->AddChild(std::move(matches));
     return filter;
 }
@@ -51,7 +57,8 @@ void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
     for (auto& child : plan->children) {
         RewriteAsofPredicates(context, child);
     }
-    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN || !plan->Cast<LogicalComparisonJoin>().predicate) {
+    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ||
+        !plan->Cast<LogicalComparisonJoin>().predicate) {
         return;
     }
     auto& join = plan->Cast<LogicalComparisonJoin>();
@@ -63,7 +70,10 @@ void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
     } else if (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) {
         plan = SelectNearestMatches(context, join);
     } else {
-        throw Error(ErrorCode::kUnsupported, "an ASOF RIGHT or FULL JOIN cannot have the predicate {}, which reads both sides; use an ASOF LEFT JOIN or move the predicate to WHERE", join.predicate->ToString());
+        throw Error(ErrorCode::kUnsupported,
+                    "an ASOF RIGHT or FULL JOIN cannot have the predicate {}, which reads both sides; use an ASOF LEFT "
+                    "JOIN or move the predicate to WHERE",
+                    join.predicate->ToString());
     }
 }
 

@@ -38,7 +38,8 @@ public:
         } else if (node->type == LOGICAL_WINDOW) {
             for (auto& expression : node->expressions) {
                 if (auto& call = expression->Cast<duckdb::BoundWindowExpression>(); call.distinct && call.aggregate) {
-                    UnifyArguments(call.aggregate->name, call.children, call.partitions, call.filter_expr, node->children[0]);
+                    UnifyArguments(call.aggregate->name, call.children, call.partitions, call.filter_expr,
+                                   node->children[0]);
                 }
             }
         } else if (node->type == LOGICAL_INTERSECT || node->type == LOGICAL_EXCEPT ||
@@ -76,7 +77,9 @@ private:
             case LOGICAL_UNION:
             case LOGICAL_INTERSECT:
             case LOGICAL_EXCEPT:
-                return std::ranges::all_of(node.children, [&](const auto& child) { return correlated_columns_.contains(child->GetColumnBindings()[index]); });
+                return std::ranges::all_of(node.children, [&](const auto& child) {
+                    return correlated_columns_.contains(child->GetColumnBindings()[index]);
+                });
             default:
                 return false;
         }
@@ -101,7 +104,8 @@ private:
             if (PushCollation(group, original.return_type)) {
                 const BindingList key = {{aggregate.group_index, index}};
                 const BindingList first_value = {{aggregate.aggregate_index, aggregate.expressions.size()}};
-                aggregate.expressions.push_back(BindAggregateCall(context_.client, "first", MakeExpressionList(original.Copy())));
+                aggregate.expressions.push_back(
+                    BindAggregateCall(context_.client, "first", MakeExpressionList(original.Copy())));
                 VisitOperators(*root_, [&](duckdb::LogicalOperator& node) { ReplaceBindings(node, key, first_value); });
             }
         }
@@ -109,7 +113,8 @@ private:
 
     void RewriteAggregate(duckdb::LogicalAggregate& aggregate) {
         // The binder collates the keys of an explicit GROUP BY, and gives this alias to their original values.
-        const bool is_collated = std::ranges::any_of(aggregate.expressions, [](const auto& call) { return call->alias == "__collated_group"; });
+        const bool is_collated = std::ranges::any_of(
+            aggregate.expressions, [](const auto& call) { return call->alias == "__collated_group"; });
         const bool has_grouping_sets = aggregate.grouping_sets.size() > 1;
         if (!is_collated && !has_grouping_sets) {
             CollateGroups(aggregate);
@@ -117,13 +122,15 @@ private:
         const ExpressionList no_groups;
         for (auto& expression : aggregate.expressions) {
             if (auto& call = expression->Cast<duckdb::BoundAggregateExpression>(); call.IsDistinct()) {
-                UnifyArguments(call.function.name, call.children, has_grouping_sets ? no_groups : aggregate.groups, call.filter, aggregate.children[0]);
+                UnifyArguments(call.function.name, call.children, has_grouping_sets ? no_groups : aggregate.groups,
+                               call.filter, aggregate.children[0]);
             }
         }
     }
 
     /// Gives the arguments of a DISTINCT call the same bytes in all rows of a group in which they compare equal.
-    void UnifyArguments(const std::string& function_name, ExpressionList& arguments, const ExpressionList& groups, const ExpressionPointer& filter, OperatorPointer& input) {
+    void UnifyArguments(const std::string& function_name, ExpressionList& arguments, const ExpressionList& groups,
+                        const ExpressionPointer& filter, OperatorPointer& input) {
         for (auto& argument : arguments) {
             auto key = argument->Copy();
             if (!PushCollation(key, argument->return_type)) {
@@ -133,7 +140,8 @@ private:
                 argument = std::move(key);
                 continue;
             }
-            auto first_value = MakeWindowCall(ExpressionType::WINDOW_FIRST_VALUE, argument->return_type, CopyExpressions(groups));
+            auto first_value =
+                MakeWindowCall(ExpressionType::WINDOW_FIRST_VALUE, argument->return_type, CopyExpressions(groups));
             first_value->partitions.push_back(std::move(key));
             if (filter) {
                 first_value->partitions.push_back(filter->Copy());
@@ -176,9 +184,11 @@ private:
         } else {
             left = MakeDistinctOn(CopyExpressions(left_keys), std::move(left));
         }
-        auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(node->type == LOGICAL_EXCEPT ? duckdb::JoinType::ANTI : duckdb::JoinType::SEMI);
+        auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(
+            node->type == LOGICAL_EXCEPT ? duckdb::JoinType::ANTI : duckdb::JoinType::SEMI);
         for (size_t index = 0; index < left_keys.size(); ++index) {
-            join->conditions.push_back(staging::MakeJoinCondition(ExpressionType::COMPARE_NOT_DISTINCT_FROM, std::move(left_keys[index]), std::move(right_keys[index])));
+            join->conditions.push_back(staging::MakeJoinCondition(
+                ExpressionType::COMPARE_NOT_DISTINCT_FROM, std::move(left_keys[index]), std::move(right_keys[index])));
         }
         join->children = std::move(node->children);
         node = MakeProjection(operation.table_index, std::move(outputs), std::move(join));
@@ -192,6 +202,8 @@ private:
 
 }  // namespace
 
-void ApplyCollations(const PassContext& context, OperatorPointer& plan) { CollationRewriter(context, plan).RewriteOperator(plan); }
+void ApplyCollations(const PassContext& context, OperatorPointer& plan) {
+    CollationRewriter(context, plan).RewriteOperator(plan);
+}
 
 }  // namespace splitplan

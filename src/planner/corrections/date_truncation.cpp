@@ -24,17 +24,22 @@ duckdb::BoundFunctionExpression* MatchTruncation(duckdb::Expression& expression)
         const auto has_no_zone = [](const duckdb::LogicalType& type) {
             return type.id() == LogicalTypeId::DATE || type.id() == LogicalTypeId::TIMESTAMP;
         };
-        return has_no_zone(cast->return_type) && has_no_zone(cast->child->return_type) ? MatchTruncation(*cast->child) : nullptr;
+        return has_no_zone(cast->return_type) && has_no_zone(cast->child->return_type) ? MatchTruncation(*cast->child)
+                                                                                       : nullptr;
     }
     auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
-    return call != nullptr && (call->function.name == "date_trunc" || call->function.name == "datetrunc") ? call : nullptr;
+    return call != nullptr && (call->function.name == "date_trunc" || call->function.name == "datetrunc") ? call
+                                                                                                          : nullptr;
 }
 
 /// Matches the cast that the binder adds to a string literal. An explicit cast has a query_location of its own.
 BoundCastExpression* MatchImplicitLiteralCast(duckdb::Expression& expression) {
     auto* cast = dynamic_cast<BoundCastExpression*>(&expression);
-    return cast != nullptr && cast->child->type == VALUE_CONSTANT && cast->child->return_type.id() == LogicalTypeId::VARCHAR &&
-           cast->GetQueryLocation() == cast->child->GetQueryLocation() ? cast : nullptr;
+    return cast != nullptr && cast->child->type == VALUE_CONSTANT &&
+                   cast->child->return_type.id() == LogicalTypeId::VARCHAR &&
+                   cast->GetQueryLocation() == cast->child->GetQueryLocation()
+               ? cast
+               : nullptr;
 }
 
 /// date_trunc returns a DATE for units from a day up, so a string literal that it is compared with loses its time.
@@ -53,7 +58,8 @@ void PreserveLiteralTimes(duckdb::ClientContext& context, duckdb::Expression& co
     if (has_truncation && has_literal_time) {
         duckdb::ExpressionIterator::EnumerateChildren(comparison, [&](ExpressionPointer& operand) {
             auto* cast = MatchImplicitLiteralCast(*operand);
-            operand = BoundCastExpression::AddCastToType(context, std::move(cast != nullptr ? cast->child : operand), LogicalTypeId::TIMESTAMP);
+            operand = BoundCastExpression::AddCastToType(context, std::move(cast != nullptr ? cast->child : operand),
+                                                         LogicalTypeId::TIMESTAMP);
         });
     }
 }
@@ -62,12 +68,16 @@ void PreserveLiteralTimes(duckdb::ClientContext& context, duckdb::Expression& co
 class RangeBuilder {
 public:
     RangeBuilder(duckdb::ClientContext& context, duckdb::Expression& truncation, const duckdb::Expression& constant)
-        : context_(context), truncation_(truncation), unit_(*MatchTruncation(truncation)->children[0]),
-          column_(*MatchTruncation(truncation)->children[1]), constant_(EvaluateAs(constant.Copy(), constant.return_type)) {}
+        : context_(context),
+          truncation_(truncation),
+          unit_(*MatchTruncation(truncation)->children[0]),
+          column_(*MatchTruncation(truncation)->children[1]),
+          constant_(EvaluateAs(constant.Copy(), constant.return_type)) {}
 
     /// Returns null if no equivalent range is known.
     [[nodiscard]] ExpressionPointer BuildRange(ExpressionType comparison) const {
-        if (column_.type != BOUND_COLUMN_REF || column_.return_type.id() == LogicalTypeId::INTERVAL || !unit_.IsFoldable() || constant_.IsNull()) {
+        if (column_.type != BOUND_COLUMN_REF || column_.return_type.id() == LogicalTypeId::INTERVAL ||
+            !unit_.IsFoldable() || constant_.IsNull()) {
             return nullptr;
         }
         const auto combine = [](ExpressionType type, ExpressionPointer left, ExpressionPointer right) {
@@ -75,7 +85,8 @@ public:
         };
         switch (comparison) {
             case COMPARE_EQUAL:
-                return combine(CONJUNCTION_AND, BuildBound(COMPARE_GREATERTHANOREQUALTO), BuildBound(COMPARE_LESSTHANOREQUALTO));
+                return combine(CONJUNCTION_AND, BuildBound(COMPARE_GREATERTHANOREQUALTO),
+                               BuildBound(COMPARE_LESSTHANOREQUALTO));
             case COMPARE_NOTEQUAL:
                 return combine(CONJUNCTION_OR, BuildBound(COMPARE_LESSTHAN), BuildBound(COMPARE_GREATERTHAN));
             case COMPARE_NOT_DISTINCT_FROM:
@@ -96,7 +107,9 @@ private:
     }
 
     [[nodiscard]] Value AddInterval(const Value& value, const Value& interval) const {
-        return EvaluateAs(BindScalarCall(context_, "+", MakeExpressionList(MakeConstant(value), MakeConstant(interval))), column_.return_type);
+        return EvaluateAs(
+            BindScalarCall(context_, "+", MakeExpressionList(MakeConstant(value), MakeConstant(interval))),
+            column_.return_type);
     }
 
     [[nodiscard]] Value TruncateValue(const Value& value, const duckdb::LogicalType& result_type) const {
@@ -122,13 +135,15 @@ private:
     }
 
     [[nodiscard]] ExpressionPointer BuildBound(ExpressionType inequality) const {
-        const auto boundary = FindBoundary(inequality == COMPARE_GREATERTHANOREQUALTO || inequality == COMPARE_LESSTHAN);
+        const auto boundary =
+            FindBoundary(inequality == COMPARE_GREATERTHANOREQUALTO || inequality == COMPARE_LESSTHAN);
         if (!boundary) {
             return nullptr;
         }
         const bool is_lower_bound = inequality == COMPARE_GREATERTHANOREQUALTO || inequality == COMPARE_GREATERTHAN;
         const auto compare_column = [&](const Value& bound) {
-            return MakeComparison(is_lower_bound ? COMPARE_GREATERTHANOREQUALTO : COMPARE_LESSTHAN, column_.Copy(), MakeConstant(bound));
+            return MakeComparison(is_lower_bound ? COMPARE_GREATERTHANOREQUALTO : COMPARE_LESSTHAN, column_.Copy(),
+                                  MakeConstant(bound));
         };
         if (column_.return_type.id() != LogicalTypeId::TIMESTAMP_TZ) {
             return compare_column(*boundary);
@@ -141,7 +156,8 @@ private:
             return nullptr;
         }
         auto exact_test = MakeComparison(inequality, truncation_.Copy(), MakeConstant(constant_));
-        return MakeConjunction(CONJUNCTION_AND, compare_column(outer_bound), MakeConjunction(CONJUNCTION_OR, compare_column(inner_bound), std::move(exact_test)));
+        return MakeConjunction(CONJUNCTION_AND, compare_column(outer_bound),
+                               MakeConjunction(CONJUNCTION_OR, compare_column(inner_bound), std::move(exact_test)));
     }
 
     duckdb::ClientContext& context_;
@@ -152,7 +168,8 @@ private:
 };
 
 void RewriteComparisons(duckdb::ClientContext& context, ExpressionPointer& expression) {
-    duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) { RewriteComparisons(context, child); });
+    duckdb::ExpressionIterator::EnumerateChildren(
+        *expression, [&](ExpressionPointer& child) { RewriteComparisons(context, child); });
     auto* comparison = dynamic_cast<duckdb::BoundComparisonExpression*>(expression.get());
     const auto type = expression->type;
     if (comparison != nullptr || type == COMPARE_IN || type == COMPARE_NOT_IN || type == COMPARE_BETWEEN) {
@@ -165,7 +182,8 @@ void RewriteComparisons(duckdb::ClientContext& context, ExpressionPointer& expre
     auto& operand = is_flipped ? *comparison->right : *comparison->left;
     const auto& constant = is_flipped ? *comparison->left : *comparison->right;
     if (MatchTruncation(operand) != nullptr && constant.IsFoldable()) {
-        if (auto range = RangeBuilder(context, operand, constant).BuildRange(is_flipped ? duckdb::FlipComparisonExpression(type) : type)) {
+        if (auto range = RangeBuilder(context, operand, constant)
+                             .BuildRange(is_flipped ? duckdb::FlipComparisonExpression(type) : type)) {
             range->alias = expression->alias;
             expression = std::move(range);
         }
@@ -179,7 +197,8 @@ void RewriteDateTruncComparisons(const PassContext& context, OperatorPointer& pl
         return dynamic_cast<duckdb::DateTruncSimplificationRule*>(rule.get()) != nullptr;
     });
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
-        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* root) { RewriteComparisons(context.client, *root); });
+        duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+            node, [&](ExpressionPointer* root) { RewriteComparisons(context.client, *root); });
     });
 }
 

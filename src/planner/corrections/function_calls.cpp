@@ -13,7 +13,8 @@ using duckdb::Value;
 using enum duckdb::ExpressionType;
 
 /// Returns bit_or(set_bit(bitstring('0', maximum - minimum + 1), column - minimum, 1)).
-ExpressionPointer BuildBitstringAggregate(const PassContext& context, duckdb::BoundAggregateExpression& call, OperatorPointer& input) {
+ExpressionPointer BuildBitstringAggregate(const PassContext& context, duckdb::BoundAggregateExpression& call,
+                                          OperatorPointer& input) {
     const auto& column = *call.children[0];
     const auto bind_call = [&](const std::string& name, auto... arguments) {
         return BindScalarCall(context.client, name, MakeExpressionList(std::move(arguments)...));
@@ -28,10 +29,14 @@ ExpressionPointer BuildBitstringAggregate(const PassContext& context, duckdb::Bo
     };
     const auto minimum = add_extremum("min");
     const auto make_bit_index = [&](ExpressionPointer value) {
-        return duckdb::BoundCastExpression::AddCastToType(context.client, bind_call("-", std::move(value), minimum->Copy()), LogicalTypeId::INTEGER);
+        return duckdb::BoundCastExpression::AddCastToType(
+            context.client, bind_call("-", std::move(value), minimum->Copy()), LogicalTypeId::INTEGER);
     };
-    auto zeros = bind_call("bitstring", MakeConstant("0"), bind_call("+", make_bit_index(add_extremum("max")), MakeConstant(1)));
-    auto result = BindAggregateCall(context.client, "bit_or", MakeExpressionList(bind_call("set_bit", std::move(zeros), make_bit_index(column.Copy()), MakeConstant(1))));
+    auto zeros =
+        bind_call("bitstring", MakeConstant("0"), bind_call("+", make_bit_index(add_extremum("max")), MakeConstant(1)));
+    auto result = BindAggregateCall(
+        context.client, "bit_or",
+        MakeExpressionList(bind_call("set_bit", std::move(zeros), make_bit_index(column.Copy()), MakeConstant(1))));
     result->filter = std::move(call.filter);
     return result;
 }
@@ -41,9 +46,11 @@ ExpressionPointer MakeOutsideFrameTest(const duckdb::BoundWindowExpression& call
     using enum duckdb::WindowBoundary;
     // The expression of a RANGE boundary is a value of the sort key, not an offset.
     const auto test_boundary = [&](const duckdb::Expression& boundary, bool is_range) {
-        return MakeComparison(COMPARE_NOTEQUAL, boundary.Copy(), is_range ? call.orders[0].expression->Copy() : MakeConstant(Value::BIGINT(0)));
+        return MakeComparison(COMPARE_NOTEQUAL, boundary.Copy(),
+                              is_range ? call.orders[0].expression->Copy() : MakeConstant(Value::BIGINT(0)));
     };
-    if (call.start == EXPR_FOLLOWING_ROWS || call.start == EXPR_FOLLOWING_GROUPS || call.start == EXPR_FOLLOWING_RANGE) {
+    if (call.start == EXPR_FOLLOWING_ROWS || call.start == EXPR_FOLLOWING_GROUPS ||
+        call.start == EXPR_FOLLOWING_RANGE) {
         return test_boundary(*call.start_expr, call.start == EXPR_FOLLOWING_RANGE);
     }
     if (call.end == EXPR_PRECEDING_ROWS || call.end == EXPR_PRECEDING_GROUPS || call.end == EXPR_PRECEDING_RANGE) {
@@ -55,15 +62,19 @@ ExpressionPointer MakeOutsideFrameTest(const duckdb::BoundWindowExpression& call
 void AdjustLeadOffset(duckdb::ClientContext& context, duckdb::BoundWindowExpression& call) {
     auto is_outside_frame = MakeOutsideFrameTest(call);
     // DuckDB uses another algorithm if the argument's order is a prefix of the window's.
-    if (!is_outside_frame || duckdb::BoundWindowExpression::GetSharedOrders(call.orders, call.arg_orders) == call.arg_orders.size()) {
+    if (!is_outside_frame ||
+        duckdb::BoundWindowExpression::GetSharedOrders(call.orders, call.arg_orders) == call.arg_orders.size()) {
         return;
     }
     const bool is_lead = call.type == WINDOW_LEAD;
     const auto offset = call.offset_expr ? std::move(call.offset_expr) : MakeConstant(Value::BIGINT(1));
-    auto is_forward = MakeComparison(is_lead ? COMPARE_GREATERTHAN : COMPARE_LESSTHAN, offset->Copy(), MakeConstant(Value::BIGINT(0)));
-    call.offset_expr = BindScalarCall(context, is_lead ? "-" : "+", MakeExpressionList(offset->Copy(), MakeConstant(Value::BIGINT(1))));
+    auto is_forward = MakeComparison(is_lead ? COMPARE_GREATERTHAN : COMPARE_LESSTHAN, offset->Copy(),
+                                     MakeConstant(Value::BIGINT(0)));
+    call.offset_expr = BindScalarCall(context, is_lead ? "-" : "+",
+                                      MakeExpressionList(offset->Copy(), MakeConstant(Value::BIGINT(1))));
     for (auto* condition : {&is_forward, &is_outside_frame}) {
-        call.offset_expr = duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(*condition), std::move(call.offset_expr), offset->Copy());
+        call.offset_expr = duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(*condition),
+                                                                          std::move(call.offset_expr), offset->Copy());
     }
 }
 
@@ -89,7 +100,8 @@ void ComputeBitstringRanges(const PassContext& context, OperatorPointer& plan) {
         for (auto& expression : node.expressions) {
             auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
             // Only the overload without bounds has a statistics callback.
-            if (call.function.name == "bitstring_agg" && call.function.statistics != nullptr && call.children[0]->type == BOUND_COLUMN_REF) {
+            if (call.function.name == "bitstring_agg" && call.function.statistics != nullptr &&
+                call.children[0]->type == BOUND_COLUMN_REF) {
                 expression = BuildBitstringAggregate(context, call, node.children[0]);
             }
         }

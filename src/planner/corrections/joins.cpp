@@ -15,7 +15,10 @@ using duckdb::LogicalOperatorType;
 
 void MirrorRightSemiJoin(duckdb::LogicalComparisonJoin& join) {
     if ((join.join_type == duckdb::JoinType::RIGHT_SEMI || join.join_type == duckdb::JoinType::RIGHT_ANTI) &&
-        std::ranges::any_of(join.conditions, [](const auto& condition) { return condition.comparison != ExpressionType::COMPARE_EQUAL && condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM; })) {
+        std::ranges::any_of(join.conditions, [](const auto& condition) {
+            return condition.comparison != ExpressionType::COMPARE_EQUAL &&
+                   condition.comparison != ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+        })) {
         staging::SwapJoinSides(join);
         join.filter_pushdown.reset();
     }
@@ -57,7 +60,7 @@ void VisitJoins(duckdb::LogicalOperator& plan, LogicalOperatorType type,
                 const std::function<void(duckdb::LogicalComparisonJoin&)>& visit) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         const bool is_delim_join = node.type == LogicalOperatorType::LOGICAL_DELIM_JOIN;
-if ((is_delim_join ? LogicalOperatorType::LOGICAL_COMPARISON_JOIN : node.type) == type) {
+        if ((is_delim_join ? LogicalOperatorType::LOGICAL_COMPARISON_JOIN : node.type) == type) {
             visit(node.Cast<duckdb::LogicalComparisonJoin>());
         }
     });

@@ -5,7 +5,8 @@
 
 namespace splitplan {
 
-WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type, ExpressionList partitions) {
+WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
+                             ExpressionList partitions) {
     auto call = duckdb::make_uniq<duckdb::BoundWindowExpression>(type, return_type, nullptr, nullptr);
     call->partitions = std::move(partitions);
     call->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
@@ -14,7 +15,8 @@ WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalT
 }
 
 WindowPointer MakeRowNumber(ExpressionList partitions) {
-    return MakeWindowCall(duckdb::ExpressionType::WINDOW_ROW_NUMBER, duckdb::LogicalTypeId::BIGINT, std::move(partitions));
+    return MakeWindowCall(duckdb::ExpressionType::WINDOW_ROW_NUMBER, duckdb::LogicalTypeId::BIGINT,
+                          std::move(partitions));
 }
 
 ExpressionPointer AddWindowColumn(const PassContext& context, OperatorPointer& plan, WindowPointer call) {

@@ -10,7 +10,8 @@ namespace splitplan {
 using WindowPointer = duckdb::unique_ptr<duckdb::BoundWindowExpression>;
 
 /// Returns a call whose frame is the whole partition.
-WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type, ExpressionList partitions);
+WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
+                             ExpressionList partitions);
 WindowPointer MakeRowNumber(ExpressionList partitions);
 
 /// Appends the result of `call` to the columns of `plan`, and returns a reference to it.

@@ -159,10 +159,10 @@ void ValidateScalar(const Expression& expression, const ColumnScope* scope) {
 
 /// DuckDB uses the fractions of a quantile, and their sort order, as array indexes.
 void ValidateQuantiles(const duckdb::QuantileBindData& data) {
-    RequirePlan(
-                    std::ranges::all_of(data.quantiles,
-                                        [](const auto& fraction) { return fraction.dbl >= 0 && fraction.dbl <= 1; }) &&
-                    data.order.size() == data.quantiles.size() && std::ranges::all_of(data.order, [&](auto index) { return index < data.order.size(); }),
+    RequirePlan(std::ranges::all_of(data.quantiles,
+                                    [](const auto& fraction) { return fraction.dbl >= 0 && fraction.dbl <= 1; }) &&
+                    data.order.size() == data.quantiles.size() &&
+                    std::ranges::all_of(data.order, [&](auto index) { return index < data.order.size(); }),
                 "the fractions of a quantile are out of range");
 }
 
