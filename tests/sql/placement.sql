@@ -95,7 +95,7 @@ SELECT t.nickname, site_id FROM wh.sites JOIN tags t USING (site_id) ORDER BY 1,
 -- collated_window
 SELECT site_id, count(*) OVER (PARTITION BY t.nickname), rank() OVER (ORDER BY t.nickname) FROM wh.sites JOIN tags t USING (site_id);
 -- collated_aggregates
-SELECT lower(min(t.nickname)), count(DISTINCT t.nickname) FROM wh.sites JOIN tags t USING (site_id);
+SELECT lower(min(t.nickname)), count(DISTINCT lower(t.nickname)) FROM wh.sites JOIN tags t USING (site_id);
 -- collated_distinct
 SELECT count(*) FROM (SELECT DISTINCT t.nickname FROM wh.sites JOIN tags t USING (site_id));
 -- equal_floats_and_intervals
