@@ -6,6 +6,8 @@ DUCKDB_VERSION := $(shell sed -n 's/.*libduckdb=//p' environment.yml)
 DUCKDB_SOURCE_SHA256 := 502bcc065fabfd50fece0549300d2710063ea540e74a2c57e6c7d36342227186
 DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
 ENVIRONMENT_STAMP := $(SPLITPLAN_ENVIRONMENT)/.created-$(firstword $(shell cksum environment.yml))
+PEER_VERSION := 2.0.1-r.2
+PEER_STAMP := build/peer/.installed-$(PEER_VERSION)
 PREFIX ?= /usr/local
 INSTALL_ROOT := $(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))
 JOB_COUNT ?= $(shell nproc)
@@ -23,7 +25,7 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
 
-test: build
+test: build $(PEER_STAMP)
 	(command -v haproxy && command -v ip && command -v curl) >/dev/null \
 		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl)
 	env pytest -n $$(((${JOB_COUNT} + 3) / 4)) --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGUMENTS)
@@ -41,8 +43,7 @@ lint: build
 demo: build
 	env PYTHONPATH=tests python -m bench.demo
 
-bench: build
-	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@2.0.1-r.2
+bench: build $(PEER_STAMP)
 	env PYTHONPATH=tests python -m bench.single_query $(BENCH_ARGUMENTS)
 
 package install: TARGETS = splitplan lib/splitplan.duckdb_extension
@@ -63,6 +64,11 @@ environment: $(ENVIRONMENT_STAMP)
 
 build/build.ninja: $(ENVIRONMENT_STAMP)
 	env $(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release
+
+# The newer DuckDB is the benchmark's peer and the fuzzer's second oracle.
+$(PEER_STAMP): $(ENVIRONMENT_STAMP)
+	env npm install --silent --no-save --prefix build/peer @duckdb/node-api@$(PEER_VERSION)
+	touch $@
 
 # libduckdb ships no C++ headers; they come from the source tree in DuckDB's npm package.
 $(ENVIRONMENT_STAMP):

@@ -57,3 +57,28 @@ It is now `tests/sql/test_fallible_expressions.py`.
 These gave no mismatch at 1156ec8, where 18,159 results were equal, 8 equalled only unoptimized DuckDB's, and 253 were skipped.
 That source still had [a wrong answer under `TRY`](final-promise-check.md#sixth-check-try-in-local-scans), which needs a string offset
 beyond 32 bits. The same seeds passed after its fix in 6b2afae; [the guarantees](../docs/guarantees.md#measured-results) have those counts.
+
+## A second oracle
+
+An oracle of our own DuckDB version cannot show the defects that we inherit, so each result is now also compared with DuckDB
+2.0.1's. A majority vote would not help, because the cluster and 1.4.3 share their code. Instead each query has a definition in
+more basic SQL: an ASOF join as a join with `row_number`, `NOCASE` as `lower`. After any disagreement, both versions run the
+definition without their optimizers. Our result must equal theirs, or both results of 2.0.1. This replaces the rule that skipped
+unstable queries, and ASOF joins now get NULL keys too.
+
+For a query with a Python UDF, the generator also writes the query for the function's input after every filter, whose size is P4's
+`F`. The argument is an MD5 digest, because the other columns compress so well that a whole table can fit in the 64 KiB allowance.
+
+The first run, before any new correction, failed on 108 of 1,600 queries (seeds 100 to 107). The judgements are model-labelled from
+the four results of each query; the queries were not minimized.
+
+| Disagreement | Judgement |
+|---|---|
+| `~` matches a substring in 2.0.1 and the whole string in 1.4.3 | A change of semantics. We follow 1.4.3; the definition is `regexp_full_match`. |
+| 2.0.1 prints the seconds of a UTC offset: `-00:36:45` for Lisbon in 1902 | A change of semantics. We follow 1.4.3; the definition removes them. |
+| `GROUP BY ALL`, `UNION` and `EXCEPT` under a collation | A defect of 1.4.3 |
+| `EXCEPT ALL` under an ICU collation returns the sort key in place of the string | A defect of 1.4.3 |
+| ASOF joins with a further predicate, and `ASOF ANTI JOIN` | A defect of 1.4.3 |
+| `TRY_CAST(x AS TINYINT) <= 100` holds for an `x` below the type's range | A defect of 1.4.3's optimizer |
+| `CUBE (x, TRY_CAST(x AS TINYINT))` has a value where the second key must be NULL | A defect of 1.4.3's optimizer |
+| `lead(x, 2 ORDER BY ...)` and `nth_value(x, 2 ORDER BY ...)` | Not judged: each version agrees with itself, and they have no definition. They count as failures. |

@@ -1,17 +1,31 @@
 """Generates random scalar, aggregate and window expressions whose values do not depend on row order."""
 
+from fuzzer.definitions import attach_definition
+
 NUMERIC_KINDS = ("integer", "decimal", "float")
 LITERALS = {
     "integer": ["0", "1", "2", "5", "17", "-2", "100", "2.5", "9223372036854775800"],
     "decimal": ["0", "0.5", "1.25", "7", "30.125"],
     "float": ["0::DOUBLE", "0.75::DOUBLE", "4", "'nan'::DOUBLE", "'inf'::DOUBLE"],
-    "string": ["'k1'", "'k3'", "'K2'", "''", "'k25'", "'7'", "'long prefix m'"],
-    "time": ["DATE '2026-01-02'", "DATE '2026-02-01'", "TIMESTAMP '2026-01-03 08:00:00'", "DATE '1970-01-01'"],
+    "string": ["'k1'", "'k3'", "'K2'", "''", "'k25'", "'7'", "'long prefix m'", "'É0'"],
+    "time": [
+        "DATE '2026-01-02'",
+        "DATE '2026-02-01'",
+        "TIMESTAMP '2026-01-03 08:00:00'",
+        "DATE '1970-01-01'",
+        "DATE '2026-01-01'",
+        "TIMESTAMPTZ '2026-01-05 00:00:00'",
+        "TIMESTAMPTZ '1965-07-01 12:00:00'",
+    ],
     "boolean": ["true", "false"],
     "uuid": ["md5('1')::UUID", "md5('3')::UUID"],
     "list": ["[1]", "[2, 2]"],
     "struct": ["{'a': 1, 'b': 'k1'}"],
 }
+# DuckDB 2.0.1 also prints the seconds of a UTC offset.
+TIMESTAMPTZ_TEXT = attach_definition(
+    "{0}::TIMESTAMPTZ::VARCHAR", r"regexp_replace({0}::TIMESTAMPTZ::VARCHAR, '([+-]\d\d:\d\d):\d\d$', '\1')"
+)
 # Per argument kind: (template, result kind).
 FUNCTIONS = {
     "integer": [
@@ -36,8 +50,11 @@ FUNCTIONS = {
     "time": [
         ("{}::DATE", "time"),
         ("{}::TIMESTAMP", "time"),
-        ("date_trunc('month', {})", "time"),
+        ("{}::TIMESTAMPTZ", "time"),
+        ("({} + INTERVAL 1 DAY)", "time"),
         ("day({})", "integer"),
+        ("hour({})", "integer"),
+        (TIMESTAMPTZ_TEXT, "string"),
     ],
     "boolean": [("(NOT {})", "boolean"), ("{}::INTEGER", "integer")],
     "uuid": [("{}::VARCHAR", "string")],
@@ -45,6 +62,42 @@ FUNCTIONS = {
     "struct": [("struct_extract({}, 'a')", "integer"), ("struct_extract({}, 'b')", "string")],
 }
 COMPARISONS = ["=", "<", "<=", ">", ">=", "<>", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
+# The rules of the last four before 1970 differ between releases of the time zone database.
+TIME_ZONES = [
+    "UTC",
+    "America/New_York",
+    "Asia/Kolkata",
+    "Australia/Lord_Howe",
+    "America/Tijuana",
+    "Europe/Amsterdam",
+    "Europe/Lisbon",
+    "Asia/Manila",
+]
+DATE_PARTS = ["year", "quarter", "month", "month", "week", "day", "day", "hour"]
+REGEX_ATOMS = ["k", "k", "K", "1", "2", "é", ".", ".*", ".+", r"\d", r"\d+", "[0-3]?", "[^k]", "(k1|e)", "long prefix "]
+# Per collation: a template that maps the strings that it treats as equal to one string.
+COLLATIONS = {
+    "NOCASE": "lower({})",
+    "NOACCENT": "strip_accents({})",
+    "NOCASE.NOACCENT": "lower(strip_accents({}))",
+    "de": "{}",
+    "sv": "{}",
+}
+
+
+def apply_collation(sql, collation):
+    """For use in equality comparisons only: the definition lacks the order of an ICU collation."""
+    return attach_definition(f"({sql} COLLATE {collation})", COLLATIONS[collation].format(sql))
+
+
+def inherit_collation(sql, collation):
+    """Returns the operand without COLLATE that is compared with a result of `apply_collation`."""
+    return attach_definition(sql, COLLATIONS[collation].format(sql))
+
+
+def normalize_collated_value(sql, collation):
+    """Returns a string without a collation that is the same for any member of a group of equal strings."""
+    return f"decode(encode({COLLATIONS[collation].format(sql)}))"
 
 
 class ExpressionGenerator:
@@ -64,12 +117,51 @@ class ExpressionGenerator:
         while self.random.random() < 0.25:
             template, kind = self.random.choice(FUNCTIONS[kind])
             sql = template.format(sql)
+        if kind == "time" and self.random.random() < 0.15:
+            time_zone = self.random.choice(TIME_ZONES)
+            type_name = self.random.choice(["TIMESTAMP", "TIMESTAMPTZ"])
+            sql = f"timezone('{time_zone}', {sql}::{type_name})"
+        if kind == "time" and self.random.random() < 0.3:
+            sql = self.generate_date_trunc(sql)
+        if kind in ("integer", "string") and self.random.random() < 0.02:
+            sql, kind = self.generate_union_cast(sql, kind)
         draw = self.random.random()
         if draw < 0.03:
             return f"({self.generate_predicate(columns)})", "boolean"
         if draw < 0.06:
             return f"(CASE WHEN {self.generate_predicate(columns)} THEN {sql} END)", kind
         return sql, kind
+
+    def generate_date_trunc(self, sql):
+        call = f"date_trunc('{self.random.choice(DATE_PARTS)}', {sql})"
+        return attach_definition(call, f"([{call}][1])")  # The list hides the call from the optimizer's rules.
+
+    def generate_union_cast(self, sql, kind):
+        """The cast of the member fails on some rows."""
+        member_type = "VARCHAR" if kind == "string" else "HUGEINT"
+        source = f"union_value(a := {sql}::{member_type})::UNION(a {member_type}, b BOOLEAN)"
+        cast = f"TRY_CAST({source} AS UNION(b VARCHAR, a TINYINT, c DATE))"
+        return attach_definition(f"union_extract({cast}, 'a')", f"TRY_CAST({sql}::{member_type} AS TINYINT)"), "integer"
+
+    def generate_string_predicate(self, sql):
+        if self.random.random() < 0.4:
+            first, second = self.random.choices(LITERALS["string"], k=2)
+            tests = [f"{operator} {first}" for operator in ["=", *COMPARISONS]]
+            test = self.random.choice([*tests, f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"])
+            return f"({sql} COLLATE {self.random.choice(list(COLLATIONS))} {test})"
+        atoms = self.random.choices(REGEX_ATOMS, k=self.random.randint(1, 3))
+        pattern = self.random.choice(["", "", "", "^", "(?i)"]) + "".join(atoms) + self.random.choice(["", ".*", "$"])
+        return self.random.choice(
+            [
+                *[f"({sql} {operator} '{pattern}')" for operator in ("SIMILAR TO", "NOT SIMILAR TO")],
+                attach_definition(f"({sql} ~ '{pattern}')", f"regexp_full_match({sql}, '{pattern}')"),
+                f"regexp_full_match({sql}, '{pattern}')",
+                f"regexp_full_match({sql}, '{pattern}', 'i')",
+                f"regexp_matches({sql}, '{pattern}')",
+                f"(regexp_extract({sql}, '{pattern}') >= 'k')",
+                f"(regexp_replace({sql}, '{pattern}', '') = '')",
+            ]
+        )
 
     def generate_scalar_of_kind(self, columns, kinds):
         for _ in range(40):
@@ -85,8 +177,11 @@ class ExpressionGenerator:
                 break
         is_mixed = kind in NUMERIC_KINDS and self.random.random() < 0.2
         right = self.generate_scalar_of_kind(right_columns, NUMERIC_KINDS if is_mixed else (kind,))
-        if kind == "string" and self.random.random() < 0.15:
-            left = f"({left} COLLATE NOCASE)"
+        if kind == "string" and self.random.random() < 0.25:
+            collation = self.random.choice(list(COLLATIONS))
+            if COLLATIONS[collation] == "{}":
+                return f"({left} COLLATE {collation})", right
+            return apply_collation(left, collation), inherit_collation(right, collation)
         return left, right
 
     def generate_comparison(self, left_columns, right_columns, operator=None):
@@ -116,6 +211,8 @@ class ExpressionGenerator:
         if draw < 0.35:
             return self.generate_comparison(columns, columns)
         sql, kind = self.generate_scalar(columns)
+        if kind == "string" and self.random.random() < 0.5:
+            return self.generate_string_predicate(sql)
         first, second = self.random.choices(LITERALS[kind], k=2)
         return "({} {})".format(
             sql,
@@ -153,6 +250,7 @@ class ExpressionGenerator:
             candidates += [
                 (f"md5(string_agg({sql}, ',' ORDER BY {sql} DESC){{}})", kind),
                 (f"first({sql} ORDER BY {sql})", kind),
+                *[(f"count(DISTINCT {apply_collation(sql, self.random.choice(list(COLLATIONS)))})", "integer")] * 2,
             ]
         elif kind == "boolean":
             candidates += [(f"bool_or({sql})", kind), (f"bool_and({sql})", kind), (f"count_if({sql})", "integer")]
@@ -166,3 +264,32 @@ class ExpressionGenerator:
         argument = self.generate_scalar_of_kind(columns, ("integer",))
         function = self.random.choice(["rank()", "dense_rank()", "count(*)", f"sum({argument})", f"max({argument})"])
         return f"{function} OVER ({partition} {order if 'rank' in function or self.random.random() < 0.5 else ''})"
+
+    def generate_window_with_argument_order(self, columns):
+        """Returns the SQL and its kind. Both orders are total if the input rows are distinct."""
+        argument, kind = self.generate_scalar(columns)
+        window_keys = self.random.sample(list(columns), len(columns))
+        argument_keys = self.random.choice([window_keys, self.random.sample(window_keys, len(columns))])
+        order = "ORDER BY " + ", ".join(key + self.random.choice(["", "", " DESC"]) for key in argument_keys)
+        function, kind = self.random.choice(
+            [
+                *[
+                    (f"{name}({argument} {order})", kind)
+                    for name in ("lead", "lag", "first_value", "last_value", "first")
+                ],
+                *[(f"{name}({argument}, 2 {order})", kind) for name in ("lead", "lag", "nth_value")],
+                *[(f"{name}({order})", "integer") for name in ("row_number", "rank")],
+            ]
+        )
+        partition = f"PARTITION BY {self.choose_column(columns)}" if self.random.random() < 0.5 else ""
+        bounds = [
+            "UNBOUNDED PRECEDING",
+            "3 PRECEDING",
+            "1 PRECEDING",
+            "CURRENT ROW",
+            "1 FOLLOWING",
+            "3 FOLLOWING",
+            "UNBOUNDED FOLLOWING",
+        ]
+        begin, end = sorted(self.random.sample(bounds, 2), key=bounds.index)
+        return f"{function} OVER ({partition} ORDER BY {', '.join(window_keys)} ROWS BETWEEN {begin} AND {end})", kind

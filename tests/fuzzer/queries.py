@@ -3,7 +3,14 @@
 import itertools
 from dataclasses import dataclass
 
-from fuzzer.expressions import ExpressionGenerator
+from fuzzer.definitions import attach_definition, render_variants
+from fuzzer.expressions import (
+    COLLATIONS,
+    ExpressionGenerator,
+    apply_collation,
+    inherit_collation,
+    normalize_collated_value,
+)
 
 MAX_ROW_PAIRS = 1_000_000
 JOIN_TYPES = ["INNER"] * 5 + ["LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"]
@@ -16,6 +23,18 @@ class Relation:
     row_count: int  # An estimate, used to bound the cost of joins.
 
 
+class Query:
+    def __init__(self, text, is_ordered=False, view_text="", udf_input_text=""):
+        """`view_text` defines the view `scored`. `udf_input_text` selects the rows that the client needs for a UDF."""
+        self.sql, self.definition_sql = render_variants(text)
+        self.is_ordered = is_ordered
+        self.view_sql = render_variants(view_text)[0]
+        self.udf_input_sql = render_variants(udf_input_text)[1]
+
+    def render_standalone_sql(self):
+        return f"WITH scored AS ({self.view_sql}) {self.sql}" if self.view_sql else self.sql
+
+
 class QueryGenerator:
     def __init__(self, generator, tables):
         self.random = generator
@@ -25,25 +44,79 @@ class QueryGenerator:
         self.visible_ctes = []
 
     def generate_query(self):
-        """Returns SQL that reads at least one remote table, and whether its row order is defined."""
+        """Returns a query that reads at least one remote table."""
         self.name_indexes = itertools.count()
+        if self.random.random() < 0.08:
+            return self.generate_udf_query()
         relation = self.generate_relation(self.random.choice([1, 1, 2, 2, 3]))
         if "wh." not in relation.sql:
             return self.generate_query()
         if self.random.random() < 0.45:
-            return self.generate_aggregate(relation, allows_inexact=True).sql, False
+            return Query(self.generate_aggregate(relation, allows_inexact=True).sql)
         relation = self.generate_projection(relation)
         if self.random.random() < 0.5:
-            return self.generate_top_n(relation, self.random.choice([5, 100, None])).sql, True
-        return relation.sql, False
+            return Query(self.generate_top_n(relation, self.random.choice([5, 100, None])).sql, is_ordered=True)
+        return Query(relation.sql)
+
+    def generate_udf_query(self):
+        """Calls a Python UDF on the largest table, below filters that the cluster must apply first."""
+        table = max(self.tables, key=lambda table: table.row_count)
+        items = [("digest", "string"), ("id", "integer"), *self.sample_columns(table.columns, 2)]
+        source = self.make_select(items, f"FROM wh.{table.name}", table.row_count)
+        digest, row_id, *_ = source.columns
+        columns = {name: kind for name, kind in source.columns.items() if name != digest}
+        if self.random.random() < 0.3:
+            name = self.generate_name()
+            predicate = self.random.choice(
+                [
+                    f"{row_id} + 50 > (SELECT max({row_id}) FROM {name})",
+                    f"{digest} IN (SELECT min({digest}) FROM {name} GROUP BY {row_id} % 300)",
+                ]
+            )
+            source.sql = f"WITH {name} AS ({source.sql}) FROM {name} WHERE {predicate}"
+        keys = self.generate_relation(self.random.choice([0, 0, 1]), max_row_count=20)
+        key, other_key = self.expressions.generate_key_pair(
+            self.random.choice([columns, {row_id: "integer"}]), keys.columns
+        )
+        predicate = self.expressions.generate_predicate(columns)
+        clauses = self.random.choice(
+            [
+                f"JOIN ({keys.sql}) ON {key} = {other_key}",
+                f"JOIN ({keys.sql}) ON {key} = {other_key} WHERE {predicate}",
+                f"SEMI JOIN ({keys.sql}) ON {key} = {other_key}",
+                f"RIGHT JOIN ({keys.sql}) ON {key} = {other_key}",
+                f"WHERE {key} IN (SELECT {other_key} FROM ({keys.sql}))",
+                f"WHERE EXISTS (FROM ({keys.sql}) WHERE {key} = {other_key})",
+                f"WHERE {predicate} AND {row_id} % 50 = 0",
+            ]
+        )
+        group = self.expressions.choose_column(columns)
+        scored = f"SELECT {', '.join(columns)}, compute_score({digest}) AS score FROM ({source.sql})"
+        view_text = scored if self.random.random() < 0.5 else ""
+        reference = attach_definition("scored", f"({scored})") if view_text else f"({scored})"
+        select_list, input_list, grouping = self.random.choice(
+            [
+                ("sum(score) AS total", digest, ""),
+                (f"{group}, max(score) AS maximum", f"{group}, {digest}", "GROUP BY ALL"),
+                (f"{group}, score", f"{group}, {digest}", ""),
+            ]
+        )
+        return Query(
+            f"SELECT {select_list} FROM {reference} {clauses} {grouping}",
+            view_text=view_text,
+            udf_input_text=f"SELECT {input_list} FROM ({source.sql}) {clauses}",
+        )
 
     def generate_relation(self, depth, max_row_count=MAX_ROW_PAIRS):
         if depth <= 0:
             relation = self.generate_scan(max_row_count)
             return self.generate_filter(relation) if self.random.random() < 0.25 else relation
         left = self.generate_relation(depth - 1, max_row_count)
-        if self.random.random() < 0.3:
+        if self.random.random() < 0.4:
             unary_operators = [
+                self.generate_collated_grouping,
+                self.generate_window_with_argument_order,
+                self.generate_filter,
                 self.generate_filter,
                 self.generate_projection,
                 self.generate_aggregate,
@@ -59,8 +132,12 @@ class QueryGenerator:
         right = self.generate_relation(
             self.random.randrange(depth), min(max_row_count, MAX_ROW_PAIRS // (left.row_count + 1))
         )
+        return self.generate_binary_operator(left, right)
+
+    def generate_binary_operator(self, left, right):
         binary_operators = [self.generate_join] * 10 + [self.generate_subquery] * 5 + [self.generate_set_operation] * 2
-        binary_operators += [self.generate_lateral_join, self.generate_asof_join, self.generate_recursive_cte]
+        binary_operators += [self.generate_lateral_join, self.generate_recursive_cte]
+        binary_operators += [self.generate_asof_join, self.generate_asof_join, self.generate_collated_set_operation]
         return self.random.choice(binary_operators)(*self.random.sample([left, right], 2))
 
     def generate_name(self):
@@ -109,8 +186,23 @@ class QueryGenerator:
         clauses = f"FROM ({child.sql})" + (f" GROUP BY {grouping}" if groups else "")
         return self.make_select(groups + aggregates, clauses, child.row_count if groups else 1)
 
+    def generate_collated_grouping(self, child):
+        collation = self.random.choice(list(COLLATIONS))
+        key = apply_collation(self.expressions.generate_scalar_of_kind(child.columns, ("string",)), collation)
+        grouping = self.random.choice(
+            [
+                *[f"SELECT {key}, count(*) FROM ({child.sql}) GROUP BY {group}" for group in ("ALL", "1", key)],
+                f"SELECT DISTINCT {key}, 1 FROM ({child.sql})",
+                f"SELECT {key}, count(*) OVER (PARTITION BY {key}) FROM ({child.sql})",
+            ]
+        )
+        items = [(normalize_collated_value("member", collation), "string"), ("member_count", "integer")]
+        return self.make_select(items, f"FROM ({grouping}) collated(member, member_count)", child.row_count)
+
     def generate_order(self, columns):
         names = self.random.sample(list(columns), len(columns))
+        if columns[names[0]] == "string" and self.random.random() < 0.4:
+            names[:1] = [f"{names[0]} COLLATE {self.random.choice(list(COLLATIONS))}", f"encode({names[0]})"]
         return "ORDER BY " + ", ".join(name + self.random.choice(["", "", " DESC", " NULLS FIRST"]) for name in names)
 
     def generate_top_n(self, child, limit=25):
@@ -122,6 +214,11 @@ class QueryGenerator:
         if self.random.random() < 0.4:
             return Relation(f"FROM ({child.sql}) QUALIFY {window} <= 3", child.columns, child.row_count)
         return self.make_select([*child.columns.items(), (window, "integer")], f"FROM ({child.sql})", child.row_count)
+
+    def generate_window_with_argument_order(self, child):
+        item = self.expressions.generate_window_with_argument_order(child.columns)
+        clauses = f"FROM (SELECT DISTINCT * FROM ({child.sql}))"
+        return self.make_select([*child.columns.items(), item], clauses, child.row_count)
 
     def generate_unnest(self, child):
         item = (f"unnest({self.expressions.choose_column(child.columns, ['list']) or '[1, 2]'})", "integer")
@@ -139,7 +236,14 @@ class QueryGenerator:
     def generate_cte(self, definition, depth, max_row_count):
         name = self.generate_name()
         self.visible_ctes.append(Relation(name, definition.columns, definition.row_count))
-        body = self.generate_relation(max(1, depth - 1), max_row_count)
+        if definition.row_count**2 <= max_row_count and self.random.random() < 0.5:
+            readers = [
+                self.make_select(self.sample_columns(definition.columns, 4), f"FROM {name}", definition.row_count)
+                for _ in range(2)
+            ]
+            body = self.generate_binary_operator(self.generate_filter(readers[0]), readers[1])
+        else:
+            body = self.generate_relation(max(1, depth - 1), max_row_count)
         self.visible_ctes.pop()
         mode = self.random.choice(["", "MATERIALIZED "])
         return Relation(f"WITH {name} AS {mode}({definition.sql}) FROM ({body.sql})", body.columns, body.row_count)
@@ -187,6 +291,16 @@ class QueryGenerator:
             f"({first.sql}) {operator} (SELECT {second} FROM ({right.sql}))", first.columns, first.row_count
         )
 
+    def generate_collated_set_operation(self, left, right):
+        collation = self.random.choice(list(COLLATIONS))
+        first, second = (self.expressions.generate_scalar_of_kind(side.columns, ("string",)) for side in (left, right))
+        second = self.random.choice([apply_collation, inherit_collation])(second, collation)
+        operator = self.random.choice(["UNION", "EXCEPT", "INTERSECT", "EXCEPT ALL", "INTERSECT ALL"])
+        first = apply_collation(first, collation)
+        sql = f"SELECT {first} FROM ({left.sql}) {operator} SELECT {second} FROM ({right.sql})"
+        item = (normalize_collated_value("member", collation), "string")
+        return self.make_select([item], f"FROM ({sql}) collated(member)", left.row_count + right.row_count)
+
     def generate_lateral_join(self, left, right):
         condition = self.expressions.generate_join_condition(left.columns, right.columns)
         matches = Relation(f"FROM ({right.sql}) WHERE {condition}", right.columns, right.row_count)
@@ -195,17 +309,37 @@ class QueryGenerator:
         return Relation(sql, left.columns | inner.columns, left.row_count * (2 + inner.row_count // 10))
 
     def generate_asof_join(self, left, right):
-        """The right side has only its key columns, so that ties between its rows cannot change the result."""
+        """Only the key columns of the right side are output, so that ties between its rows cannot change the result."""
         kinds = [self.random.choice(["integer", "string"]), self.random.choice(["integer", "time"])]
-        left_keys = [self.expressions.generate_scalar_of_kind(left.columns, (kind,)) for kind in kinds]
+        items = [(self.expressions.generate_scalar_of_kind(left.columns, (kind,)), kind) for kind in kinds]
+        left = self.make_select([*items, *left.columns.items()], f"FROM ({left.sql})", left.row_count)
         items = [(self.expressions.generate_scalar_of_kind(right.columns, (kind,)), kind) for kind in kinds]
+        items.append(self.expressions.generate_scalar(right.columns))
         right = self.make_select(items, f"FROM ({right.sql})", right.row_count)
-        key, time = right.columns
-        condition = f"{left_keys[0]} = {key} AND {left_keys[1]} {self.random.choice(['>=', '<', '>'])} {time}"
-        # DuckDB 1.4.3 matches a NULL left operand; StagedResultsTest.AsofJoinNeverMatchesNull covers that case.
-        left_sql = f"FROM ({left.sql}) WHERE ({left_keys[1]}) IS NOT NULL"
-        sql = f"FROM ({left_sql}) ASOF {self.random.choice(['', 'LEFT'])} JOIN ({right.sql}) ON {condition}"
-        return Relation(sql, left.columns | right.columns, left.row_count)
+        (left_key, left_time, *_), (key, time, _) = left.columns, right.columns
+        operator = self.random.choice([">=", "<=", "<", ">"])
+        predicate = self.random.choice(
+            [
+                self.expressions.generate_predicate(left.columns | right.columns),
+                self.expressions.generate_comparison(left.columns, right.columns, "<>"),
+            ]
+        )
+        further_predicate = self.random.choice(["", f"AND {predicate}", f"OR {predicate}"])
+        condition = f"({left_key} = {key} {further_predicate}) AND {left_time} {operator} {time}"
+        join_type = self.random.choice(["INNER", "INNER", "LEFT", "LEFT", "SEMI", "ANTI"])
+        columns = dict(left.columns)
+        definition = f"({left.sql}) {join_type} JOIN ({right.sql}) ON {condition}"
+        if join_type in ("INNER", "LEFT"):
+            columns[time] = kinds[1]
+            if not further_predicate.startswith("OR"):
+                columns[key] = kinds[0]
+            definition = (
+                f"(SELECT *, row_number() OVER () AS row_id FROM ({left.sql})) {join_type} JOIN ({right.sql}) "
+                f"ON {condition} QUALIFY row_number() OVER "
+                f"(PARTITION BY row_id ORDER BY {time} {'DESC' if '>' in operator else 'ASC'}) = 1"
+            )
+        source = attach_definition(f"({left.sql}) ASOF {join_type} JOIN ({right.sql}) ON {condition}", definition)
+        return Relation(f"SELECT {', '.join(columns)} FROM {source}", columns, left.row_count)
 
     def generate_recursive_cte(self, start, edges):
         name = self.generate_name()

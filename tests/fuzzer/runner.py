@@ -1,8 +1,8 @@
-"""Differential fuzzer: compares split execution with plain DuckDB and checks the download bound on the socket.
+"""Differential fuzzer: compares split execution with two DuckDB versions and checks the download bound on the socket.
 
 Each seed determines a cluster size, a schema, its data and a sequence of queries. The queries that use the
 partial-result cache are repeated after each append.
-Usage: PYTHONPATH=tests python -m fuzzer.runner --first-seed 100 --seed-count 200 --query-count 500
+Usage: PYTHONPATH=tests:python python -m fuzzer.runner --first-seed 100 --seed-count 200 --query-count 500
 """
 
 import argparse
@@ -11,34 +11,31 @@ import json
 import multiprocessing
 import os
 import random
+import re
 import sys
 import tempfile
-import threading
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import duckdb
 
+from fuzzer.expressions import TIME_ZONES
+from fuzzer.oracles import TIMEOUT_SECONDS, Oracles, fetch_with_timeout
 from fuzzer.queries import QueryGenerator
 from fuzzer.schema import generate_tables
 from harness.cluster import connect_plain_duckdb, connect_warehouse, quote_literal, run_cluster
 from harness.proxy import CountingProxy
-from harness.results import DOWNLOAD_ALLOWANCE_BYTES, assert_results_equal, compute_download_bound, fetch_result
+from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound
 
-REFERENCE_TIMEOUT_SECONDS = 2
 CLUSTER_TIMEOUT_SECONDS = 120
 RESULT_CACHE_COUNTS_SQL = "SELECT sum(result_cache_hit_count), sum(result_cache_miss_count) FROM splitplan_last_query()"
+SCORE_MACRO_SQL = "CREATE MACRO compute_score(digest) AS ('0x' || digest[:4])::BIGINT"
 
 
-def fetch_with_timeout(connection, sql, timeout_seconds):
-    timer = threading.Timer(timeout_seconds, connection.interrupt)
-    timer.start()
-    try:
-        return fetch_result(connection, sql)
-    finally:
-        timer.cancel()
+def compute_score(digest):
+    return int(digest[:4], 16)
 
 
 class FuzzDatabase:
@@ -47,7 +44,8 @@ class FuzzDatabase:
     def __init__(self, generator, cluster, proxy, directory):
         self.cluster, self.proxy, self.directory = cluster, proxy, directory
         self.tables = generate_tables(generator)
-        self.time_zone = generator.choice(["UTC", "America/New_York", "Asia/Kolkata"])
+        self.time_zone = generator.choice(TIME_ZONES)
+        self.exit_stack = ExitStack()
         with connect_plain_duckdb(threads=1) as connection:
             connection.execute("SET TimeZone = 'UTC'")
             for table in self.tables:
@@ -74,57 +72,43 @@ class FuzzDatabase:
         self.open_connections()
 
     def open_connections(self):
-        self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, uses_result_cache=True, threads=2)
-        self.reference = connect_plain_duckdb(threads=1, memory_limit="2GB", temp_directory="")
-        self.reference.execute("CREATE SCHEMA wh")
+        self.close()
+        local_sql, remote_sql = f"SET TimeZone = '{self.time_zone}';", "CREATE SCHEMA wh;"
         for table in self.tables:
             source = self.get_file_literal(table)
-            self.reference.execute(f"CREATE TABLE wh.{table.name} AS FROM {self.get_file_literal(table, '*')}")
-            for connection in (self.client, self.reference):
-                connection.execute(f"CREATE TABLE {table.name} AS FROM {source}")
-                connection.execute(f"CREATE VIEW {table.name}_file AS FROM {source}")
-                connection.execute(f"SET TimeZone = '{self.time_zone}'")
+            local_sql += f"CREATE TABLE {table.name} AS FROM {source}; CREATE VIEW {table.name}_file AS FROM {source};"
+            remote_sql += f"CREATE TABLE wh.{table.name} AS FROM {self.get_file_literal(table, '*')};"
+        self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, uses_result_cache=True, threads=2)
+        self.client.create_function("compute_score", compute_score, ["VARCHAR"], "BIGINT").execute(local_sql)
+        self.oracles = Oracles(local_sql + remote_sql + SCORE_MACRO_SQL, self.directory)
+        self.exit_stack.callback(self.oracles.close)
 
-    def is_reference_unstable(self, sql, expected, is_ordered):
-        self.reference.execute("SET threads = 2; SET nested_loop_join_threshold = 1000000")
-        try:
-            assert_results_equal(fetch_with_timeout(self.reference, sql, CLUSTER_TIMEOUT_SECONDS), expected, is_ordered)
-        except AssertionError:
-            return True
-        finally:
-            self.open_connections()
-        return False
+    def close(self):
+        self.exit_stack.close()
 
-    def check_query(self, sql, is_ordered):
+    def check_download_bound(self, query, actual):
+        bytes_downloaded = self.proxy.bytes_downloaded
+        if bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES:
+            return
+        bound = compute_download_bound(actual)
+        if query.udf_input_sql:
+            udf_input = self.oracles.same_version.fetch_result(query.udf_input_sql)
+            assert udf_input, f"plain DuckDB failed on udf_input_sql={query.udf_input_sql}"
+            bound = max(bound, compute_download_bound(udf_input))
+        assert bytes_downloaded <= bound, f"bytes_downloaded={bytes_downloaded}, bound={bound}"
+
+    def check_query(self, query):
         """Returns the outcome's name. Raises AssertionError or duckdb.Error if split execution is at fault."""
-        try:
-            expected = fetch_with_timeout(self.reference, sql, REFERENCE_TIMEOUT_SECONDS)
-        except (duckdb.Error, OverflowError) as error:
-            if isinstance(error, duckdb.InternalException | duckdb.FatalException):
-                self.open_connections()
-            return "skipped: plain DuckDB failed or timed out"
+        oracle = self.oracles.same_version
+        expected = oracle.fetch_result(query.render_standalone_sql(), timeout_seconds=TIMEOUT_SECONDS)
+        if not expected:
+            return "skipped: 1.4.3 failed or timed out"
+        if query.view_sql:
+            self.client.execute(f"CREATE OR REPLACE VIEW scored AS {query.view_sql}")
         self.proxy.reset_counters()
-        actual = fetch_with_timeout(self.client, sql, CLUSTER_TIMEOUT_SECONDS)
-        if self.proxy.bytes_downloaded > DOWNLOAD_ALLOWANCE_BYTES:
-            bound = compute_download_bound(actual)
-            assert self.proxy.bytes_downloaded <= bound, (
-                f"bytes_downloaded={self.proxy.bytes_downloaded}, bound={bound}"
-            )
-        try:
-            assert_results_equal(actual, expected, is_ordered)
-        except AssertionError:
-            if self.is_reference_unstable(sql, expected, is_ordered):
-                return "skipped: plain DuckDB's result depends on its threads or join operator"
-            # Where DuckDB's optimizer changes a result, the unoptimized result is the correct one.
-            self.reference.execute("PRAGMA disable_optimizer")
-            try:
-                assert_results_equal(
-                    actual, fetch_with_timeout(self.reference, sql, CLUSTER_TIMEOUT_SECONDS), is_ordered
-                )
-            finally:
-                self.open_connections()
-            return "equal to unoptimized DuckDB only"
-        return "equal"
+        actual = fetch_with_timeout(self.client, query.sql, CLUSTER_TIMEOUT_SECONDS)
+        self.check_download_bound(query, actual)
+        return self.oracles.judge_result(query, actual, expected)
 
 
 def generate_cluster_arguments(generator, directory):
@@ -144,27 +128,39 @@ def create_fuzz_database(generator):
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitplan-fuzz-")))
         cluster_arguments = generate_cluster_arguments(generator, directory)
         cluster = stack.enter_context(run_cluster(directory / "cluster", *cluster_arguments))
-        yield FuzzDatabase(generator, cluster, stack.enter_context(CountingProxy(cluster.endpoint)), directory)
+        proxy = stack.enter_context(CountingProxy(cluster.endpoint))
+        yield stack.enter_context(closing(FuzzDatabase(generator, cluster, proxy, directory)))
 
 
-def run_seed(seed, query_indexes, append_count=0):
+def generate_distinct_queries(seed, tables, query_count, excluded_patterns):
+    queries, generator = {}, QueryGenerator(random.Random(f"{seed}/queries"), tables)
+    while len(queries) < query_count:
+        query = generator.generate_query()
+        sql = query.render_standalone_sql()
+        if not any(re.search(pattern, sql) for pattern in excluded_patterns):
+            queries.setdefault(sql, query)
+    return list(queries.values())
+
+
+def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
     """Returns the count of each outcome and a description of each failure."""
     outcomes, failures = Counter(), []
 
     def run_query(query_index):
         """Returns true if the query used the partial-result cache."""
-        sql, is_ordered = QueryGenerator(random.Random(f"{seed}/{query_index}"), database.tables).generate_query()
         try:
-            outcome = database.check_query(sql, is_ordered)
+            outcome = database.check_query(queries[query_index])
         except (AssertionError, duckdb.Error) as error:
             outcome = "failed"
             failures.append(
-                f"seed={seed} query_index={query_index} {type(error).__name__}: {str(error)[:300]!r}\n    {sql}"
+                f"seed={seed} query_index={query_index} time_zone={database.time_zone} "
+                f"{type(error).__name__}: {str(error)[:300]!r}\n    {queries[query_index].render_standalone_sql()}"
             )
-            database.cluster.start_processes()
-            database.open_connections()
+            if isinstance(error, duckdb.Error):
+                database.cluster.start_processes()
+                database.open_connections()
         outcomes[outcome] += 1
-        if outcome != "equal":
+        if not outcome.startswith("equal"):
             return False
         hit_count, miss_count = database.client.execute(RESULT_CACHE_COUNTS_SQL).fetchone()
         outcomes["equal, of which with cached partial results"] += bool(hit_count)
@@ -172,6 +168,7 @@ def run_seed(seed, query_indexes, append_count=0):
 
     generator = random.Random(seed)
     with create_fuzz_database(generator) as database:
+        queries = generate_distinct_queries(seed, database.tables, max(query_indexes) + 1, excluded_patterns)
         cached_query_indexes = list(filter(run_query, query_indexes))
         for append_index in range(append_count):
             database.append_rows(generator, append_index)
@@ -188,9 +185,13 @@ def main():
     parser.add_argument("--query-index", type=int, nargs="+", help="run only these queries")
     parser.add_argument("--append-count", type=int, default=1, help="appends after which cached queries are repeated")
     parser.add_argument("--process-count", type=int, default=max(1, os.cpu_count() // 2))
+    parser.add_argument("--exclude", nargs="+", default=[], help="generate no SQL that matches one of these patterns")
     options = parser.parse_args()
     run_queries = functools.partial(
-        run_seed, query_indexes=options.query_index or range(options.query_count), append_count=options.append_count
+        run_seed,
+        query_indexes=options.query_index or range(options.query_count),
+        append_count=options.append_count,
+        excluded_patterns=options.exclude,
     )
     total_outcomes = Counter()
     with ProcessPoolExecutor(options.process_count, multiprocessing.get_context("spawn")) as executor:

@@ -33,11 +33,15 @@ VALUE_EXPRESSIONS = {
         "v::VARCHAR",
         "coalesce(['', ' ', 'É', 'é', 'it''s'][v], 'k' || v)",
         "if(v % 3 = 0, 'k' || v, repeat('long prefix ', 7) || v)",
+        "['e', 'E', 'é', 'É', 'z', 'ä', 'a', 'Z', 'k'][v % 9 + 1] || (v // 9)",
     ],
     "time": [
         "DATE '2026-01-01' + v::INTEGER",
         "TIMESTAMP '2026-01-01' + to_hours(v * 8)",
         "(TIMESTAMP '2026-01-01' + to_hours(v * 12))::TIMESTAMPTZ",
+        "(TIMESTAMP '1965-07-01 12:00:00' + to_days(v * 1531 % 36500 - 23000))::TIMESTAMPTZ",
+        "TIMESTAMP '1965-07-01' + to_hours(v * 36745 % 876000 - 552000)",
+        "TIMESTAMP '2026-03-08' + to_minutes(v * 30)",  # Daylight saving time starts in North America.
         "coalesce(['infinity', '-infinity', '1969-12-31 23:00:00'][v]::TIMESTAMP, TIMESTAMP '2026-01-01' + to_days(v))",
         "coalesce(['infinity', '-infinity', '1969-12-31'][v]::DATE, DATE '2026-01-01' + v::INTEGER)",
     ],
@@ -69,7 +73,9 @@ class Table:
     layer_count: int
 
     def render_sql(self, begin_id, end_id):
-        return f"SELECT {self.select_list}, i AS id FROM range({begin_id}, {end_id}) source(i)"
+        """`digest` is incompressible, so that a download of needless rows exceeds the bound."""
+        source = f"range({begin_id}, {end_id}) source(i)"
+        return f"SELECT {self.select_list}, i AS id, md5(i::VARCHAR) AS digest FROM {source}"
 
 
 def generate_column(generator, kind):
