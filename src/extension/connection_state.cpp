@@ -87,6 +87,7 @@ void ConnectionState::QueryBegin(duckdb::ClientContext& context) {
         function = CollectorObserver{function};
     }
     const std::scoped_lock lock(mutex_);
+    downloaded_bytes_ = 0;
     has_collector_reference_ = false;
     result_missing_since_.reset();
 }

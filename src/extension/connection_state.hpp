@@ -3,6 +3,7 @@
 
 #include <duckdb/main/client_context_state.hpp>
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 #include <optional>
@@ -32,6 +33,9 @@ public:
     /// Records that the result collector of the running statement holds a reference to the context too.
     void RecordCollectorReference();
 
+    /// Returns the size of the batches that the running statement has read, including `byte_count`. Thread-safe.
+    uint64_t AddDownloadedBytes(uint64_t byte_count) { return downloaded_bytes_ += byte_count; }
+
     void QueryBegin(duckdb::ClientContext& context) override;
     bool CanRequestRebind() override;
     duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
@@ -44,6 +48,7 @@ public:
 
 private:
     bool can_rebind_ = false;
+    std::atomic<uint64_t> downloaded_bytes_ = 0;
     mutable std::mutex mutex_;
     duckdb::weak_ptr<duckdb::ClientContext> open_context_;
     bool has_collector_reference_ = false;

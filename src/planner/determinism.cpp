@@ -84,7 +84,7 @@ bool AreAllColumnsKeys(duckdb::LogicalOperator& node, const Keys& keys, GetExpre
     });
 }
 
-bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
+bool IsOrderIndependentOperator(duckdb::LogicalOperator& node) {
     using enum duckdb::LogicalOperatorType;
     static const std::set<duckdb::LogicalOperatorType> kOrderIndependentTypes = {LOGICAL_PROJECTION,
                                                                                  LOGICAL_FILTER,
@@ -121,14 +121,16 @@ bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
 
 }  // namespace
 
-bool IsDeterministic(duckdb::LogicalOperator& plan) {
-    return !ContainsOperator(plan, [](duckdb::LogicalOperator& node) {
-        bool is_deterministic = IsDeterministicOperator(node) && !HasVolatileExpression(node);
-        ForEachSubexpression(node, [&](duckdb::Expression& expression) {
-            is_deterministic = is_deterministic && IsDeterministicExpression(expression);
-        });
-        return !is_deterministic;
+bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
+    bool is_deterministic = IsOrderIndependentOperator(node) && !HasVolatileExpression(node);
+    ForEachSubexpression(node, [&](duckdb::Expression& expression) {
+        is_deterministic = is_deterministic && IsDeterministicExpression(expression);
     });
+    return is_deterministic;
+}
+
+bool IsDeterministic(duckdb::LogicalOperator& plan) {
+    return !ContainsOperator(plan, std::not_fn(IsDeterministicOperator));
 }
 
 bool IsVolatile(const duckdb::Expression& expression) {

@@ -7,6 +7,8 @@ namespace splitplan {
 
 /// Returns true only if `plan` yields the same multiset of rows whenever its leaves yield the same multisets.
 bool IsDeterministic(duckdb::LogicalOperator& plan);
+/// The same for `node` itself, whatever its children are.
+bool IsDeterministicOperator(duckdb::LogicalOperator& node);
 
 /// Returns true if `expression`, such as random(), must be evaluated exactly once per row. Unlike
 /// Expression::IsVolatile, it examines the bodies of lambda functions, and is false for error().

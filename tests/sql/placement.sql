@@ -215,3 +215,25 @@ FROM wh.events e JOIN (SELECT site_id, site_id * site_id AS distance FROM tags) 
 SELECT site_id, stddev(0.1 + amount::DOUBLE * 0) = 0, var_pop(1e308 + amount::DOUBLE) FROM wh.events GROUP BY 1;
 -- variance_of_one_infinite_value
 SELECT event_id, var_pop(amount::DOUBLE / 0), var_samp(amount::DOUBLE / 0) FROM wh.events WHERE event_id < 5 GROUP BY 1;
+-- client_column_below_inner_join
+SELECT max(code), count(*), sum(h) FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) v INNER JOIN tags t ON event_id = t.site_id - 9;
+-- client_column_below_right_join
+SELECT max(code), count(*), sum(h) FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) v RIGHT JOIN tags t ON event_id = t.site_id - 9;
+-- client_column_below_semi_join
+SELECT max(code), count(*), sum(h) FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) v SEMI JOIN tags t ON event_id = t.site_id - 9;
+-- client_predicate_below_inner_join
+SELECT max(code), count(*) FROM (FROM wh.events WHERE client_hash(length(code) + event_id) > 2) v INNER JOIN tags t ON event_id = t.site_id - 9;
+-- client_predicate_below_right_join
+SELECT max(code), count(*) FROM (FROM wh.events WHERE client_hash(length(code) + event_id) > 2) v RIGHT JOIN tags t ON event_id = t.site_id - 9;
+-- client_predicate_below_semi_join
+SELECT max(code), count(*) FROM (FROM wh.events WHERE client_hash(length(code) + event_id) > 2) v SEMI JOIN tags t ON event_id = t.site_id - 9;
+-- client_predicate_in_not_in
+SELECT site_id, md5(site_id::VARCHAR) NOT IN (SELECT code FROM (FROM wh.events WHERE client_hash(length(code) + event_id) > 2)) FROM tags;
+-- client_column_in_union_below_top_n
+FROM ((SELECT event_id, code, client_hash(event_id) h FROM wh.events) UNION ALL SELECT site_id, name, 9 FROM wh.sites) ORDER BY code LIMIT 5;
+-- client_aggregate_below_join
+SELECT code, total FROM (SELECT code, sum(client_hash(event_id)) total FROM wh.events GROUP BY 1) JOIN tags ON code = md5(site_id::VARCHAR);
+-- client_column_in_shared_cte
+WITH c AS (SELECT event_id, code, client_hash(event_id) h FROM wh.events) SELECT max(code), sum(h) FROM c JOIN tags ON event_id = site_id UNION ALL SELECT min(code), count(*) FROM c;
+-- shared_cte_below_local_union private
+WITH c AS (SELECT code FROM wh.events) FROM c WHERE code = (SELECT max(code) FROM c) UNION SELECT note FROM plan;

@@ -1,16 +1,18 @@
 // Moves calls of client-only functions above the remote operators that reduce their input.
 #pragma once
 
-#include <duckdb/planner/logical_operator.hpp>
+#include <duckdb/planner/binder.hpp>
 
 namespace splitplan {
 
 /// Runs before DuckDB's optimizer, which would push a client-only predicate on group keys below its aggregate. Inserts
-/// a LIMIT without a row count below each such predicate; PullUpClientFunctions removes it.
+/// a LIMIT without a row count below each such predicate.
 void BlockClientFilterPushdown(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+/// Removes those LIMIT operators from the optimized plan.
+void RemovePushdownBarriers(duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
 
-/// Moves client-only predicates on remote rows above other predicates and above joins, and client-only projections
-/// above top-n. The plan's result and column bindings are unchanged.
-void PullUpClientFunctions(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
+/// Moves client-only predicates and columns on remote rows above the filters, joins and limits that do not depend on
+/// them. The plan's result is unchanged, but its operators can output unused columns.
+void PullUpClientFunctions(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
 
 }  // namespace splitplan

@@ -5,9 +5,15 @@
 #include <algorithm>
 
 namespace splitplan {
-namespace {
 
 using Reference = duckdb::BoundColumnRefExpression;
+
+bool HasExpression(duckdb::LogicalOperator& node, const std::function<bool(duckdb::Expression&)>& matches) {
+    bool has_match = false;
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        node, [&](ExpressionPointer* expression) { has_match = has_match || matches(**expression); });
+    return has_match;
+}
 
 BindingList ListReferences(const duckdb::Expression& expression) {
     BindingList bindings;
@@ -15,8 +21,6 @@ BindingList ListReferences(const duckdb::Expression& expression) {
         expression, [&](const Reference& reference) { bindings.push_back(reference.binding); });
     return bindings;
 }
-
-}  // namespace
 
 bool ReadsOnly(const duckdb::Expression& expression, const BindingList& bindings) {
     const auto references = ListReferences(expression);

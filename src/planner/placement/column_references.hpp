@@ -7,6 +7,11 @@
 
 namespace splitplan {
 
+/// Returns true if a top-level expression of `node` itself `matches`.
+bool HasExpression(duckdb::LogicalOperator& node, const std::function<bool(duckdb::Expression&)>& matches);
+
+BindingList ListReferences(const duckdb::Expression& expression);
+
 /// Returns true if `expression` reads at least one column, and only columns in `bindings`.
 bool ReadsOnly(const duckdb::Expression& expression, const BindingList& bindings);
 

@@ -12,12 +12,16 @@
 #include "planner/lateral_functions.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/column_names.hpp"
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/download_reduction.hpp"
 #include "planner/placement/local_expressions.hpp"
 #include "planner/placement/local_join_keys.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/placement/shared_rows.hpp"
 #include "planner/placement/site_assignment.hpp"
+#include "planner/placement/unused_columns.hpp"
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
@@ -31,17 +35,6 @@ Plan MakeDistinctRows(Plan child) {
         duckdb::make_uniq<duckdb::LogicalDistinct>(MakeOutputReferences(*child), duckdb::DistinctType::DISTINCT);
     distinct->AddChild(std::move(child));
     return distinct;
-}
-
-/// Returns true if `node` is a sort or a projection that outputs every row and column of its child.
-bool KeepsAllValues(duckdb::LogicalOperator& node) {
-    if (node.type != LOGICAL_PROJECTION) {
-        return node.type == LOGICAL_ORDER_BY && !node.HasProjectionMap();
-    }
-    return std::ranges::all_of(node.children[0]->GetColumnBindings(), [&](auto binding) {
-        return std::ranges::any_of(node.expressions,
-                                   [&](const auto& output) { return GetReferencedBinding(*output) == binding; });
-    });
 }
 
 /// Returns true if `seed` selects columns and the initial values of counters, as in `SELECT id, 0 AS depth`.
@@ -70,6 +63,33 @@ void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& pla
     });
 }
 
+bool CallsClientFunction(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
+        return HasExpression(node, [&](auto& root) { return FindClientOnlyFunction(context, root).has_value(); });
+    });
+}
+
+/// Rewrites `plan` so that its client operators keep as little work as possible from the cluster.
+void MinimizeDownloads(duckdb::Binder& binder, Plan& plan) {
+    const bool has_client_function = CallsClientFunction(binder.context, *plan);
+    NarrowCteScopes(plan);
+    bool has_copies = false;
+    while (InlineDownloadedCte(binder, plan)) {
+        has_copies = true;
+        NarrowCteScopes(plan);
+    }
+    if (has_client_function) {
+        PullUpClientFunctions(binder, plan);
+        ReduceDownloads(binder, plan);
+        // A semi-join can have added a reader below a download.
+        while (InlineDownloadedCte(binder, plan)) {
+        }
+    }
+    if (has_client_function || has_copies) {
+        PruneUnusedColumns(binder.context, *plan);
+    }
+}
+
 /// Cuts a plan wherever an operator's site differs from its parent's.
 class PlanCutter {
 public:
@@ -79,7 +99,7 @@ public:
     /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root. `is_deduplicated`
     /// is true if a local UNION removes duplicate rows, which then need not be downloaded.
     void CutSubtree(Plan& plan, duckdb::LogicalOperator* consumer, bool is_deduplicated = false) {
-        if (!sites_.GetSite(*plan).empty() && (is_deduplicated || !AppendsLocalRows(*plan))) {
+        if (!sites_.GetSite(*plan).empty() && (is_deduplicated || !sites_.AppendsLocalRows(*plan))) {
             plan = MakeBridge(std::move(plan), consumer, is_deduplicated);
             return;
         }
@@ -96,22 +116,6 @@ private:
         duckdb::vector<Plan> local_inputs;
         std::vector<Plan> local_ctes;  ///< Outermost first, without their bodies.
     };
-
-    /// Returns true if the output of `node` is that of a UNION with a local child. Running it on the client uploads
-    /// less and downloads no more.
-    bool AppendsLocalRows(duckdb::LogicalOperator& node) const {
-        if (KeepsAllValues(node) || sites_.IsLocalCte(node)) {
-            return AppendsLocalRows(*node.children.back());
-        }
-        if (node.type != LOGICAL_UNION) {
-            return false;
-        }
-        const auto is_local = [&](const auto& child) { return sites_.GetSite(*child).empty(); };
-        // Two remote children of a deduplicating UNION could each download the same rows.
-        return std::ranges::any_of(node.children, is_local) ||
-               (node.Cast<duckdb::LogicalSetOperation>().setop_all &&
-                std::ranges::any_of(node.children, [&](const auto& child) { return AppendsLocalRows(*child); }));
-    }
 
     std::string DescribeConsumer(duckdb::LogicalOperator* consumer) const {
         if (consumer == nullptr || consumer->type == LOGICAL_EXPLAIN || consumer->type == LOGICAL_PREPARE ||
@@ -195,7 +199,8 @@ void HideLocalStatistics(duckdb::LogicalOperator& plan) {
 void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& make_bridge) {
     SeparateInListBindings(binder, *plan);
     RewriteLateralFunctions(binder.context, plan);
-    PullUpClientFunctions(binder.context, plan);
+    RemovePushdownBarriers(plan);
+    MinimizeDownloads(binder, plan);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {

@@ -3,10 +3,14 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+
+#include <algorithm>
 
 #include "planner/placement/enum_labels.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -16,11 +20,18 @@ using enum duckdb::LogicalOperatorType;
 /// Returns the delim join that a DELIM_GET in child `child_index` of `node` reads.
 const duckdb::LogicalOperator* GetDelimJoinOfChild(const duckdb::LogicalOperator& node, size_t child_index,
                                                    const duckdb::LogicalOperator* outer_delim_join) {
-    if (node.type != LOGICAL_DELIM_JOIN) {
-        return outer_delim_join;
+    return IsDelimReaderChild(node, *node.children[child_index]) ? &node : outer_delim_join;
+}
+
+/// Returns true if `node` is a sort or a projection that outputs every row and column of its child.
+bool KeepsAllValues(duckdb::LogicalOperator& node) {
+    if (node.type != LOGICAL_PROJECTION) {
+        return node.type == LOGICAL_ORDER_BY && !node.HasProjectionMap();
     }
-    const size_t reader_child_index = node.Cast<duckdb::LogicalComparisonJoin>().delim_flipped ? 0 : 1;
-    return child_index == reader_child_index ? &node : outer_delim_join;
+    return std::ranges::all_of(node.children[0]->GetColumnBindings(), [&](auto binding) {
+        return std::ranges::any_of(node.expressions,
+                                   [&](const auto& output) { return GetReferencedBinding(*output) == binding; });
+    });
 }
 
 }  // namespace
@@ -111,6 +122,25 @@ void SiteAssignment::SetReaderSite(const duckdb::LogicalOperator& owner, const S
     if (owner.type != LOGICAL_DELIM_JOIN) {
         ctes_by_index_[owner.Cast<duckdb::LogicalCTE>().table_index] = &owner;
     }
+}
+
+bool SiteAssignment::AppendsLocalRows(duckdb::LogicalOperator& node) const {
+    if (KeepsAllValues(node) || IsLocalCte(node)) {
+        return AppendsLocalRows(*node.children.back());
+    }
+    if (node.type != LOGICAL_UNION) {
+        return false;
+    }
+    const auto is_local = [&](const auto& child) { return GetSite(*child).empty(); };
+    // Two remote children of a deduplicating UNION could each download the same rows.
+    return std::ranges::any_of(node.children, is_local) ||
+           (node.Cast<duckdb::LogicalSetOperation>().setop_all &&
+            std::ranges::any_of(node.children, [&](const auto& child) { return AppendsLocalRows(*child); }));
+}
+
+bool IsDelimReaderChild(const duckdb::LogicalOperator& node, const duckdb::LogicalOperator& child) {
+    return node.type == LOGICAL_DELIM_JOIN &&
+           &child == node.children[node.Cast<duckdb::LogicalComparisonJoin>().delim_flipped ? 0 : 1].get();
 }
 
 }  // namespace splitplan

@@ -21,6 +21,9 @@ public:
     [[nodiscard]] const Site& GetSite(const duckdb::LogicalOperator& node) const { return sites_.at(&node); }
     /// Returns true for a materialized CTE whose rows stay on the client. GetSite returns the site of its body.
     [[nodiscard]] bool IsLocalCte(const duckdb::LogicalOperator& node) const;
+    /// Returns true if the output of `node` is that of a UNION with a local child. Running it on the client uploads
+    /// less and downloads no more.
+    [[nodiscard]] bool AppendsLocalRows(duckdb::LogicalOperator& node) const;
 
 private:
     using Owner = const duckdb::LogicalOperator*;
@@ -39,5 +42,8 @@ private:
     /// The owners whose readers cannot run remotely.
     std::set<Owner> local_owners_;
 };
+
+/// Returns true if `node` is a delim join and `child` is the side with its DELIM_GET operators.
+bool IsDelimReaderChild(const duckdb::LogicalOperator& node, const duckdb::LogicalOperator& child);
 
 }  // namespace splitplan

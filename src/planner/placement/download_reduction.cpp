@@ -1,0 +1,228 @@
+#include "planner/placement/download_reduction.hpp"
+
+#include <duckdb/function/cast_rules.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+
+#include <algorithm>
+#include <map>
+
+#include "planner/determinism.hpp"
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/deferred_errors.hpp"
+#include "planner/placement/opaque_ids.hpp"
+#include "planner/placement/portability.hpp"
+#include "planner/placement/projection_map.hpp"
+#include "planner/placement/site_assignment.hpp"
+#include "planner/placement/subtree_copies.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::Expression;
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using Join = duckdb::LogicalComparisonJoin;
+using enum duckdb::LogicalOperatorType;
+
+/// The operands of a join's conditions on the reduced side, by condition index.
+using Keys = std::map<size_t, ExpressionPointer>;
+
+struct Download {
+    OperatorPointer* rows;
+    Keys keys;
+};
+
+/// Returns a copy of `expression` that reads `definitions[i]` instead of `columns[i]`.
+ExpressionPointer SubstituteColumns(const Expression& expression, const BindingList& columns,
+                                    const ExpressionList& definitions) {
+    return ReplaceReferences(expression, [&](const duckdb::BoundColumnRefExpression& reference) {
+        return definitions[std::ranges::find(columns, reference.binding) - columns.begin()]->Copy();
+    });
+}
+
+/// Returns true if `key` has one value in each group of rows with equal `groups`.
+bool IsConstantInGroups(const Expression& key, const ExpressionList& groups) {
+    BindingList columns;
+    for (const auto& group : groups) {
+        if (const auto column = GetReferencedBinding(*group); column && HasBinaryEquality(group->return_type)) {
+            columns.push_back(*column);
+        }
+    }
+    return ReadsOnly(key, columns) ||
+           std::ranges::any_of(groups, [&](const auto& group) { return group->Equals(key); });
+}
+
+/// Rewrites `key` to read `child`. Returns nullptr unless dropping the child's rows with some value of the key affects
+/// only the output rows of `node` with that value.
+ExpressionPointer TranslateKey(const Expression& key, LogicalOperator& node, size_t child_index) {
+    auto& child = *node.children[child_index];
+    bool is_valid = ReadsOnly(key, child.GetColumnBindings());
+    switch (node.type) {
+        case LOGICAL_PROJECTION:
+            return InlineDefinitions(key, node.expressions);
+        case LOGICAL_UNION: {
+            const auto columns = MakeOutputReferences(child);
+            auto result = InlineDefinitions(key, columns);
+            is_valid = node.Cast<duckdb::LogicalSetOperation>().setop_all || IsConstantInGroups(*result, columns);
+            return is_valid ? std::move(result) : nullptr;
+        }
+        case LOGICAL_AGGREGATE_AND_GROUP_BY: {
+            const auto& aggregate = node.Cast<duckdb::LogicalAggregate>();
+            auto groups = MakeOutputReferences(node);
+            groups.resize(aggregate.groups.size());
+            is_valid = aggregate.grouping_sets.size() <= 1 && !groups.empty() && IsConstantInGroups(key, groups);
+            return is_valid ? InlineDefinitions(key, aggregate.groups) : nullptr;
+        }
+        case LOGICAL_DISTINCT:
+            is_valid &= IsConstantInGroups(key, node.Cast<duckdb::LogicalDistinct>().distinct_targets);
+            break;
+        case LOGICAL_WINDOW:
+            for (const auto& window : node.expressions) {
+                is_valid &= IsConstantInGroups(key, window->Cast<duckdb::BoundWindowExpression>().partitions);
+            }
+            break;
+        case LOGICAL_COMPARISON_JOIN:
+        case LOGICAL_ANY_JOIN:
+        case LOGICAL_CROSS_PRODUCT:
+            is_valid &= !staging::PreservesUnmatchedRows(staging::GetJoinType(node), 1 - child_index);
+            break;
+        default:
+            is_valid &= node.type == LOGICAL_FILTER || node.type == LOGICAL_ORDER_BY || node.type == LOGICAL_UNNEST ||
+                        node.type == LOGICAL_MATERIALIZED_CTE;
+    }
+    return is_valid ? key.Copy() : nullptr;
+}
+
+/// Returns true if `key` is a column or a widening cast of an integer column.
+bool IsInfallible(const Expression& key) {
+    const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&key);
+    if (cast == nullptr) {
+        return GetReferencedBinding(key).has_value();
+    }
+    const auto& source_type = cast->child->return_type;
+    return source_type.IsIntegral() && key.return_type.IsIntegral() &&
+           duckdb::CastRules::ImplicitCast(source_type, key.return_type) >= 0 && IsInfallible(*cast->child);
+}
+
+/// Reduces one side of one join.
+class JoinReducer {
+public:
+    JoinReducer(duckdb::Binder& binder, LogicalOperator& plan, Join& join, size_t side)
+        : binder_(binder), plan_(plan), join_(join), side_(side), sites_(binder.context, plan) {}
+
+    /// `scope` contains the join.
+    void ReduceSide(OperatorPointer& scope) {
+        FindDownloads(join_.children[side_], ListKeys(), false);
+        auto& other_side = join_.children[1 - side_];
+        // A copy of a download would add to the transfer.
+        if (downloads_.empty() || ContainsDownload(*other_side) ||
+            !SubtreeCopier::CanCopy(*other_side, downloads_.size())) {
+            return;
+        }
+        SubtreeCopier copier(binder_, plan_, other_side);
+        for (auto& download : downloads_) {
+            AddSemiJoin(download, copier.MakeCopy());
+        }
+        copier.DefineLocalCtes(scope);
+    }
+
+private:
+    [[nodiscard]] Keys ListKeys() const {
+        const auto key_conditions = staging::GetKeyConditions(join_);
+        Keys keys;
+        for (size_t index = 0; index < join_.conditions.size(); ++index) {
+            auto& condition = join_.conditions[index];
+            if ((staging::IsMembershipTest(join_) || std::ranges::count(key_conditions, &condition) > 0) &&
+                IsPortable(*staging::GetOperand(condition, 1 - side_))) {
+                keys[index] = staging::GetOperand(condition, side_)->Copy();
+            }
+        }
+        return keys;
+    }
+
+    bool IsPortable(Expression& key) const { return !IsVolatile(key) && !FindClientOnlyFunction(binder_.context, key); }
+
+    [[nodiscard]] bool IsRemote(const LogicalOperator& node) const { return !sites_.GetSite(node).empty(); }
+
+    bool ContainsDownload(LogicalOperator& subtree) const {
+        return ContainsOperator(subtree, [&](LogicalOperator& node) {
+            return !IsRemote(node) && std::ranges::any_of(node.children, [&](auto& child) { return IsRemote(*child); });
+        });
+    }
+
+    /// Appends lower downloads first.
+    void FindDownloads(OperatorPointer& node, Keys keys, bool has_local_consumer) {
+        if (keys.empty()) {
+            return;
+        }
+        for (size_t child_index = 0; child_index < node->children.size(); ++child_index) {
+            Keys child_keys;
+            for (const auto& [index, key] : keys) {
+                if (auto child_key = TranslateKey(*key, *node, child_index); child_key && IsPortable(*child_key)) {
+                    child_keys[index] = std::move(child_key);
+                }
+            }
+            FindDownloads(node->children[child_index], std::move(child_keys), !IsRemote(*node));
+        }
+        if (has_local_consumer && IsRemote(*node)) {
+            downloads_.push_back({.rows = &node, .keys = std::move(keys)});
+        }
+    }
+
+    void AddSemiJoin(Download& download, OperatorPointer other_rows) {
+        // `x IN (rows)` also depends on the rows with a NULL key and, if x is NULL, on whether there are any rows.
+        const bool keeps_unknown = staging::IsMembershipTest(join_);
+        auto semi_join = duckdb::make_uniq<Join>(keeps_unknown ? JoinType::MARK : JoinType::SEMI);
+        for (auto& [index, key] : download.keys) {
+            auto& condition = join_.conditions[index];
+            // The key can fail on a row that a client predicate drops.
+            semi_join->conditions.push_back(staging::MakeJoinCondition(
+                condition.comparison, IsInfallible(*key) ? std::move(key) : MakeTry(std::move(key)),
+                SubstituteColumns(*staging::GetOperand(condition, 1 - side_),
+                                  join_.children[1 - side_]->GetColumnBindings(), MakeOutputReferences(*other_rows))));
+        }
+        const auto mark_index = semi_join->mark_index = binder_.GenerateTableIndex();
+        auto& rows = *download.rows;
+        semi_join->AddChild(std::move(rows));
+        semi_join->AddChild(std::move(other_rows));
+        rows = std::move(semi_join);
+        if (keeps_unknown) {
+            auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(
+                MakeComparison(duckdb::ExpressionType::COMPARE_DISTINCT_FROM,
+                               MakeColumnReference(duckdb::LogicalTypeId::BOOLEAN, {mark_index, 0}),
+                               MakeConstant(duckdb::Value::BOOLEAN(false))));
+            filter->projection_map =
+                MakeProjectionMap(rows->GetColumnBindings(), rows->children[0]->GetColumnBindings());
+            filter->AddChild(std::move(rows));
+            rows = std::move(filter);
+        }
+    }
+
+    duckdb::Binder& binder_;
+    LogicalOperator& plan_;
+    Join& join_;
+    size_t side_;
+    SiteAssignment sites_;
+    std::vector<Download> downloads_;
+};
+
+}  // namespace
+
+void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
+    for (auto* subtree : ListSubtrees(plan)) {
+        auto* join = dynamic_cast<Join*>(subtree->get());
+        for (size_t side = 0; join != nullptr && side < 2; ++side) {
+            if (!staging::PreservesUnmatchedRows(join->join_type, side)) {
+                JoinReducer(binder, *plan, *join, side).ReduceSide(*subtree);
+            }
+        }
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,14 @@
+// Semi-join reduction: applies a join's keys in the cluster when a client operator precedes the join.
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+/// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
+/// side below that download.
+void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan);
+
+}  // namespace splitplan
