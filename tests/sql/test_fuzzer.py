@@ -7,7 +7,6 @@ from fuzzer.runner import run_seed
 QUERY_COUNT = 250
 # Constructs with the open faults that docs/guarantees.md lists. Delete a pattern together with its fault.
 EXCLUDED_PATTERNS = [
-    "compute_score",
     "ASOF",
     "COLLATE",
     "date_trunc",
