@@ -237,3 +237,7 @@ SELECT code, total FROM (SELECT code, sum(client_hash(event_id)) total FROM wh.e
 WITH c AS (SELECT event_id, code, client_hash(event_id) h FROM wh.events) SELECT max(code), sum(h) FROM c JOIN tags ON event_id = site_id UNION ALL SELECT min(code), count(*) FROM c;
 -- shared_cte_below_local_union private
 WITH c AS (SELECT code FROM wh.events) FROM c WHERE code = (SELECT max(code) FROM c) UNION SELECT note FROM plan;
+-- client_column_below_join_with_local_recursion
+WITH RECURSIVE keys(key) AS (SELECT site_id FROM tags UNION SELECT key + 1 FROM keys WHERE key < 9) SELECT code, h FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) JOIN keys ON event_id = key;
+-- client_column_below_join_with_unordered_limit
+SELECT count(code), count(h) FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) JOIN (SELECT event_id FROM wh.events LIMIT 5) USING (event_id);

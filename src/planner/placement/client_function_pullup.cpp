@@ -23,6 +23,7 @@
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/subexpressions.hpp"
+#include "planner/placement/subtree_copies.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
@@ -373,7 +374,8 @@ private:
     }
 
     /// Steps that stay below a join get only its matching rows too, from ReduceDownloads, and get each row once. So
-    /// they pass a join that can repeat their rows only to reach another operator or to save an upload.
+    /// they pass a join that can repeat their rows only to reach another operator, to save an upload, or if
+    /// ReduceDownloads cannot copy the other side.
     bool ShouldPassJoin(LogicalOperator& join, size_t side, const std::array<Rows, 2>& sides,
                         Consumers consumers) const {
         if (sides[side].steps.empty() || !sides[side].is_remote || !CanPassJoin(join, side, sides)) {
@@ -385,6 +387,9 @@ private:
         }
         if (join.type == LOGICAL_CROSS_PRODUCT) {
             return join.children[1 - side]->EstimateCardinality(binder_.context) <= 1;
+        }
+        if (!SubtreeCopier::CanCopy(*join.children[1 - side], 1)) {
+            return true;
         }
         return sides[side].largest_table_row_count >= sides[1 - side].largest_table_row_count &&
                (consumers.drops_rows || sides[1 - side].is_remote || join.type != LOGICAL_COMPARISON_JOIN);

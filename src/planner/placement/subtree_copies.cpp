@@ -6,6 +6,7 @@
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 
 #include <algorithm>
+#include <set>
 
 #include "planner/determinism.hpp"
 #include "planner/placement/column_names.hpp"
@@ -22,10 +23,19 @@ constexpr auto kMaterialize = duckdb::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
 /// Nested copies would otherwise grow exponentially.
 constexpr size_t kMaxCopiedOperatorCount = 256;
 
-bool IsLocalSubtree(LogicalOperator& subtree) {
-    return !ContainsOperator(subtree, [](LogicalOperator& node) {
-        return FindRemoteTable(node) != nullptr || node.type == LOGICAL_CTE_REF || node.type == LOGICAL_DELIM_GET;
-    });
+/// Returns true if `node` reads no remote table, no CTE but those in `cte_indexes` and its own, and no outer delim join
+/// unless `has_delim_join`.
+bool IsLocalSubtree(LogicalOperator& node, std::set<duckdb::idx_t> cte_indexes = {}, bool has_delim_join = false) {
+    if (const auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(&node)) {
+        return cte_indexes.contains(reader->cte_index);
+    }
+    if (const auto* cte = dynamic_cast<duckdb::LogicalCTE*>(&node)) {
+        cte_indexes.insert(cte->table_index);
+    }
+    return FindRemoteTable(node) == nullptr && (node.type != LOGICAL_DELIM_GET || has_delim_join) &&
+           std::ranges::all_of(node.children, [&](auto& child) {
+               return IsLocalSubtree(*child, cte_indexes, has_delim_join || IsDelimReaderChild(node, *child));
+           });
 }
 
 bool IsRepeatable(LogicalOperator& node, bool has_delim_join, size_t& operator_count) {
