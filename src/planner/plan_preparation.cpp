@@ -2,12 +2,14 @@
 
 #include <array>
 
+#include "planner/corrections/argument_orders.hpp"
 #include "planner/corrections/asof_predicates.hpp"
 #include "planner/corrections/collations.hpp"
 #include "planner/corrections/date_truncation.hpp"
 #include "planner/corrections/expressions.hpp"
 #include "planner/corrections/function_calls.hpp"
 #include "planner/corrections/joins.hpp"
+#include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/struct_updates.hpp"
 
 namespace splitplan {
@@ -27,8 +29,12 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = CompleteToBaseSignatures},
     {.phase = PlanPhase::kBound, .run = ComputeBitstringRanges},
     {.phase = PlanPhase::kBound, .run = ApplyCollations},
+    {.phase = PlanPhase::kBound, .run = CompleteNthValues},
+    {.phase = PlanPhase::kBound, .run = KeepLossyCasts},
+    {.phase = PlanPhase::kBound, .run = AddOptimizerGuards},
+    {.phase = PlanPhase::kOptimized, .run = RemoveOptimizerGuards},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
-    {.phase = PlanPhase::kOptimized, .run = AdjustLeadOffsets},
+    {.phase = PlanPhase::kOptimized, .run = CorrectArgumentOrders},
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
     {.phase = PlanPhase::kExecutable, .run = CompareMarkJoinSortKeys},

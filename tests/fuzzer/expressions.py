@@ -90,6 +90,13 @@ def apply_collation(sql, collation):
     return attach_definition(f"({sql} COLLATE {collation})", COLLATIONS[collation].format(sql))
 
 
+def apply_ordered_collation(left, right, collation):
+    """Returns the operands of any comparison under `collation`."""
+    template = f"icu_sort_key({{}}, '{collation}')" if COLLATIONS[collation] == "{}" else COLLATIONS[collation]
+    collated_left = attach_definition(f"({left} COLLATE {collation})", template.format(left))
+    return collated_left, attach_definition(right, template.format(right))
+
+
 def inherit_collation(sql, collation):
     """Returns the operand without COLLATE that is compared with a result of `apply_collation`."""
     return attach_definition(sql, COLLATIONS[collation].format(sql))
@@ -178,10 +185,7 @@ class ExpressionGenerator:
         is_mixed = kind in NUMERIC_KINDS and self.random.random() < 0.2
         right = self.generate_scalar_of_kind(right_columns, NUMERIC_KINDS if is_mixed else (kind,))
         if kind == "string" and self.random.random() < 0.25:
-            collation = self.random.choice(list(COLLATIONS))
-            if COLLATIONS[collation] == "{}":
-                return f"({left} COLLATE {collation})", right
-            return apply_collation(left, collation), inherit_collation(right, collation)
+            return apply_ordered_collation(left, right, self.random.choice(list(COLLATIONS)))
         return left, right
 
     def generate_comparison(self, left_columns, right_columns, operator=None):

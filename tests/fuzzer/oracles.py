@@ -13,6 +13,8 @@ from harness.results import assert_results_equal, fetch_result
 
 TIMEOUT_SECONDS = 2
 JUDGEMENT_TIMEOUT_SECONDS = 30
+# The time zone databases of the two versions differ in this zone before 1976. The client's rules apply.
+REVISED_TIME_ZONE = "America/Tijuana"
 
 
 def fetch_with_timeout(connection, sql, timeout_seconds):
@@ -94,6 +96,7 @@ class Oracles:
     """journal/differential-fuzzing.md lists the kinds of disagreement and their judgements."""
 
     def __init__(self, setup_sql, directory):
+        self.has_revised_session_zone = REVISED_TIME_ZONE in setup_sql
         setup_sql = f"SET memory_limit = '2GB'; SET temp_directory = ''; {setup_sql}"
         self.same_version = SameVersionOracle(f"SET enable_external_file_cache = false; {setup_sql}")
         self.newer_version = NewerVersionOracle(setup_sql, directory)
@@ -122,6 +125,8 @@ class Oracles:
             return f"equal to the definition; {'2.0.1' if equals_actual(expected) else '1.4.3'} differs"
         if equals_actual(newer_result) and equals_actual(definition_results[1]):
             return "equal to 2.0.1; 1.4.3 differs even without its optimizer"
+        if (self.has_revised_session_zone or REVISED_TIME_ZONE in sql) and equals_actual(definition_results[0]):
+            return "equal to the definition on 1.4.3; 2.0.1 has other time zone rules"
         names = ("1.4.3", "2.0.1", "definition on 1.4.3", "definition on 2.0.1")
         results = dict(zip(names, (expected, newer_result, *definition_results), strict=True))
         differing_names = [name for name, result in results.items() if result and not equals_actual(result)]

@@ -2,6 +2,7 @@
 
 import itertools
 
+import duckdb
 import pytest
 
 ROWS_SQL = """
@@ -11,6 +12,7 @@ ROWS_SQL = """
 NOCASE = "mode COLLATE NOCASE"
 CONDITION = "a.i >= b.i AND (a.mode <> b.mode OR a.i - b.i = 9)"
 NEAREST_SQL = "SELECT a.i, max(b.i) FROM t a {} JOIN t b ON {} GROUP BY 1"
+EMPTY_SQL = "(FROM t WHERE i BETWEEN 2 AND 1)"
 FRAME = "OVER (ORDER BY i {} BETWEEN 1 FOLLOWING AND 3 FOLLOWING) FROM t"
 COLLATION_TEMPLATES = [
     "SELECT n FROM (SELECT {0}, count(*) n FROM t GROUP BY ALL)",
@@ -34,6 +36,51 @@ EQUIVALENT_QUERIES = [
     *(
         tuple(f"SELECT i, {call} {FRAME.format(unit)}" for call in ("lead(i ORDER BY -i DESC)", "min(i)"))
         for unit in ("ROWS", "RANGE", "GROUPS")
+    ),
+    *(
+        (f"SELECT i, {call} OVER (ORDER BY i ROWS BETWEEN {frame}) FROM t", f"SELECT i, {definition} FROM t")
+        for call, frame, definition in [
+            ("lead(i ORDER BY i)", "3 FOLLOWING AND 5 FOLLOWING", "if(i < 37, i + 3, NULL)"),
+            ("lag(i ORDER BY i)", "5 PRECEDING AND 3 PRECEDING", "if(i > 2, i - 3, NULL)"),
+            ("row_number(ORDER BY i)", "UNBOUNDED PRECEDING AND 3 PRECEDING", "greatest(i - 1, 1)"),
+            ("nth_value(i, 2 ORDER BY i DESC)", "1 PRECEDING AND CURRENT ROW", "nullif(i - 1, -1)"),
+            (
+                "nth_value(nullif(i, 7), 2 ORDER BY i DESC IGNORE NULLS)",
+                "1 PRECEDING AND CURRENT ROW",
+                "if(i IN (0, 7, 8), NULL, i - 1)",
+            ),
+        ]
+    ),
+    (
+        "SELECT i, rank(ORDER BY i // 4) OVER (ORDER BY i // 4, i ROWS UNBOUNDED PRECEDING) FROM t",
+        "SELECT i, i // 4 * 4 + 1 FROM t",
+    ),
+    *(
+        tuple(f"SELECT a.i FROM t a {prefix} ANTI JOIN t b ON {condition}" for prefix in ("ASOF", ""))
+        for condition in ("a.mode = b.mode AND a.ts > b.ts", "a.i > b.i AND a.mode = 'air'", "a.i > b.i AND b.i < 0")
+    ),
+    *(
+        (f"SELECT a.i, b.i FROM {left} a ASOF {kind} JOIN {right} b ON a.i >= b.i", f"SELECT {columns} FROM t")
+        for left, right, kinds, columns in [
+            ("t", EMPTY_SQL, ("LEFT", "FULL"), "i, NULL"),
+            (EMPTY_SQL, "t", ("RIGHT", "FULL"), "NULL, i"),
+        ]
+        for kind in kinds
+    ),
+    *(
+        (f"SELECT i FROM (SELECT i, -10 * i AS x FROM t) WHERE {predicate}", f"SELECT i FROM t WHERE {definition}")
+        for predicate, definition in [
+            ("TRY_CAST(x AS TINYINT) <= 100", "i <= 12"),
+            ("TRY_CAST(x AS TINYINT) NOT IN (0, -10)", "i BETWEEN 2 AND 12"),
+            ("[i / 4]::INTEGER[] = [1]", "i BETWEEN 3 AND 5"),
+        ]
+    ),
+    *(
+        (
+            f"SELECT {first}, {second}, count(*) FROM {source} GROUP BY CUBE ({first}, {second})",
+            "SELECT if(g & 1, i, NULL), if(g & 2, i, NULL), 1 FROM t, range(1, 4) sets(g) UNION ALL SELECT NULL, NULL, 40",
+        )
+        for first, second, source in [("i", "TRY_CAST(i AS BIGINT)", "t"), ("a.i", "b.i", "t a JOIN t b ON a.i = b.i")]
     ),
     *(
         (f"SELECT {call} FROM t",) * 2
@@ -67,6 +114,11 @@ def assert_equivalent(table_path, client, plain_duckdb):
 @pytest.mark.parametrize(("sql", "reference_sql"), EQUIVALENT_QUERIES)
 def test_query_matches_its_equivalent(assert_equivalent, sql, reference_sql):
     assert_equivalent(sql, reference_sql)
+
+
+def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
+    with pytest.raises(duckdb.Error, match="UNSUPPORTED.*IGNORE NULLS"):
+        client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")
 
 
 @pytest.mark.parametrize("column", ["ts", "d", "tz"])

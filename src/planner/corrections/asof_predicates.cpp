@@ -30,10 +30,11 @@ bool ReadsRightSide(LogicalComparisonJoin& join) {
 
 /// Returns the join that yields every pair of rows that satisfies the condition of the ASOF join `join`.
 OperatorPointer MakeRegularJoin(duckdb::ClientContext& context, LogicalComparisonJoin& join) {
+    auto predicates = join.predicate ? MakeExpressionList(std::move(join.predicate)) : ExpressionList();
     return LogicalComparisonJoin::CreateJoin(context, join.join_type, duckdb::JoinRefType::REGULAR,
                                              std::move(join.children[staging::kLeftSide]),
                                              std::move(join.children[staging::kRightSide]), std::move(join.conditions),
-                                             MakeExpressionList(std::move(join.predicate)));
+                                             std::move(predicates));
 }
 
 OperatorPointer SelectNearestMatches(const PassContext& context, LogicalComparisonJoin& join) {
@@ -57,16 +58,18 @@ void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
     for (auto& child : plan->children) {
         RewriteAsofPredicates(context, child);
     }
-    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ||
-        !plan->Cast<LogicalComparisonJoin>().predicate) {
+    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN) {
         return;
     }
     auto& join = plan->Cast<LogicalComparisonJoin>();
-    if (!ReadsRightSide(join)) {
+    if (!join.predicate && join.join_type != JoinType::ANTI) {
+        return;
+    }
+    if (join.join_type == JoinType::ANTI || (join.join_type == JoinType::SEMI && ReadsRightSide(join))) {
+        plan = MakeRegularJoin(context.client, join);
+    } else if (!ReadsRightSide(join)) {
         auto& left_key = GetInequality(join).left;
         left_key = MakeValueOrNull(std::move(join.predicate), std::move(left_key));
-    } else if (join.join_type == JoinType::SEMI || join.join_type == JoinType::ANTI) {
-        plan = MakeRegularJoin(context.client, join);
     } else if (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) {
         plan = SelectNearestMatches(context, join);
     } else {

@@ -12,8 +12,4 @@ void CompleteToBaseSignatures(const PassContext& context, OperatorPointer& plan)
 /// the aggregate reads a whole table. Any other call still needs explicit bounds.
 void ComputeBitstringRanges(const PassContext& context, OperatorPointer& plan);
 
-/// lead and lag with an ORDER BY argument count the current row as a member of the frame even if it lies outside, and
-/// so skip one row in the forward direction.
-void AdjustLeadOffsets(const PassContext& context, OperatorPointer& plan);
-
 }  // namespace splitplan

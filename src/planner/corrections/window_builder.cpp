@@ -19,6 +19,15 @@ WindowPointer MakeRowNumber(ExpressionList partitions) {
                           std::move(partitions));
 }
 
+WindowPointer MakeWindowAggregate(duckdb::ClientContext& context, const std::string& name, ExpressionPointer argument) {
+    auto aggregate = BindAggregateCall(context, name, MakeExpressionList(std::move(argument)));
+    auto call = MakeWindowCall(duckdb::ExpressionType::WINDOW_AGGREGATE, aggregate->return_type, {});
+    call->aggregate = duckdb::make_uniq<duckdb::AggregateFunction>(aggregate->function);
+    call->bind_info = std::move(aggregate->bind_info);
+    call->children = std::move(aggregate->children);
+    return call;
+}
+
 ExpressionPointer AddWindowColumn(const PassContext& context, OperatorPointer& plan, WindowPointer call) {
     auto window = duckdb::make_uniq<duckdb::LogicalWindow>(context.optimizer->binder.GenerateTableIndex());
     auto reference = MakeColumnReference(call->return_type, {window->window_index, 0});

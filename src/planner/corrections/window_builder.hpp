@@ -13,6 +13,8 @@ using WindowPointer = duckdb::unique_ptr<duckdb::BoundWindowExpression>;
 WindowPointer MakeWindowCall(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
                              ExpressionList partitions);
 WindowPointer MakeRowNumber(ExpressionList partitions);
+/// Returns `name(argument) OVER ()`.
+WindowPointer MakeWindowAggregate(duckdb::ClientContext& context, const std::string& name, ExpressionPointer argument);
 
 /// Appends the result of `call` to the columns of `plan`, and returns a reference to it.
 ExpressionPointer AddWindowColumn(const PassContext& context, OperatorPointer& plan, WindowPointer call);

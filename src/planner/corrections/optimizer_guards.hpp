@@ -1,0 +1,19 @@
+// Keeps rules of DuckDB 1.4.3's optimizer away from the plans for which they are wrong.
+#pragma once
+
+#include "planner/corrections/pass_context.hpp"
+
+namespace splitplan {
+
+/// Two rules move a cast from a column to the constants that it is compared with, even if the cast can yield NULL or
+/// merge values. This stops them at a TRY_CAST and at a cast of a nested type.
+void KeepLossyCasts(const PassContext& context, OperatorPointer& plan);
+
+/// Inserts operations without effect that hide two patterns from the optimizer:
+/// - It merges grouping keys that are the same column, even if they belong to different grouping sets. Such keys get a
+///   cast to their own type.
+/// - It replaces an outer ASOF join by an empty result if either input is empty. Such inputs get a sort without keys.
+void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan);
+void RemoveOptimizerGuards(const PassContext& context, OperatorPointer& plan);
+
+}  // namespace splitplan
