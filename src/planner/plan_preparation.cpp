@@ -38,6 +38,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
     {.phase = PlanPhase::kExecutable, .run = CompareMarkJoinSortKeys},
+    {.phase = PlanPhase::kExecutable, .run = PartitionWindowsByBytes},
     {.phase = PlanPhase::kExecutable, .run = BufferTryOperands},
     {.phase = PlanPhase::kExecutable, .run = CompleteUnionCasts},
 });

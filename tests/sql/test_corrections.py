@@ -51,6 +51,16 @@ EQUIVALENT_QUERIES = [
             ),
         ]
     ),
+    *(
+        tuple(
+            f"SELECT a.i, j FROM t a, (SELECT b.i j FROM t b WHERE {condition} ORDER BY j LIMIT 2)"
+            for condition in (
+                f"(a.mode COLLATE {collation}) < left(b.mode, 1)",
+                "lower(a.mode) < 's' AND b.mode = 'Sea'",
+            )
+        )
+        for collation in ("NOCASE", "de")
+    ),
     (
         "SELECT i, rank(ORDER BY i // 4) OVER (ORDER BY i // 4, i ROWS UNBOUNDED PRECEDING) FROM t",
         "SELECT i, i // 4 * 4 + 1 FROM t",
@@ -68,17 +78,19 @@ EQUIVALENT_QUERIES = [
         for kind in kinds
     ),
     *(
-        (f"SELECT i FROM (SELECT i, -10 * i AS x FROM t) WHERE {predicate}", f"SELECT i FROM t WHERE {definition}")
+        (f"SELECT i FROM (SELECT *, -10 * i AS x FROM t) WHERE {predicate}", f"SELECT i FROM t WHERE {definition}")
         for predicate, definition in [
             ("TRY_CAST(x AS TINYINT) <= 100", "i <= 12"),
             ("TRY_CAST(x AS TINYINT) NOT IN (0, -10)", "i BETWEEN 2 AND 12"),
+            ("tz::VARCHAR <> 'never'", "i > 0"),
             ("[i / 4]::INTEGER[] = [1]", "i BETWEEN 3 AND 5"),
         ]
     ),
     *(
         (
             f"SELECT {first}, {second}, count(*) FROM {source} GROUP BY CUBE ({first}, {second})",
-            "SELECT if(g & 1, i, NULL), if(g & 2, i, NULL), 1 FROM t, range(1, 4) sets(g) UNION ALL SELECT NULL, NULL, 40",
+            "SELECT if(g & 1, i, NULL), if(g & 2, i, NULL), 1 FROM t, range(1, 4) sets(g) "
+            "UNION ALL SELECT NULL, NULL, 40",
         )
         for first, second, source in [("i", "TRY_CAST(i AS BIGINT)", "t"), ("a.i", "b.i", "t a JOIN t b ON a.i = b.i")]
     ),
@@ -117,7 +129,7 @@ def test_query_matches_its_equivalent(assert_equivalent, sql, reference_sql):
 
 
 def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
-    with pytest.raises(duckdb.Error, match="UNSUPPORTED.*IGNORE NULLS"):
+    with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*IGNORE NULLS"):
         client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")
 
 

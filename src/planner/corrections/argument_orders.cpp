@@ -41,7 +41,8 @@ ExpressionPointer BuildNthValue(duckdb::ClientContext& context, duckdb::LogicalW
     };
     auto last_value = add_call(WINDOW_LAST_VALUE, [](BoundWindowExpression& copy) { copy.children.pop_back(); });
     auto value_count = add_call(WINDOW_AGGREGATE, [&](BoundWindowExpression& copy) {
-        auto count = MakeWindowAggregate(context, "count", call.ignore_nulls ? call.children[0]->Copy() : MakeConstant(1));
+        auto count =
+            MakeWindowAggregate(context, "count", call.ignore_nulls ? call.children[0]->Copy() : MakeConstant(1));
         copy.return_type = count->return_type;
         copy.aggregate = std::move(count->aggregate);
         copy.children = std::move(count->children);
@@ -95,7 +96,8 @@ void AdjustLeadOffset(duckdb::ClientContext& context, BoundWindowExpression& cal
 }
 
 void CorrectArgumentOrder(duckdb::ClientContext& context, BoundWindowExpression& call) {
-    const bool is_prefix = BoundWindowExpression::GetSharedOrders(call.orders, call.arg_orders) == call.arg_orders.size();
+    const bool is_prefix =
+        BoundWindowExpression::GetSharedOrders(call.orders, call.arg_orders) == call.arg_orders.size();
     if (call.type == WINDOW_LEAD || call.type == WINDOW_LAG) {
         auto is_outside_frame = MakeOutsideFrameTest(call);
         if (is_prefix && !is_outside_frame) {

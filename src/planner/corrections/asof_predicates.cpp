@@ -31,10 +31,9 @@ bool ReadsRightSide(LogicalComparisonJoin& join) {
 /// Returns the join that yields every pair of rows that satisfies the condition of the ASOF join `join`.
 OperatorPointer MakeRegularJoin(duckdb::ClientContext& context, LogicalComparisonJoin& join) {
     auto predicates = join.predicate ? MakeExpressionList(std::move(join.predicate)) : ExpressionList();
-    return LogicalComparisonJoin::CreateJoin(context, join.join_type, duckdb::JoinRefType::REGULAR,
-                                             std::move(join.children[staging::kLeftSide]),
-                                             std::move(join.children[staging::kRightSide]), std::move(join.conditions),
-                                             std::move(predicates));
+    return LogicalComparisonJoin::CreateJoin(
+        context, join.join_type, duckdb::JoinRefType::REGULAR, std::move(join.children[staging::kLeftSide]),
+        std::move(join.children[staging::kRightSide]), std::move(join.conditions), std::move(predicates));
 }
 
 OperatorPointer SelectNearestMatches(const PassContext& context, LogicalComparisonJoin& join) {

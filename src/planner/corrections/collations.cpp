@@ -206,4 +206,19 @@ void ApplyCollations(const PassContext& context, OperatorPointer& plan) {
     CollationRewriter(context, plan).RewriteOperator(plan);
 }
 
+void PartitionWindowsByBytes(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        if (node.type != LOGICAL_WINDOW) {
+            return;
+        }
+        for (auto& call : node.expressions) {
+            for (auto& key : call->Cast<duckdb::BoundWindowExpression>().partitions) {
+                if (GetReferencedBinding(*key) && !duckdb::StringType::GetCollation(key->return_type).empty()) {
+                    key->return_type = duckdb::LogicalTypeId::VARCHAR;
+                }
+            }
+        }
+    });
+}
+
 }  // namespace splitplan

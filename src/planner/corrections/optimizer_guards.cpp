@@ -23,12 +23,14 @@ class LosslessCastRule : public BaseRule {
 public:
     using BaseRule::BaseRule;
 
-    ExpressionPointer Apply(duckdb::LogicalOperator& node, duckdb::vector<duckdb::reference<duckdb::Expression>>& matches,
-                            bool& has_changed, bool is_root) override {
+    ExpressionPointer Apply(duckdb::LogicalOperator& node,
+                            duckdb::vector<duckdb::reference<duckdb::Expression>>& matches, bool& has_changed,
+                            bool is_root) override {
         bool has_lossy_cast = false;
         duckdb::ExpressionIterator::EnumerateChildren(matches[0].get(), [&](const duckdb::Expression& operand) {
             const auto* cast = dynamic_cast<const BoundCastExpression*>(&operand);
-            has_lossy_cast |= cast != nullptr && (cast->try_cast || cast->return_type.IsNested());
+            has_lossy_cast |= cast != nullptr && (cast->try_cast || !cast->return_type.IsNumeric() ||
+                                                  !cast->child->return_type.IsNumeric());
         });
         return has_lossy_cast ? nullptr : BaseRule::Apply(node, matches, has_changed, is_root);
     }

@@ -6,7 +6,7 @@
 namespace splitplan {
 
 /// Two rules move a cast from a column to the constants that it is compared with, even if the cast can yield NULL or
-/// merge values. This stops them at a TRY_CAST and at a cast of a nested type.
+/// merge values. This limits them to casts between numeric types, other than TRY_CAST.
 void KeepLossyCasts(const PassContext& context, OperatorPointer& plan);
 
 /// Inserts operations without effect that hide two patterns from the optimizer:
