@@ -1,16 +1,31 @@
 #include "worker/cpu_scheduler.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <prometheus/counter.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/metrics.hpp"
 #include "base/thread.hpp"
 
 namespace splitplan {
 
 using std::chrono::steady_clock;
+
+namespace {
+
+/// Unlike elapsed time, it omits the time in which the kernel or the hypervisor ran something else.
+std::chrono::nanoseconds GetCpuTime(std::jthread& thread) {
+    clockid_t clock_id{};
+    pthread_getcpuclockid(thread.native_handle(), &clock_id);
+    timespec time{};
+    clock_gettime(clock_id, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
 
 void ScheduledTask::Thread::PinToCurrentCore() {
     cpu_set_t allowed_cores{};
@@ -62,6 +77,18 @@ LoadPriority ScheduledTask::GetLoadPriority() const {
     return {.start_time = group_->start_time, .delay_factor = scheduler_->run_queue_.ComputeDelayFactor(*group_)};
 }
 
+bool ScheduledTask::TryRestart() {
+    const std::scoped_lock lock(scheduler_->mutex_);
+    should_restart_ = is_evicted_ && !call_stop_token_.stop_requested();
+    return should_restart_;
+}
+
+void ScheduledTask::PromoteTask() {
+    const std::scoped_lock lock(scheduler_->mutex_);
+    is_promoted_ = true;
+    scheduler_->QueuePromotedTasks();
+}
+
 CpuScheduler::CpuScheduler(const SchedulerOptions& options)
     : options_(options), run_queue_(options), free_slot_count_(options.slot_count) {
     const std::scoped_lock lock(mutex_);
@@ -90,7 +117,7 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
         ScheduledTask& task = tasks_.emplace_back();
         task.scheduler_ = this;
         task.function_ = std::move(function);
-        task.stop_token_ = stop_token;
+        task.call_stop_token_ = stop_token;
         task.position_ = std::prev(tasks_.end());
         task.group_ = &run_queue_.AddTask(user, group_id, task, profile, steady_clock::now());
     }
@@ -99,13 +126,7 @@ void CpuScheduler::SubmitTasks(const std::string& user, const std::string& group
 
 void CpuScheduler::PromoteCancelledTasks() {
     const std::scoped_lock lock(mutex_);
-    run_queue_.RemoveTasksIf([this](ScheduledTask* task) {
-        const bool is_cancelled = task->stop_token_.stop_requested();
-        if (is_cancelled) {
-            cancelled_tasks_.push_back(task);
-        }
-        return is_cancelled;
-    });
+    QueuePromotedTasks();
     DispatchTasks();
 }
 
@@ -113,10 +134,12 @@ void CpuScheduler::ReclaimStalledSlots() {
     const std::scoped_lock lock(mutex_);
     const auto stall_time = steady_clock::now() - options_.stall_timeout;
     for (Thread& thread : threads_) {
-        if (thread.running_task != nullptr && !thread.is_stalled &&
-            thread.running_task->slice_start_time_ <= stall_time && stalled_task_count_ < options_.slot_count) {
+        if (thread.running_task == nullptr || thread.running_task->slice_start_time_ > stall_time) {
+            continue;
+        }
+        ChargeService(*thread.running_task);
+        if (!thread.is_stalled) {
             thread.is_stalled = true;
-            ++stalled_task_count_;
             ++free_slot_count_;
         }
     }
@@ -134,12 +157,25 @@ void CpuScheduler::RunThread(Thread& thread) {
         task.slice_start_time_ = steady_clock::now();
         lock.unlock();
         thread.RestoreAffinity();
-        std::exchange(task.function_, nullptr)(task);
+        {
+            const std::stop_callback forward_stop(task.call_stop_token_, [&] { task.run_stop_source_.request_stop(); });
+            task.function_(task);
+        }
+        if (!task.should_restart_) {
+            task.function_ = nullptr;
+        }
         lock.lock();
         ReleaseSlot(task);
-        run_queue_.FinishTask(*task.group_, steady_clock::now());
-        tasks_.erase(task.position_);
-        --started_task_count_;
+        thread.started_task = nullptr;
+        task.thread_ = nullptr;
+        evicted_task_count_ -= std::exchange(task.is_evicted_, false) ? 1 : 0;
+        if (std::exchange(task.should_restart_, false)) {
+            run_queue_.RestartTask(*task.group_, task);
+            QueuePromotedTasks();  // The call can have been cancelled since TryRestart.
+        } else {
+            run_queue_.FinishTask(*task.group_, steady_clock::now());
+            tasks_.erase(task.position_);
+        }
         idle_threads_.push_back(&thread);  // Last in, first out: this thread runs the next task without a switch.
         DispatchTasks(&thread);
         tasks_finished_.notify_one();
@@ -148,14 +184,13 @@ void CpuScheduler::RunThread(Thread& thread) {
 
 void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
     while (free_slot_count_ > 0) {
+        EvictTask();
         ScheduledTask* task = PopRunnableTask();
         if (task == nullptr) {
             return;
         }
         if (task->thread_ == nullptr) {
-            task->thread_ = idle_threads_.back();
-            idle_threads_.pop_back();
-            ++started_task_count_;
+            StartTask(*task);
         }
         if (releasing_thread != nullptr && std::exchange(releasing_thread, nullptr) != task->thread_) {
             task->thread_->PinToCurrentCore();
@@ -170,14 +205,67 @@ void CpuScheduler::DispatchTasks(const Thread* releasing_thread) {
 ScheduledTask* CpuScheduler::PopRunnableTask() {
     const bool can_start_task = EnsureIdleThread();
     const auto position = std::ranges::find_if(
-        cancelled_tasks_, [&](const ScheduledTask* task) { return can_start_task || task->thread_ != nullptr; });
-    if (position == cancelled_tasks_.end()) {
-        return run_queue_.PopTask(can_start_task ? started_task_count_ : options_.max_started_task_count,
-                                  steady_clock::now());
+        promoted_tasks_, [&](const ScheduledTask* task) { return can_start_task || task->thread_ != nullptr; });
+    if (position == promoted_tasks_.end()) {
+        return run_queue_.PopTask(steady_clock::now(), can_start_task);
     }
     ScheduledTask* task = *position;
-    cancelled_tasks_.erase(position);
+    promoted_tasks_.erase(position);
     return task;
+}
+
+void CpuScheduler::StartTask(ScheduledTask& task) {
+    task.thread_ = idle_threads_.back();
+    idle_threads_.pop_back();
+    task.thread_->started_task = &task;
+    task.run_stop_source_ = std::stop_source();
+    task.service_ = {};
+    run_queue_.StartTask(*task.group_);
+}
+
+void CpuScheduler::EvictTask() {
+    const auto size_class = run_queue_.FindClassToEvict(evicted_task_count_);
+    if (!size_class) {
+        return;
+    }
+    ScheduledTask* victim = nullptr;
+    for (const Thread& thread : threads_) {
+        ScheduledTask* task = thread.started_task;
+        if (task != nullptr && thread.running_task == nullptr && !task->ShouldExit() &&
+            task->group_->size_class == *size_class && (victim == nullptr || task->service_ < victim->service_)) {
+            victim = task;
+        }
+    }
+    if (victim == nullptr) {
+        return;
+    }
+    static auto& discarded_seconds = prometheus::BuildCounter()
+                                         .Name("splitplan_evicted_task_cpu_seconds_total")
+                                         .Help("CPU time of tasks that were evicted to make room for smaller queries")
+                                         .Register(*GetMetricsRegistry())
+                                         .Add({});
+    discarded_seconds.Increment(std::chrono::duration<double>(victim->service_).count());
+    victim->is_evicted_ = true;
+    victim->run_stop_source_.request_stop();
+    ++evicted_task_count_;
+    QueuePromotedTasks();
+}
+
+void CpuScheduler::QueuePromotedTasks() {
+    run_queue_.RemoveTasksIf([this](ScheduledTask* task) {
+        const bool is_promoted = std::exchange(task->is_promoted_, false) || task->ShouldExit();
+        if (is_promoted) {
+            promoted_tasks_.push_back(task);
+        }
+        return is_promoted;
+    });
+}
+
+void CpuScheduler::ChargeService(ScheduledTask& task) {
+    const auto cpu_time = GetCpuTime(task.thread_->handle);
+    const auto service = cpu_time - std::exchange(task.thread_->charged_cpu_time, cpu_time);
+    task.service_ += service;
+    run_queue_.ChargeService(*task.group_, service);
 }
 
 bool CpuScheduler::EnsureIdleThread() {
@@ -201,18 +289,16 @@ void CpuScheduler::AddIdleThread() {
 }
 
 void CpuScheduler::ReleaseSlot(ScheduledTask& task) {
-    run_queue_.ChargeService(*task.group_, steady_clock::now() - task.slice_start_time_);
+    ChargeService(task);
     task.thread_->running_task = nullptr;
     if (!std::exchange(task.thread_->is_stalled, false)) {
         ++free_slot_count_;
-    } else {
-        --stalled_task_count_;
     }
 }
 
 void CpuScheduler::WaitForSlot(ScheduledTask& task, std::unique_lock<std::mutex>& lock) {
-    if (task.stop_token_.stop_requested()) {
-        cancelled_tasks_.push_back(&task);
+    if (std::exchange(task.is_promoted_, false) || task.ShouldExit()) {
+        promoted_tasks_.push_back(&task);
     } else {
         run_queue_.RequeueTask(*task.group_, task);
     }

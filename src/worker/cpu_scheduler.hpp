@@ -26,9 +26,18 @@ public:
     void RunBlocking(const std::function<void()>& operation);
     /// Returns the priority of the task's query, for the loads that it requests.
     [[nodiscard]] LoadPriority GetLoadPriority() const;
+    /// Returns a token that is set when the task must exit, because its call is cancelled or it is evicted.
+    [[nodiscard]] std::stop_token GetStopToken() const { return run_stop_source_.get_token(); }
+    /// If the task was evicted to make room for a smaller query, returns true, and the task's function is called again
+    /// some time after it returns. Call it when the function has failed.
+    bool TryRestart();
+    /// Runs the task's next slice before those of other tasks. Any thread can call it while the task is started.
+    void PromoteTask();
 
 private:
     friend class CpuScheduler;
+
+    [[nodiscard]] bool ShouldExit() const { return is_evicted_ || call_stop_token_.stop_requested(); }
 
     struct Thread {
         /// Makes the thread wake on the caller's core. The kernel would otherwise queue it behind a running task,
@@ -40,17 +49,24 @@ private:
         ScheduledTask* running_task = nullptr;    ///< Set while the thread is allowed to run.
         bool is_stalled = false;                  ///< The thread runs although its slot was reclaimed.
         std::optional<cpu_set_t> saved_affinity;  ///< Set while the thread is pinned.
+        ScheduledTask* started_task = nullptr;    ///< Also set while that task waits or is blocked.
+        std::chrono::nanoseconds charged_cpu_time{0};
         std::jthread handle;
     };
 
     CpuScheduler* scheduler_ = nullptr;
     RunQueue::Group* group_ = nullptr;
     std::function<void(ScheduledTask&)> function_;
-    std::stop_token stop_token_;
-    Thread* thread_ = nullptr;  ///< Null until the task starts.
+    std::stop_token call_stop_token_;
+    std::stop_source run_stop_source_{std::nostopstate};  ///< Has a state once the task starts.
+    Thread* thread_ = nullptr;                            ///< Null until the task starts.
     std::list<ScheduledTask>::iterator position_;
     std::chrono::steady_clock::time_point slice_start_time_;
+    std::chrono::nanoseconds service_{0};  ///< The work that an eviction would discard.
     bool is_blocked_ = false;
+    bool is_evicted_ = false;
+    bool is_promoted_ = false;
+    bool should_restart_ = false;
 };
 
 /// A started task owns a thread, so it can be preempted at any stack depth. At most `slot_count` of the threads run at
@@ -70,7 +86,7 @@ public:
     /// Gives the highest priority to the waiting tasks whose stop token is set, so that they can exit.
     void PromoteCancelledTasks();
     /// Takes the slot of each task that has not yielded for `stall_timeout`, such as one that sorts a large run. The
-    /// task keeps running until its next yield point. At most `slot_count` tasks run without a slot.
+    /// task keeps running until its next yield point.
     void ReclaimStalledSlots();
 
 private:
@@ -83,6 +99,12 @@ private:
     void DispatchTasks(const Thread* releasing_thread = nullptr);
     /// Skips the unstarted tasks while no thread is idle and none can be created.
     ScheduledTask* PopRunnableTask();
+    void StartTask(ScheduledTask& task);
+    /// If the started tasks are at their limit, stops the one with the least service in a class above its quota.
+    void EvictTask();
+    void QueuePromotedTasks();
+    /// Charges the CPU time that the task's thread has used since the last call.
+    void ChargeService(ScheduledTask& task);
     bool EnsureIdleThread();
     void AddIdleThread();
     void ReleaseSlot(ScheduledTask& task);
@@ -93,10 +115,9 @@ private:
     std::condition_variable tasks_finished_;
     RunQueue run_queue_;
     std::list<ScheduledTask> tasks_;
-    std::deque<ScheduledTask*> cancelled_tasks_;
+    std::deque<ScheduledTask*> promoted_tasks_;  ///< They run before those of `run_queue_`.
     uint32_t free_slot_count_;
-    uint32_t started_task_count_ = 0;
-    uint32_t stalled_task_count_ = 0;
+    uint32_t evicted_task_count_ = 0;  ///< Those that have not exited yet.
     bool is_stopping_ = false;
     std::chrono::steady_clock::time_point next_thread_creation_time_;  ///< Delayed after a failure.
     std::vector<Thread*> idle_threads_;

@@ -2,32 +2,26 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 namespace splitplan {
 namespace {
 
+/// Finished queries form the reference for this long, which also spans the gaps between a query's stages.
 constexpr std::chrono::seconds kIdleGroupTtl{10};
+/// An update visits every group.
 constexpr std::chrono::milliseconds kReferenceUpdateInterval{250};
-/// Differences in service below this are mostly noise, such as the kernel descheduling a task.
+/// Preempting a query that has less service than this costs more than it saves.
 constexpr std::chrono::nanoseconds kMinReferenceService = std::chrono::milliseconds(5);
 
-// Multiples of the reference cost. The delay factor rises linearly between them.
-constexpr double kMaxTypicalCost = 2;
-constexpr double kMinLargeCost = 4;
-
-// Multiples of the reference service.
-constexpr double kMinTypicalService = 1.0 / 32;
-constexpr double kMaxTypicalService = 4;
+// The delay factor is a function of the attained service, in multiples of the reference. It is proportional up to
+// kMinTypicalService, then 1, rises linearly from kMaxTypicalService to twice that, and is proportional again above
+// kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
+constexpr double kMinTypicalService = 0.25;
+constexpr double kMaxTypicalService = 2;
 constexpr double kMaxLargeService = 16;
-constexpr int kMinBackgroundService = 64;
-
-template <typename Value>
-Value ComputePercentile(std::vector<Value>& values, size_t percent) {
-    const auto position = values.begin() + static_cast<ptrdiff_t>(values.size() * percent / 100);
-    std::ranges::nth_element(values, position);
-    return *position;
-}
+constexpr double kMinBackgroundService = 64;
 
 /// Keeps 4 significant bits.
 double RoundDelayFactor(double delay_factor) {
@@ -36,39 +30,46 @@ double RoundDelayFactor(double delay_factor) {
     return std::ldexp(std::round(16 * fraction) / 16, exponent);
 }
 
+RunQueue::SizeClass ClassifyService(double relative_service) {
+    using enum RunQueue::SizeClass;
+    if (relative_service >= kMinBackgroundService) {
+        return kBackground;
+    }
+    return relative_service > kMaxTypicalService ? kLarge : kTypical;
+}
+
 }  // namespace
 
 RunQueue::RunQueue(const SchedulerOptions& options) : options_(options), reference_service_(kMinReferenceService) {}
 
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
-    UpdateReferenceSizes(now);
+    UpdateReferenceService(now);
     const auto [position, is_new] = groups_.try_emplace({user, group_id});
     Group& group = position->second;
     if (is_new) {
         group.start_time = now - profile.age;
-        group.estimated_cost = profile.estimated_cost;
-        group.attained_service = profile.attained_service;
     }
+    group.attained_service = std::max<std::chrono::nanoseconds>(group.attained_service, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
         group.user = active_group_counts_.try_emplace(user).first;
         ++group.user->second;
     }
     group.unstarted_tasks.push_back(&task);
-    UpdateQueuePosition(group);
+    UpdateGroup(group);
     return group;
 }
 
-ScheduledTask* RunQueue::PopTask(uint32_t started_task_count, TimePoint now) {
-    UpdateReferenceSizes(now);
-    Group* group = SelectGroup(started_task_count, now);
-    while (group != nullptr && UpdateQueuePosition(*group)) {
-        group = SelectGroup(started_task_count, now);
+ScheduledTask* RunQueue::PopTask(TimePoint now, bool can_start_task) {
+    UpdateReferenceService(now);
+    Group* group = SelectGroup(now, can_start_task);
+    while (group != nullptr && UpdateGroup(*group)) {
+        group = SelectGroup(now, can_start_task);
     }
     if (group == nullptr) {
         return nullptr;
     }
-    if (IsBackground(*group)) {
+    if (group->size_class == SizeClass::kBackground) {
         // With a debt, the slot would otherwise be idle, and idle time does not count towards the share.
         background_debt_ = std::min(background_debt_, {});
         // Charging one slice in advance keeps the other slots from selecting background groups at the same time.
@@ -77,54 +78,108 @@ ScheduledTask* RunQueue::PopTask(uint32_t started_task_count, TimePoint now) {
     auto& tasks = group->started_tasks.empty() ? group->unstarted_tasks : group->started_tasks;
     ScheduledTask* task = tasks.front();
     tasks.pop_front();
-    UpdateQueuePosition(*group);
+    UpdateGroup(*group);
     return task;
 }
 
 void RunQueue::RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate) {
-    for (Group* group : ListWaitingGroups()) {
+    auto groups = waiting_groups_ | std::views::values | std::views::join | std::views::values;
+    for (Group* group : std::vector(groups.begin(), groups.end())) {
         if (std::erase_if(group->started_tasks, predicate) + std::erase_if(group->unstarted_tasks, predicate) > 0) {
-            UpdateQueuePosition(*group);
+            UpdateGroup(*group);
         }
     }
 }
 
+void RunQueue::StartTask(Group& group) { AddStartedTasks(group, 1); }
+
 void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
-    if (IsBackground(group)) {
+    if (group.size_class == SizeClass::kBackground) {
         AddBackgroundDebt(service - options_.time_slice);
     } else if (background_debt_.count() > 0) {
         background_debt_ -= std::min<std::chrono::duration<double>>(service, background_debt_);
     }
     group.attained_service += service / options_.slot_count;
+    UpdateGroup(group);
 }
 
 void RunQueue::RequeueTask(Group& group, ScheduledTask& task) {
     group.started_tasks.push_front(&task);
-    UpdateQueuePosition(group);
+    UpdateGroup(group);
+}
+
+void RunQueue::RestartTask(Group& group, ScheduledTask& task) {
+    group.unstarted_tasks.push_front(&task);
+    AddStartedTasks(group, -1);
 }
 
 void RunQueue::FinishTask(Group& group, TimePoint now) {
+    AddStartedTasks(group, -1);
     group.last_finish_time = now;
     if (--group.unfinished_task_count == 0 && --group.user->second == 0) {
         active_group_counts_.erase(group.user);
     }
 }
 
-bool RunQueue::IsBackground(const Group& group) const {
-    return group.attained_service >= kMinBackgroundService * reference_service_;
+std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_task_count) const {
+    if (CountStartedTasks() >= options_.max_started_task_count + exiting_task_count) {
+        for (const SizeClass size_class : {SizeClass::kBackground, SizeClass::kLarge}) {
+            if (started_task_counts_[static_cast<size_t>(size_class)] > GetQuota(size_class) + exiting_task_count) {
+                return size_class;
+            }
+        }
+    }
+    return std::nullopt;
+}
+
+double RunQueue::ComputeDelayFactor(const Group& group) const {
+    const double service =
+        std::chrono::duration<double>(std::max(group.attained_service, options_.time_slice)) / reference_service_;
+    const double largeness = std::clamp((service / kMaxTypicalService) - 1, 0.0, 1.0);
+    // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
+    return std::min(1.0, service / kMinTypicalService) * std::lerp(1.0, options_.large_query_delay_factor, largeness) *
+           std::max(1.0, service / kMaxLargeService);
+}
+
+uint32_t RunQueue::CountStartedTasks() const {
+    return std::reduce(started_task_counts_.begin(), started_task_counts_.end());
+}
+
+/// Each class can start half as many tasks as the preceding one, and at least enough to use every slot.
+uint32_t RunQueue::GetQuota(SizeClass size_class) const {
+    return std::max(options_.max_started_task_count >> static_cast<uint32_t>(size_class), options_.slot_count);
+}
+
+bool RunQueue::CanStartTask(const PriorityClass& priority_class) const {
+    const uint32_t total_count = CountStartedTasks();
+    const uint32_t class_count = started_task_counts_[static_cast<size_t>(priority_class.size_class)];
+    // Without this exception, tasks that never end could keep the other queries of their class from running.
+    const bool can_exceed_quota = priority_class.next_task == NextTask::kFirstUnstarted &&
+                                  total_count + GetQuota(SizeClass::kBackground) < options_.max_started_task_count;
+    return total_count < options_.max_started_task_count &&
+           (class_count < GetQuota(priority_class.size_class) || can_exceed_quota);
+}
+
+void RunQueue::AddStartedTasks(Group& group, int task_count) {
+    group.started_task_count += task_count;
+    started_task_counts_[static_cast<size_t>(group.size_class)] += task_count;
+    UpdateGroup(group);
 }
 
 RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
-    const double delay_factor = ComputeDelayFactor(group);
     const double user_factor = std::max(1.0, group.user->second / static_cast<double>(active_group_counts_.size()));
-    // Preempted tasks of large queries must leave room for other queries to start.
-    const uint32_t start_limit = options_.max_started_task_count / (delay_factor > 1 ? 2 : 1);
-    return {.is_background = IsBackground(group),
-            .delay_factor = RoundDelayFactor(delay_factor * user_factor),
-            .start_limit = group.started_tasks.empty() ? start_limit : UINT32_MAX};
+    const NextTask unstarted_task =
+        group.started_task_count == 0 ? NextTask::kFirstUnstarted : NextTask::kFurtherUnstarted;
+    return {.size_class = group.size_class,
+            .next_task = group.started_tasks.empty() ? unstarted_task : NextTask::kStarted,
+            .delay_factor = RoundDelayFactor(ComputeDelayFactor(group) * user_factor)};
 }
 
-bool RunQueue::UpdateQueuePosition(Group& group) {
+bool RunQueue::UpdateGroup(Group& group) {
+    started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
+    group.size_class = ClassifyService(std::chrono::duration<double>(group.attained_service) / reference_service_);
+    started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
+
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
     const auto priority_class = is_waiting ? std::optional(ClassifyGroup(group)) : std::nullopt;
     if (group.queue_position) {
@@ -145,21 +200,17 @@ bool RunQueue::UpdateQueuePosition(Group& group) {
     return true;
 }
 
-std::vector<RunQueue::Group*> RunQueue::ListWaitingGroups() const {
-    auto groups = waiting_groups_ | std::views::values | std::views::join | std::views::values;
-    return {groups.begin(), groups.end()};
-}
-
-RunQueue::Group* RunQueue::SelectGroup(uint32_t started_task_count, TimePoint now) const {
+RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const {
     const bool prefers_background = background_debt_.count() <= 0;
     Group* selected_group = nullptr;
     std::pair<bool, double> max_priority;
     for (const auto& [priority_class, groups] : waiting_groups_) {
         const auto [start_time, group] = *groups.begin();
         const std::chrono::duration<double> age = now + options_.time_slice - start_time;
-        const std::pair priority(priority_class.is_background == prefers_background,
+        const std::pair priority((priority_class.size_class == SizeClass::kBackground) == prefers_background,
                                  age.count() / priority_class.delay_factor);
-        if (started_task_count < priority_class.start_limit && (selected_group == nullptr || priority > max_priority)) {
+        if ((selected_group == nullptr || priority > max_priority) &&
+            (priority_class.next_task == NextTask::kStarted || (can_start_task && CanStartTask(priority_class)))) {
             selected_group = group;
             max_priority = priority;
         }
@@ -171,21 +222,7 @@ void RunQueue::AddBackgroundDebt(std::chrono::nanoseconds service) {
     background_debt_ += service * ((1 / options_.background_share) - 1);
 }
 
-double RunQueue::ComputeDelayFactor(const Group& group) const {
-    const double cost = static_cast<double>(group.estimated_cost) / static_cast<double>(reference_cost_);
-    const double service =
-        std::chrono::duration<double>(std::max(group.attained_service, kMinReferenceService)) / reference_service_;
-    // Where the estimates do not tell queries apart, a cheap one must not wait behind far more expensive ones.
-    const double discount = std::pow(std::min(1.0, service / kMinTypicalService), 2);
-    const double largeness = std::clamp((cost - kMaxTypicalCost) / (kMinLargeCost - kMaxTypicalCost), 0.0, 1.0);
-    // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
-    const double cost_factor =
-        std::lerp(discount, options_.large_query_delay_factor, largeness) * std::max(1.0, service / kMaxLargeService);
-    // Attained service corrects an estimate that is too low.
-    return service > kMaxTypicalService ? std::max(cost_factor, service / kMaxTypicalService) : cost_factor;
-}
-
-void RunQueue::UpdateReferenceSizes(TimePoint now) {
+void RunQueue::UpdateReferenceService(TimePoint now) {
     if (now < next_update_time_) {
         return;
     }
@@ -193,20 +230,21 @@ void RunQueue::UpdateReferenceSizes(TimePoint now) {
     std::erase_if(groups_, [&](const auto& entry) {
         return entry.second.unfinished_task_count == 0 && now - entry.second.last_finish_time >= kIdleGroupTtl;
     });
-    std::vector<uint64_t> costs;
     std::vector<std::chrono::nanoseconds> services;
-    for (const auto& [key, group] : groups_) {
+    for (const Group& group : std::views::values(groups_)) {
         if (group.unfinished_task_count == 0) {
-            costs.push_back(group.estimated_cost);
             services.push_back(group.attained_service);
         }
     }
-    if (!costs.empty()) {
-        reference_cost_ = std::max<uint64_t>(ComputePercentile(costs, 50), 1);
-        reference_service_ = std::max(ComputePercentile(services, 90), kMinReferenceService);
+    if (!services.empty()) {
+        const auto percentile = services.begin() + (std::ssize(services) * 9 / 10);
+        std::ranges::nth_element(services, percentile);
+        reference_service_ = std::max(*percentile, kMinReferenceService);
     }
-    for (Group* group : ListWaitingGroups()) {
-        UpdateQueuePosition(*group);
+    for (Group& group : std::views::values(groups_)) {
+        if (group.unfinished_task_count > 0) {
+            UpdateGroup(group);
+        }
     }
 }
 

@@ -1,6 +1,7 @@
-// The scheduling policy of a worker: accumulating priority. See journal/traffic-scheduling.md.
+// The scheduling policy of a worker: accumulating priority by measured service. See journal/measured-service.md.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <deque>
 #include <functional>
@@ -21,34 +22,39 @@ struct SchedulerOptions {
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
     std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
     /// On a saturated worker, a large query waits this many times as long as a typical one.
-    uint32_t large_query_delay_factor = 12;
+    uint32_t large_query_delay_factor = 20;
     /// The share of a saturated worker's CPU time that goes to background groups, which prevents starvation.
     double background_share = 0.08;
 };
 
-/// What the coordinator knows about a query when it submits tasks.
+/// What the coordinator has measured of a query when it submits tasks.
 struct QueryProfile {
     std::chrono::microseconds age{0};
-    std::chrono::microseconds attained_service{0};  ///< Per slot of the cluster.
-    uint64_t estimated_cost = 0;                    ///< Only its ratio to other queries' costs matters.
+    std::chrono::microseconds attained_service{0};  ///< On all workers, per slot of the cluster.
 };
 
 /// Orders waiting tasks by the priority of their group, the tasks of one query. The priority is the query's age divided
-/// by a delay factor, which depends on its size relative to the recently finished queries. So queries of similar size
-/// run in arrival order, and a small query overtakes a large one for a bounded time. Background groups, the very
-/// largest, get only idle time and `background_share`. Selecting a task takes logarithmic amortized time in the number
-/// of groups. Not thread-safe.
+/// by a delay factor, which grows with the service that it has attained, relative to the recently finished queries. So
+/// queries of similar size run in arrival order, and a small query overtakes a large one for a bounded time. Performs
+/// no I/O and reads no clock. Selecting a task takes logarithmic amortized time in the number of groups.
+/// Not thread-safe.
 class RunQueue {
 public:
     using TimePoint = std::chrono::steady_clock::time_point;
+
+    /// Large and background groups each have a quota of started tasks. Background groups get only idle time and
+    /// `background_share`.
+    enum class SizeClass : uint8_t { kTypical, kLarge, kBackground };
+    /// Why a waiting group may be unable to run.
+    enum class NextTask : uint8_t { kStarted, kFirstUnstarted, kFurtherUnstarted };
 
     struct Group;
 
     /// The groups of one class keep their order as time passes, so only the oldest can have the highest priority.
     struct PriorityClass {
-        bool is_background = false;
-        double delay_factor = 1;   ///< Includes the user's factor. Rounded, which bounds the number of classes.
-        uint32_t start_limit = 0;  ///< The groups can run while fewer tasks than this are started.
+        SizeClass size_class = SizeClass::kTypical;
+        NextTask next_task = NextTask::kStarted;
+        double delay_factor = 1;  ///< Includes the user's factor. Rounded, which bounds the number of classes.
 
         auto operator<=>(const PriorityClass&) const = default;
     };
@@ -60,8 +66,9 @@ public:
         std::deque<ScheduledTask*> started_tasks;
         std::deque<ScheduledTask*> unstarted_tasks;
         uint64_t unfinished_task_count = 0;
-        uint64_t estimated_cost = 0;
+        uint32_t started_task_count = 0;               ///< Waiting, running or blocked.
         std::chrono::nanoseconds attained_service{0};  ///< Per slot.
+        SizeClass size_class = SizeClass::kTypical;
         TimePoint last_finish_time;
         std::map<std::string, uint32_t>::iterator user;  ///< Valid while the group has unfinished tasks.
         /// Set while the group has waiting tasks.
@@ -73,36 +80,46 @@ public:
     /// Queues an unstarted task. The returned group is valid until FinishTask.
     Group& AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                    const QueryProfile& profile, TimePoint now);
-    /// Removes and returns the next task to run, or nullptr if none can run.
-    ScheduledTask* PopTask(uint32_t started_task_count, TimePoint now);
+    /// Removes and returns the next task to run, or nullptr if none can run. Call StartTask if it is unstarted.
+    ScheduledTask* PopTask(TimePoint now, bool can_start_task = true);
     void RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate);
+    void StartTask(Group& group);
     void ChargeService(Group& group, std::chrono::nanoseconds service);
-    /// Queues a task that has run before.
+    /// Queues a started task.
     void RequeueTask(Group& group, ScheduledTask& task);
+    /// Queues a started task that has exited, as an unstarted one.
+    void RestartTask(Group& group, ScheduledTask& task);
+    /// Removes a started task that has exited.
     void FinishTask(Group& group, TimePoint now);
+
+    /// Returns the size class that must give up a started task, if no task can start and one is above its quota. A
+    /// class exceeds its quota when queries enter it with the tasks that they started earlier.
+    [[nodiscard]] std::optional<SizeClass> FindClassToEvict(uint32_t exiting_task_count) const;
     [[nodiscard]] double ComputeDelayFactor(const Group& group) const;
 
 private:
-    [[nodiscard]] bool IsBackground(const Group& group) const;
+    [[nodiscard]] uint32_t CountStartedTasks() const;
+    [[nodiscard]] uint32_t GetQuota(SizeClass size_class) const;
+    [[nodiscard]] bool CanStartTask(const PriorityClass& priority_class) const;
+    void AddStartedTasks(Group& group, int task_count);
     [[nodiscard]] PriorityClass ClassifyGroup(const Group& group) const;
-    /// Moves `group` to its current class, or removes it if it has no waiting task. Returns false if nothing changed.
-    bool UpdateQueuePosition(Group& group);
-    [[nodiscard]] std::vector<Group*> ListWaitingGroups() const;
-    [[nodiscard]] Group* SelectGroup(uint32_t started_task_count, TimePoint now) const;
+    /// Moves `group` to its current class, or dequeues it if it has no waiting task. Returns false if nothing changed.
+    bool UpdateGroup(Group& group);
+    [[nodiscard]] Group* SelectGroup(TimePoint now, bool can_start_task) const;
     void AddBackgroundDebt(std::chrono::nanoseconds service);
     /// Does nothing before `next_update_time_`.
-    void UpdateReferenceSizes(TimePoint now);
+    void UpdateReferenceService(TimePoint now);
 
     SchedulerOptions options_;
     /// Includes recently finished groups, so that a query keeps its attained service from one call to the next.
     std::map<std::pair<std::string, std::string>, Group> groups_;
-    /// A group's class can be stale until the group is selected or the reference sizes are updated.
+    /// A group's class can be stale until the group is selected or the reference service is updated.
     GroupsByClass waiting_groups_;
     std::map<std::string, uint32_t> active_group_counts_;  ///< Groups with unfinished tasks, by user.
+    std::array<uint32_t, 3> started_task_counts_{};        ///< By SizeClass.
     /// The service that other groups must attain before background groups have priority again.
     std::chrono::duration<double> background_debt_{0};
-    uint64_t reference_cost_ = UINT64_MAX;        ///< The median of the recently finished groups.
-    std::chrono::nanoseconds reference_service_;  ///< Their 90th percentile.
+    std::chrono::nanoseconds reference_service_;  ///< The 90th percentile of the recently finished groups.
     TimePoint next_update_time_;
 };
 

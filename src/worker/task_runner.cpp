@@ -178,7 +178,7 @@ private:
     void EnforceMemoryBudget() {
         const auto heap_bytes = static_cast<uint64_t>(std::max<int64_t>(GetThreadHeapBytes() - initial_heap_bytes_, 0));
         if (!memory_.UpdateUsage(executor_->GetUsedMemoryBytes() + heap_bytes)) {
-            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stage_.stop_token); });
+            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
         }
         // The heap is counted twice, because a growing array needs room for its own copy.
         const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
@@ -192,7 +192,7 @@ private:
     }
 
     void CheckCancellation() const {
-        if (stage_.stop_token.stop_requested()) {
+        if (stop_token_.stop_requested()) {
             throw Error(ErrorCode::kCancelled, "query_id={} was cancelled", stage_.request.query_id());
         }
     }
@@ -200,6 +200,7 @@ private:
     const StageContext& stage_;
     const proto::Task& task_;
     ScheduledTask& scheduled_task_;
+    std::stop_token stop_token_ = scheduled_task_.GetStopToken();
     proto::TaskResult& result_;
     int64_t initial_heap_bytes_ = GetThreadHeapBytes();
     OperatorMemory::Reservation memory_;

@@ -64,14 +64,16 @@ private:
         std::vector<CpuScheduler::TaskFunction> functions;
         for (const proto::Task& task : tasks_) {
             functions.emplace_back([this, &task](ScheduledTask& scheduled_task) {
-                QueueResult(task, RunTask(stage_, task, scheduled_task));
+                proto::TaskResult result = RunTask(stage_, task, scheduled_task);
+                if (result.error().empty() || !scheduled_task.TryRestart()) {
+                    QueueResult(task, std::move(result));
+                }
             });
         }
         stage_.worker.scheduler.SubmitTasks(
             request.user(), request.query_id(), std::move(functions), stage_.stop_token,
             {.age = std::chrono::milliseconds(request.query_age_milliseconds()),
-             .attained_service = std::chrono::microseconds(request.query_service_microseconds()),
-             .estimated_cost = request.query_cost()});
+             .attained_service = std::chrono::microseconds(request.query_service_microseconds())});
     }
 
     void QueueResult(const proto::Task& task, proto::TaskResult result) {

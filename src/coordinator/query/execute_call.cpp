@@ -7,7 +7,6 @@
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
 #include "coordinator/scheduler/stage_scheduler.hpp"
-#include "coordinator/scheduler/task_sizing.hpp"
 
 namespace splitplan {
 namespace {
@@ -182,8 +181,6 @@ private:
                 pruned_segment_count_ += scan.pruned_segment_count;
             }
         }
-        query.request_prototype.set_query_cost(
-            EstimateQueryCost(query, environment_.worker_pool.ListRegisteredWorkers()->size()));
         return query;
     }
 

@@ -37,19 +37,6 @@ void RecordScannedRowGroups(const StageState& stage) {
     }
 }
 
-/// Omits the share of the cached row groups, so that workers do not schedule a repeated query as a large one.
-uint64_t GetUncachedCost(const ExecutableQuery& query, uint64_t cached_row_group_count) {
-    const uint64_t cost = query.request_prototype.query_cost();
-    if (cached_row_group_count == 0) {
-        return cost;
-    }
-    uint64_t row_group_count = 0;
-    for (const proto::Segment& segment : std::views::join(query.stage_segments)) {
-        row_group_count += segment.row_group_row_counts_size();
-    }
-    return cost - (cost / std::max(row_group_count, cached_row_group_count) * cached_row_group_count);
-}
-
 }  // namespace
 
 StageScheduler::StageScheduler(const ExecutableQuery& query, WorkerPool& worker_pool, BatchStorage& result_storage,
@@ -220,7 +207,6 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         return;
     }
     proto::RunTasksRequest request = BuildStageRequest(query_, graph_, stage);
-    request.set_query_cost(GetUncachedCost(query_, statistics.result_cache_hit_count()));
     request.set_query_age_milliseconds((SchedulerClock::now() - start_time_) / std::chrono::milliseconds(1));
     request.set_query_service_microseconds(statistics.cpu_microseconds() / CountThreads(workers));
     dispatcher_.StartTasks(std::move(request), std::move(dispatches));

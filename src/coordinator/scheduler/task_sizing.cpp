@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kKeyFilteredRowsPerMillisecond = 2'000'000;
 constexpr uint64_t kUnfilteredRowsPerMillisecond = 200'000;
 constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
-constexpr uint64_t kUploadRowsPerMillisecond = 100'000;
 constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
 constexpr uint64_t kMaxTaskMilliseconds = 25;
@@ -72,20 +71,6 @@ bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>
 }
 
 }  // namespace
-
-uint64_t EstimateQueryCost(const ExecutableQuery& query, uint64_t worker_count) {
-    uint64_t cost = 0;
-    for (const proto::Stage& stage : query.plan.stages()) {
-        if (!stage.has_row_limit()) {
-            cost +=
-                CountScannedRows(query, stage) * (kKeyFilteredRowsPerMillisecond / GetRowsPerMillisecond(stage.scan()));
-        }
-    }
-    for (const auto& [digest, upload] : query.uploads_by_digest) {
-        cost += upload.row_count() * worker_count * (kKeyFilteredRowsPerMillisecond / kUploadRowsPerMillisecond);
-    }
-    return cost;
-}
 
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count) {

@@ -6,10 +6,6 @@
 
 namespace splitplan {
 
-/// Returns the expected CPU time of `query` on all workers, in units of one key-filtered row. Workers use it to
-/// recognize large queries before they run.
-uint64_t EstimateQueryCost(const ExecutableQuery& query, uint64_t worker_count);
-
 /// Bounds on the scan weight (see GetScanWeight) of one task.
 struct ScanTaskLimits {
     uint64_t min_weight = 1;  ///< Amortizes a task's fixed cost.

@@ -8,28 +8,40 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-/// Runs in virtual time. The parameter scales every cost and duration, which must not change any order.
+/// Runs in virtual time. The parameter scales every duration, which must not change any order.
 class RunQueueTest : public testing::TestWithParam<int> {
 protected:
-    /// Establishes a typical query: a cost of 1 and a service of `time_unit_`.
-    RunQueueTest() {
-        RunQueue::Group& group = AddQuery("typical");
-        PopQuery();
-        queue_.ChargeService(group, time_unit_);
-        queue_.FinishTask(group, now_);
+    /// Establishes a reference service of `time_unit_`.
+    RunQueueTest() { FinishQuery("typical", /*service=*/1); }
+
+    /// `age` and `service` are multiples of `time_unit_`.
+    RunQueue::Group& AddQuery(const std::string& name, int age = 0, double service = 0.5,
+                              const std::string& user = "") {
+        ScheduledTask& task = tasks_[name];
+        names_[&task] = name;
+        const auto attained_service = std::chrono::duration_cast<std::chrono::microseconds>(service * time_unit_);
+        return queue_.AddTask(user.empty() ? name : user, name, task,
+                              {.age = age * time_unit_, .attained_service = attained_service}, now_);
+    }
+
+    /// Adds `task_count` running tasks to a query, which must have the highest priority.
+    RunQueue::Group& StartTasks(const std::string& name, int task_count, double service = 0.5) {
+        RunQueue::Group* group = nullptr;
+        for (int index = 0; index < task_count; ++index) {
+            group = &AddQuery(name, /*age=*/0, service);
+            EXPECT_EQ(PopQuery(), name);
+            queue_.StartTask(*group);
+        }
+        return *group;
+    }
+
+    void FinishQuery(const std::string& name, double service) {
+        queue_.FinishTask(StartTasks(name, 1, service), now_);
         now_ += 1s;
     }
 
-    RunQueue::Group& AddQuery(const std::string& name, int age = 0, uint64_t cost = 1, const std::string& user = "") {
-        ScheduledTask& task = tasks_[name];
-        names_[&task] = name;
-        return queue_.AddTask(
-            user.empty() ? name : user, name, task,
-            {.age = age * time_unit_, .attained_service = time_unit_ / 2, .estimated_cost = cost * GetParam()}, now_);
-    }
-
     /// Returns an empty name if no query can run.
-    std::string PopQuery(uint32_t started_task_count = 0) { return names_[queue_.PopTask(started_task_count, now_)]; }
+    std::string PopQuery() { return names_[queue_.PopTask(now_)]; }
 
     std::vector<std::string> PopAllQueries() {
         std::vector<std::string> names;
@@ -49,25 +61,22 @@ protected:
                 RunBackgroundSlice(group, background_slice);
                 background_service += background_slice;
             }
+            queue_.StartTask(small_group);
             queue_.ChargeService(small_group, 1ms);
             queue_.FinishTask(small_group, now_);
         }
         return background_service / (background_service + (kQueryCount * 1ms));
     }
 
-    RunQueue::Group& AddBackgroundQuery() {
-        RunQueue::Group& group = AddQuery("background", /*age=*/10'000);
-        queue_.ChargeService(group, 1000 * time_unit_);
-        return group;
-    }
+    RunQueue::Group& AddBackgroundQuery() { return AddQuery("background", /*age=*/10'000, /*service=*/1000); }
 
     void RunBackgroundSlice(RunQueue::Group& group, std::chrono::nanoseconds duration) {
         queue_.ChargeService(group, duration);
         queue_.RequeueTask(group, tasks_["background"]);
     }
 
-    const std::chrono::microseconds time_unit_ = GetParam() * 20ms;
-    RunQueue queue_{{.max_started_task_count = 4, .large_query_delay_factor = 20, .background_share = 0.05}};
+    const std::chrono::microseconds time_unit_ = GetParam() * 100ms;
+    RunQueue queue_{{.max_started_task_count = 8, .large_query_delay_factor = 20, .background_share = 0.05}};
     RunQueue::TimePoint now_;
     std::map<std::string, ScheduledTask> tasks_;
     std::map<const ScheduledTask*, std::string> names_;
@@ -76,29 +85,31 @@ protected:
 INSTANTIATE_TEST_SUITE_P(Scales, RunQueueTest, testing::Values(1, 100, 10'000));
 
 TEST_P(RunQueueTest, RunsQueriesOfSimilarSizeInArrivalOrder) {
-    AddQuery("second", /*age=*/9, /*cost=*/1);
-    AddQuery("first", /*age=*/10, /*cost=*/2);
-    AddQuery("fourth", /*age=*/11, /*cost=*/5);
-    AddQuery("third", /*age=*/12, /*cost=*/500);
+    AddQuery("second", /*age=*/9, /*service=*/0.3);
+    AddQuery("first", /*age=*/10, /*service=*/1.2);
+    AddQuery("fourth", /*age=*/11, /*service=*/5);
+    AddQuery("third", /*age=*/12, /*service=*/15);
     EXPECT_THAT(PopAllQueries(), ElementsAre("first", "second", "third", "fourth"));
 }
 
 TEST_P(RunQueueTest, DelaysLargeQueryByAtMostTheDelayFactor) {
-    AddQuery("large", /*age=*/200, /*cost=*/100);
+    AddQuery("large", /*age=*/200, /*service=*/10);
     AddQuery("older", /*age=*/11);
     AddQuery("newer", /*age=*/9);
     EXPECT_THAT(PopAllQueries(), ElementsAre("older", "large", "newer"));
 }
 
-TEST_P(RunQueueTest, CorrectsLowEstimateByAttainedService) {
-    queue_.ChargeService(AddQuery("underestimated", /*age=*/50), 50 * time_unit_);
+TEST_P(RunQueueTest, CountsLocalServiceAndThatOfOtherWorkers) {
+    queue_.ChargeService(AddQuery("large here", /*age=*/60), 10 * time_unit_);
+    AddQuery("large elsewhere", /*age=*/50);
+    AddQuery("large elsewhere", /*age=*/50, /*service=*/10);
     AddQuery("small", /*age=*/10);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "underestimated"));
+    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large here", "large elsewhere", "large elsewhere"));
 }
 
 TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
-    queue_.ChargeService(AddQuery("very large", /*age=*/300, /*cost=*/100), 48 * time_unit_);
-    queue_.ChargeService(AddQuery("large", /*age=*/250, /*cost=*/100), 12 * time_unit_);
+    AddQuery("very large", /*age=*/300, /*service=*/48);
+    AddQuery("large", /*age=*/250, /*service=*/12);
     AddQuery("small", /*age=*/10);
     EXPECT_THAT(PopAllQueries(), ElementsAre("large", "small", "very large"));
 }
@@ -124,12 +135,13 @@ TEST_P(RunQueueTest, RestoresPriorityOfUserWhoseOtherQueriesWereRemoved) {
     std::vector<RunQueue::Group*> groups;
     groups.reserve(100);
     for (int index = 0; index < 100; ++index) {
-        groups.push_back(&AddQuery(std::to_string(index), /*age=*/0, /*cost=*/1, "alice"));
+        groups.push_back(&AddQuery(std::to_string(index), /*age=*/0, /*service=*/1, "alice"));
     }
     AddQuery("alice", /*age=*/2);
     AddQuery("bob", /*age=*/1);
     queue_.RemoveTasksIf([&](ScheduledTask* task) { return names_[task] != "alice" && names_[task] != "bob"; });
     for (RunQueue::Group* group : groups) {
+        queue_.StartTask(*group);
         queue_.FinishTask(*group, now_);
     }
     now_ += 1s;
@@ -138,29 +150,44 @@ TEST_P(RunQueueTest, RestoresPriorityOfUserWhoseOtherQueriesWereRemoved) {
 
 TEST_P(RunQueueTest, DelaysUserWithMoreQueriesThanThereAreUsers) {
     for (int index = 0; index < 100; ++index) {
-        AddQuery(std::to_string(index), /*age=*/40, /*cost=*/1, "alice");
+        AddQuery(std::to_string(index), /*age=*/40, /*service=*/0.5, "alice");
     }
     AddQuery("bob", /*age=*/1);
     EXPECT_EQ(PopQuery(), "bob");
 }
 
-TEST_P(RunQueueTest, ReservesStartedTaskSlotsForSmallQueries) {
-    AddQuery("large", /*age=*/1000, /*cost=*/100);
-    EXPECT_EQ(PopQuery(2), "");
+TEST_P(RunQueueTest, ReservesHalfOfTheStartedTasksForTypicalQueries) {
+    StartTasks("large", 4, /*service=*/10);
+    AddQuery("large");
+    EXPECT_EQ(PopQuery(), "");
+    StartTasks("small", 4);
     AddQuery("small");
-    EXPECT_EQ(PopQuery(4), "");
-    EXPECT_EQ(PopQuery(3), "small");
-    EXPECT_EQ(PopQuery(1), "large");
+    EXPECT_EQ(PopQuery(), "");
+    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
+}
+
+TEST_P(RunQueueTest, StartsOneTaskOfEachQueryBesideTasksThatNeverEnd) {
+    StartTasks("endless", 2, /*service=*/1000);
+    StartTasks("background", 1, /*service=*/1000);
+    AddQuery("background");
+    EXPECT_EQ(PopQuery(), "");
+}
+
+TEST_P(RunQueueTest, EvictsTasksThatAQueryStartedBeforeItBecameLarge) {
+    RunQueue::Group& group = StartTasks("growing", 8);
+    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
+    queue_.ChargeService(group, 10 * time_unit_);
+    EXPECT_EQ(queue_.FindClassToEvict(0), RunQueue::SizeClass::kLarge);
+    EXPECT_EQ(queue_.FindClassToEvict(/*exiting_task_count=*/1), std::nullopt);
+    queue_.RestartTask(group, tasks_["growing"]);
+    AddQuery("small");
+    EXPECT_THAT(PopAllQueries(), ElementsAre("small"));
 }
 
 TEST_P(RunQueueTest, StartsNewQueryAtOnceWhereTypicalQueriesTakeMinutes) {
-    RunQueue::Group& finished_group = AddQuery("finished");
-    PopQuery();
-    queue_.ChargeService(finished_group, 10'000 * time_unit_);
-    queue_.FinishTask(finished_group, now_);
-    now_ += 1s;
-    queue_.ChargeService(AddQuery("running", /*age=*/5000), 5000 * time_unit_);
-    AddQuery("new", /*age=*/1);
+    FinishQuery("finished", /*service=*/10'000);
+    AddQuery("running", /*age=*/5000, /*service=*/5000);
+    AddQuery("new", /*age=*/2);
     EXPECT_THAT(PopAllQueries(), ElementsAre("new", "running"));
 }
 

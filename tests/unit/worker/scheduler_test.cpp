@@ -78,6 +78,39 @@ TEST(CpuSchedulerTest, RefusesOverloadAndRunsCancelledTasksFirst) {
     EXPECT_THAT(order, testing::ElementsAre("cancelled", "live"));
 }
 
+TEST(CpuSchedulerTest, EvictsBlockedTaskOfLargeQueryAndRunsItAgain) {
+    constexpr int kMaxStartedTaskCount = 4;
+    std::latch all_started(kMaxStartedTaskCount);
+    std::mutex mutex;
+    std::condition_variable_any small_query_finished;
+    bool is_small_query_finished = false;
+    std::atomic<int> run_count = 0;
+    std::atomic<int> finished_count = 0;
+    const auto wait_for_small_query = [&](ScheduledTask& task) {
+        const bool is_first_run = ++run_count <= kMaxStartedTaskCount;
+        task.RunBlocking([&] {
+            all_started.count_down(is_first_run ? 1 : 0);
+            std::unique_lock lock(mutex);
+            small_query_finished.wait(lock, task.GetStopToken(), [&] { return is_small_query_finished; });
+        });
+        finished_count += task.TryRestart() ? 0 : 1;
+    };
+    const auto finish_small_query = [&](ScheduledTask&) {
+        const std::scoped_lock lock(mutex);
+        is_small_query_finished = true;
+        small_query_finished.notify_all();
+    };
+    {
+        CpuScheduler scheduler({.max_started_task_count = kMaxStartedTaskCount});
+        scheduler.SubmitTasks("alice", "large", TaskFunctions(kMaxStartedTaskCount, wait_for_small_query), {});
+        all_started.wait();
+        scheduler.SubmitTasks("alice", "large", {[](ScheduledTask&) {}}, {}, {.attained_service = 100ms});
+        scheduler.SubmitTasks("bob", "small", {finish_small_query}, {});
+    }
+    EXPECT_GT(run_count, kMaxStartedTaskCount);
+    EXPECT_EQ(finished_count, kMaxStartedTaskCount);
+}
+
 TEST(OperatorMemoryTest, PausesOnlyLargeTasksWhileTheGrantIsHeld) {
     OperatorMemory memory(600 << 20, 1);
     auto holder = std::make_unique<OperatorMemory::Reservation>(memory);
