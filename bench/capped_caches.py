@@ -9,7 +9,7 @@ from bench.traffic import TrafficBenchmark, create_traffic_parser
 from bench.traffic_summary import TABLE_COLUMNS
 
 PARQUET_BYTES_PER_ROW = 33
-PRINTED_COLUMNS = (*TABLE_COLUMNS, "error_count", "checked_count")
+PRINTED_COLUMNS = (*TABLE_COLUMNS, "checked_count")
 
 
 def main() -> None:
@@ -23,9 +23,9 @@ def main() -> None:
     )
     parser.set_defaults(skip_peer=True, request_count=2000)
     options = parser.parse_args()
-    worker_data_bytes = PARQUET_BYTES_PER_ROW * options.row_count / options.workers
     rows = [["variant", "caches", *PRINTED_COLUMNS, "store_megabytes"]]
     with create_testbed(options, includes_peer=False) as testbed, ExitStack() as stack:
+        worker_data_bytes = PARQUET_BYTES_PER_ROW * testbed.workload.row_count / options.workers
         benchmark = TrafficBenchmark(testbed, options, stack)
         for _, variant in itertools.product(range(options.round_count), options.variants):
             memory_share, disk_share, latency_ms = map(float, variant.split(","))

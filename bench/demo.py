@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bench.freight.dataset import FreightDataset
 from bench.freight.workload import Request, list_queries
-from bench.freight.writer import create_cluster_writer
+from bench.writer import create_cluster_writer
 from harness.cluster import get_last_query, run_cluster
 
 ROW_COUNT = 4_000_000

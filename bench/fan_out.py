@@ -12,8 +12,8 @@ from pathlib import Path
 import psutil
 
 from bench.freight.dataset import FreightDataset
-from bench.freight.reference import ReferenceDatabase
 from bench.freight.workload import Request, list_queries
+from bench.reference import ReferenceDatabase
 from harness.cluster import LocalCluster, get_last_query, run_cluster
 from harness.connections import count_called_workers
 from harness.metrics import fetch_metrics

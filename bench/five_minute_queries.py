@@ -6,7 +6,7 @@ table's row count times `scenario_count`. The last result column is a sum over s
 
 from dataclasses import dataclass
 
-from bench.freight.workload import Query
+from bench.workload import Query
 
 PLANNED_SHIPMENTS = "wh.shipments s JOIN 'route_plan.csv' p USING (route_id)"
 TEMPLATE = """

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from multiprocessing.queues import Queue
 from typing import Protocol, Self
 
-from bench.freight.workload import Request
+from bench.workload import Request
 from harness.results import QueryResult
 
 RESPONSE_TIMEOUT_SECONDS = 900

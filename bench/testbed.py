@@ -6,7 +6,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -15,11 +15,22 @@ from pathlib import Path
 import psutil
 
 from bench.freight.dataset import FreightDataset
-from bench.freight.reference import ReferenceDatabase
-from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.peer.duckdb_peer import copy_peer_database
-from harness.cluster import BUILD_DIRECTORY, LocalCluster, run_cluster, wait_until
+from bench.reference import ReferenceDatabase
+from bench.tpch.workload import TpchWorkload
+from bench.varied.workload import VariedWorkload
+from bench.workload import Workload
+from harness.cluster import REPOSITORY_ROOT, LocalCluster, run_cluster, wait_until
 
+DATA_DIRECTORY = REPOSITORY_ROOT / "build" / "data"
+# Each factory takes the data directory, the fact table's row count and the seed. The number is the default row count.
+WORKLOADS: dict[str, tuple[Callable[[Path, int, int], Workload], int]] = {
+    "freight": (FreightDataset, 100_000_000),
+    "varied-tuning": (functools.partial(VariedWorkload, half="tuning"), 10_000_000),
+    "varied-validation": (functools.partial(VariedWorkload, half="validation"), 10_000_000),
+    "tpch-remote": (functools.partial(TpchWorkload, has_local_tables=False), 0),
+    "tpch-hybrid": (functools.partial(TpchWorkload, has_local_tables=True), 0),
+}
 CLUSTER_OPTIONS = ("--worker-memory", "--worker-cache-memory", "--settings")
 # A coordinator has a second worker cache the columns that occur in 12 queries, sampled 250 ms apart.
 WARM_UP_RUN_COUNT = 13
@@ -30,7 +41,7 @@ MAX_IDLE_CPU_SHARE_PER_WORKER = 0.05
 
 @dataclass
 class Testbed:
-    dataset: FreightDataset
+    workload: Workload
     cluster: LocalCluster
     peer_database_path: Path
     reference: ReferenceDatabase
@@ -41,14 +52,17 @@ class Testbed:
 def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     server_core_count = min(8, max(1, len(os.sched_getaffinity(0)) // 2))
-    parser.add_argument("--row-count", type=int, default=100_000_000, help="rows of the shipments table")
+    parser.add_argument("--workload", choices=WORKLOADS, default="freight", help="the tables and the queries")
+    parser.add_argument("--row-count", type=int, help="rows of the largest table; None selects the workload's default")
+    parser.add_argument("--queries", default="", metavar="REGEX", help="run only the queries whose names match")
+    parser.add_argument("--timeout", type=float, default=120, help="seconds after which a query on the cluster fails")
     parser.add_argument("--seed", type=int, default=1, help="seed of the data and the traffic")
     parser.add_argument("--server-cores", type=int, default=server_core_count, help="cores of the cluster or the peer")
     parser.add_argument("--workers", type=int, default=2, help="worker processes")
     for option in CLUSTER_OPTIONS:
         parser.add_argument(option, dest=option, metavar="VALUE", help="passed to `splitplan cluster up`")
-    parser.add_argument("--unclustered", action="store_true", help="store shipments in arrival order in both systems")
-    parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY / "data", help="keeps generated files")
+    parser.add_argument("--unclustered", action="store_true", help="store rows in arrival order in both systems")
+    parser.add_argument("--data-directory", type=Path, default=DATA_DIRECTORY, help="keeps generated files")
     parser.add_argument("--cluster-copy", type=Path, help="keeps the loaded cluster's files for later runs")
     return parser
 
@@ -86,13 +100,12 @@ def report_duration(step_name: str) -> Iterator[None]:
     print(f"{step_name}: {time.monotonic() - start_time:.1f} s", flush=True)
 
 
-def warm_cluster(cluster: LocalCluster, dataset: FreightDataset) -> None:
-    """Returns once the workers have cached both copies of every column that the queries read."""
-    plan_paths = dataset.generate_route_plan(0), dataset.generate_daily_plan()
+def warm_cluster(cluster: LocalCluster, workload: Workload, run_count: int) -> None:
+    """After WARM_UP_RUN_COUNT runs, the workers have cached both copies of every column that the queries read."""
     with cluster.connect_client() as connection:
-        for query in list_queries():
-            for _ in range(WARM_UP_RUN_COUNT):
-                connection.execute(Request(query, *plan_paths, MAX_DATE_SHIFT_DAYS).render_sql())
+        for sql in workload.list_warm_up_statements():
+            for _ in range(run_count):
+                connection.execute(sql).fetchall()
                 time.sleep(WARM_UP_INTERVAL_SECONDS)
     wait_for_idle_cluster(cluster)
 
@@ -108,11 +121,11 @@ def wait_for_idle_cluster(cluster: LocalCluster) -> None:
     wait_until(is_cluster_idle, timeout_seconds=600)
 
 
-def load_cluster(cluster: LocalCluster, dataset: FreightDataset, is_clustered: bool) -> None:
+def load_cluster(cluster: LocalCluster, workload: Workload, is_clustered: bool) -> None:
     with report_duration("Load the cluster"):
-        dataset.load_tables(cluster, is_clustered)
+        workload.load_tables(cluster, is_clustered)
     with report_duration("Warm the cluster"):
-        warm_cluster(cluster, dataset)
+        warm_cluster(cluster, workload, WARM_UP_RUN_COUNT)
 
 
 @contextmanager
@@ -120,15 +133,17 @@ def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> I
     """Loads the same data into a cluster, the peer's database file and the reference database."""
     all_cores = os.sched_getaffinity(0)
     server_cores = set(sorted(all_cores)[-options.server_cores :])
-    dataset = FreightDataset(options.data_directory, options.row_count, options.seed)
+    create_workload, default_row_count = WORKLOADS[options.workload]
+    workload = create_workload(options.data_directory, options.row_count or default_row_count, options.seed)
+    workload.query_name_pattern = options.queries
     print(
-        f"row_count={options.row_count} seed={options.seed} server_cores={len(server_cores)} workers={options.workers}"
+        f"workload={options.workload} row_count={workload.row_count} seed={options.seed} "
+        f"server_cores={len(server_cores)} workers={options.workers}"
     )
     with report_duration("Generate the data"):
-        dataset.generate_tables()
-        dataset.generate_daily_plan()
+        workload.generate_tables()
     with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=dataset.directory)))
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=workload.directory)))
         os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
         up_arguments = ["--workers", options.workers]
         up_arguments += [f"{option}={value}" for option in CLUSTER_OPTIONS if (value := vars(options)[option])]
@@ -138,10 +153,10 @@ def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> I
         with restrict_cores(server_cores):
             cluster = stack.enter_context(run_cluster(directory / "cluster", *up_arguments))
         with report_duration("Load all systems"), ThreadPoolExecutor() as executor:
-            loads = [] if is_loaded else [executor.submit(load_cluster, cluster, dataset, not options.unclustered)]
+            loads = [] if is_loaded else [executor.submit(load_cluster, cluster, workload, not options.unclustered)]
             if includes_peer:
-                copy_peer_database(dataset, directory / "peer.duckdb", not options.unclustered)
-            reference = ReferenceDatabase(dataset)
+                copy_peer_database(workload, directory / "peer.duckdb", not options.unclustered)
+            reference = ReferenceDatabase(workload)
             for load in loads:
                 load.result()
         if options.cluster_copy and not is_loaded:
@@ -149,5 +164,7 @@ def create_testbed(options: argparse.Namespace, includes_peer: bool = True) -> I
             shutil.copytree(cluster.data_directory, options.cluster_copy, ignore=shutil.ignore_patterns("*.socket*"))
             with restrict_cores(server_cores):
                 cluster.start_processes()
+        if options.cluster_copy:
+            warm_cluster(cluster, workload, run_count=1)
         client_cores = all_cores - server_cores or all_cores
-        yield Testbed(dataset, cluster, directory / "peer.duckdb", reference, server_cores, client_cores)
+        yield Testbed(workload, cluster, directory / "peer.duckdb", reference, server_cores, client_cores)

@@ -1,4 +1,4 @@
-"""Runs the freight traffic alternately on a cluster and on DuckDB 2.0.1, at peak and under steady load."""
+"""Runs a workload's traffic alternately on a cluster and on DuckDB 2.0.1, at peak and under steady load."""
 
 import argparse
 import functools
@@ -8,18 +8,16 @@ import os
 import random
 import statistics
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from bench.five_minute_queries import list_five_minute_queries
-from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Query, Request, list_queries
-from bench.freight.writer import BatchWriter, create_cluster_writer
 from bench.load_generator import Arrival, LoadGenerator, Response
-from bench.peer.duckdb_peer import PeerConnection, run_peer
-from bench.sessions import ClusterSession, PeerSession
+from bench.peer.duckdb_peer import PeerConfiguration, PeerConnection, parse_peer_configuration, run_peer
+from bench.sessions import ClusterSession, PeerSession, repeat_requests
 from bench.testbed import (
     Testbed,
     create_argument_parser,
@@ -27,11 +25,16 @@ from bench.testbed import (
     get_cpu_seconds,
     get_peak_resident_mib,
     restrict_cores,
+    wait_for_idle_cluster,
 )
 from bench.traffic_mix import TrafficMix, repeat_arrivals
 from bench.traffic_summary import Summary, print_table, summarize_commits, summarize_queries, summarize_responses
-from harness.cluster import connect_plain_duckdb, quote_literal
-from harness.results import assert_results_equal
+from bench.workload import Query
+from bench.writer import BatchWriter, create_cluster_writer
+from harness.cluster import connect_warehouse, quote_literal
+
+# Lets the runaway queries occupy the workers before the traffic starts.
+RUNAWAY_LEAD_SECONDS = 5
 
 
 @dataclass
@@ -41,6 +44,7 @@ class System:
     writer: BatchWriter
     list_pids_by_role: Callable[[], dict[str, list[int]]]
     peak_request_count: int
+    peer_configuration: PeerConfiguration | None = None
 
 
 def print_summary(summary: Summary) -> Summary:
@@ -48,23 +52,20 @@ def print_summary(summary: Summary) -> Summary:
     return summary
 
 
+def list_read_paths(arrivals: list[Arrival]) -> set[Path]:
+    return {path for arrival in arrivals for path in arrival.request.list_read_paths()}
+
+
 class TrafficBenchmark:
     def __init__(self, testbed: Testbed, options: argparse.Namespace, stack: ExitStack) -> None:
         self._testbed = testbed
         self._options = options
         self._random = random.Random(options.seed)
-        self._mix = TrafficMix(testbed.dataset, options.session_count)
-        self._plan_paths = testbed.dataset.generate_route_plans(range(options.session_count))
-        self._daily_plan_path = testbed.dataset.generate_daily_plan()
-        # Parsing the CSV file for each answer would take most of the time of the check.
-        self._parsed_daily_plan_path = testbed.cluster.data_directory.with_name("daily_plan.parquet")
-        connect_plain_duckdb().execute(
-            f"COPY (FROM {quote_literal(self._daily_plan_path)}) TO {quote_literal(self._parsed_daily_plan_path)}"
-        )
+        self._mix = TrafficMix(testbed.workload, options.session_count)
         with restrict_cores(testbed.client_cores):
             self._systems = [self._start_cluster_clients(stack)]
             if not options.skip_peer:
-                self._systems.append(self._start_peer_clients(stack))
+                self._systems += self._start_peer_clients(stack)
         self._warm_sessions()
 
     def run_peak_round(self) -> list[Summary]:
@@ -72,9 +73,32 @@ class TrafficBenchmark:
         prefix_count = self._systems[-1].peak_request_count
         arrivals = self._draw_arrivals(prefix_count, self._systems)
         arrivals += self._draw_arrivals(self._options.request_count - prefix_count, self._systems[:1])
-        summaries = [self._measure_system(system, arrivals[: system.peak_request_count]) for system in self._systems]
-        self._delete_new_plans(arrivals)
+        summaries = [
+            self._measure_system(system, self._limit_duration(arrivals[: system.peak_request_count]))
+            for system in self._systems
+        ]
+        self._delete_new_files(arrivals)
         return summaries
+
+    def run_runaway_round(self) -> Summary:
+        """Runs a peak round on the cluster beside the workload's runaway queries, each of which has its own user."""
+        cluster, workload = self._testbed.cluster, self._testbed.workload
+        system = replace(self._systems[0], name="splitplan with runaways")
+        arrivals = self._draw_arrivals(system.peak_request_count, [system])
+        requests = [workload.create_warm_up_request(query, 0) for query in workload.list_runaway_queries()]
+        with ExitStack() as stack, restrict_cores(self._testbed.client_cores):
+            tokens = [cluster.create_token(request.query.name) for request in requests]
+            connections = [
+                stack.enter_context(connect_warehouse(cluster.endpoint, token, threads=1)) for token in tokens
+            ]
+            outcomes = stack.enter_context(repeat_requests(connections, requests))
+            time.sleep(RUNAWAY_LEAD_SECONDS)
+            summary = self._measure_system(system, self._limit_duration(arrivals))
+            end_time = time.monotonic()
+        wait_for_idle_cluster(cluster)
+        print_summary({"runaway_outcomes": outcomes, "seconds_until_idle": round(time.monotonic() - end_time, 1)})
+        self._delete_new_files(arrivals)
+        return summary
 
     def run_steady_round(self, arrival_rate: float, includes_peer: bool) -> list[Summary]:
         """Runs new requests as Poisson arrivals."""
@@ -83,7 +107,7 @@ class TrafficBenchmark:
         arrivals = self._draw_arrivals(request_count, systems)
         gaps_seconds = [self._random.expovariate(arrival_rate) for _ in arrivals]
         summaries = [self._measure_system(system, arrivals, arrival_rate, gaps_seconds) for system in systems]
-        self._delete_new_plans(arrivals)
+        self._delete_new_files(arrivals)
         return summaries
 
     def run_five_minute_round(self) -> Summary:
@@ -92,21 +116,21 @@ class TrafficBenchmark:
 
         def run_query(query: Query) -> Response:
             session = ClusterSession(cluster.endpoint, cluster.create_token(query.name))
-            request = Request(query, self._plan_paths[0], self._daily_plan_path)
+            request = self._testbed.workload.draw_request(query, 0, self._random)
             response = Response(Arrival(0, request, keeps_result=True), time.monotonic())
             session.run_request(response)
             return response
 
         queries = list_five_minute_queries(self._options.scenario_count)
         arrivals = self._draw_arrivals(self._options.request_count, [system])
-        endless_arrivals = repeat_arrivals(arrivals, set(self._plan_paths), cluster.data_directory.with_name("plans"))
+        endless_arrivals = repeat_arrivals(arrivals, self._session_paths, cluster.data_directory.with_name("plans"))
         with ThreadPoolExecutor() as executor:
             with restrict_cores(self._testbed.client_cores):
                 futures = [executor.submit(run_query, entry.query) for entry in queries]
             summary = self._measure_system(
                 system, itertools.takewhile(lambda _: not all(future.done() for future in futures), endless_arrivals)
             )
-        self._delete_new_plans(arrivals)
+        self._delete_new_files(arrivals)
         for entry, future in zip(queries, futures, strict=True):
             response = future.result()
             response.arrival = Arrival(0, replace(response.arrival.request, query=entry.reference_query))
@@ -137,56 +161,76 @@ class TrafficBenchmark:
         with ThreadPoolExecutor() as executor:
             tokens = list(executor.map(cluster.create_token, users))
         factories = [
-            functools.partial(ClusterSession, cluster.endpoint, token, options.result_cache) for token in tokens
+            functools.partial(ClusterSession, cluster.endpoint, token, options.result_cache, options.timeout)
+            for token in tokens
         ]
         generator = stack.enter_context(LoadGenerator(factories, len(self._testbed.client_cores)))
-        writer = create_cluster_writer(self._testbed.dataset, cluster, options.commit_interval)
+        writer = create_cluster_writer(self._testbed.workload, cluster, options.commit_interval)
 
         def list_pids_by_role() -> dict[str, list[int]]:
             return {process["role"]: cluster.list_pids(process["role"]) for process in cluster.processes}
 
         return System("splitplan", generator, writer, list_pids_by_role, options.request_count)
 
-    def _start_peer_clients(self, stack: ExitStack) -> System:
+    def _start_peer_clients(self, stack: ExitStack) -> list[System]:
+        """Returns one system for each configuration. They share a server process."""
         testbed, options = self._testbed, self._options
-        peer = stack.enter_context(
-            run_peer(testbed.peer_database_path, testbed.server_cores, options.peer_admission_limit)
-        )
+        peer = stack.enter_context(run_peer(testbed.peer_database_path, testbed.server_cores))
         self._peer_connection = connection = stack.enter_context(closing(PeerConnection(peer.port)))
-        connection.load_plans(self._plan_paths)
         factories = [functools.partial(PeerSession, peer.port)] * options.session_count
         generator = stack.enter_context(LoadGenerator(factories, process_count=1))
         writer = BatchWriter(
-            testbed.dataset,
-            lambda path: connection.run_sql(f"INSERT INTO wh.shipments FROM {quote_literal(path)}"),
+            testbed.workload,
+            lambda path: connection.run_sql(
+                f"INSERT INTO wh.{testbed.workload.fact_table_name} FROM {quote_literal(path)}"
+            ),
             options.commit_interval,
         )
         request_count = min(options.peer_request_count, options.request_count)
-        return System("DuckDB 2.0.1", generator, writer, lambda: {"peer": [peer.pid]}, request_count)
+        return [
+            System(
+                f"DuckDB 2.0.1 {configuration}",
+                generator,
+                writer,
+                lambda: {"peer": [peer.pid]},
+                request_count,
+                configuration,
+            )
+            for configuration in options.peer_configurations
+        ]
 
     def _warm_sessions(self) -> None:
-        """Runs every query over the widest date range, and one query in each session."""
-        queries = list_queries()
-        pairs = [(0, query) for query in queries] + [(index, queries[0]) for index in range(len(self._plan_paths))]
-        arrivals = [
-            Arrival(index, Request(query, self._plan_paths[index], self._daily_plan_path, MAX_DATE_SHIFT_DAYS))
-            for index, query in pairs
-        ]
-        for system in self._systems:
+        """Runs every query once, and in each session one short query on each of its local files."""
+        workload, session_indexes = self._testbed.workload, range(self._options.session_count)
+
+        def create_arrival(session_index: int, query: Query) -> Arrival:
+            return Arrival(session_index, workload.create_warm_up_request(query, session_index))
+
+        arrivals = [create_arrival(0, query) for query in workload.select_queries()]
+        short_requests = [arrival.request for arrival in reversed(arrivals) if arrival.request.query.is_short]
+        readers = {path: request.query for request in short_requests for path in request.list_read_paths()}
+        with ThreadPoolExecutor() as executor:
+            for query in set(readers.values()) or {arrivals[0].request.query}:
+                arrivals += executor.map(create_arrival, session_indexes, itertools.repeat(query))
+        self._session_paths = list_read_paths(arrivals)
+        if len(self._systems) > 1:
+            self._peer_connection.load_files(self._session_paths)
+        for system in self._systems[:2]:
             system.generator.run_closed_loop(arrivals, concurrency=8)
 
     def _draw_arrivals(self, request_count: int, systems: list[System]) -> list[Arrival]:
         arrivals = self._mix.draw_arrivals(request_count, self._options.checked_share)
         if len(systems) > 1:
-            self._peer_connection.load_plans(self._list_new_plans(arrivals))
+            self._peer_connection.load_files(list_read_paths(arrivals) - self._session_paths)
         return arrivals
 
-    def _list_new_plans(self, arrivals: list[Arrival]) -> set[Path]:
-        return {arrival.request.route_plan_path for arrival in arrivals} - set(self._plan_paths)
-
-    def _delete_new_plans(self, arrivals: list[Arrival]) -> None:
-        for path in self._list_new_plans(arrivals):
+    def _delete_new_files(self, arrivals: list[Arrival]) -> None:
+        for path in list_read_paths(arrivals) - self._session_paths:
             path.unlink()
+
+    def _limit_duration(self, arrivals: list[Arrival]) -> Iterator[Arrival]:
+        end_time = time.monotonic() + self._options.max_peak_seconds
+        yield from itertools.takewhile(lambda _: time.monotonic() < end_time, arrivals)
 
     def _measure_system(
         self,
@@ -195,7 +239,9 @@ class TrafficBenchmark:
         arrival_rate: float | None = None,
         gaps_seconds: list[float] | None = None,
     ) -> Summary:
-        os.sync()  # Otherwise the servers' fsync calls wait for the plan files that were just generated.
+        os.sync()  # Otherwise the servers' fsync calls wait for the local files that were just generated.
+        if system.peer_configuration:
+            self._peer_connection.apply_configuration(system.peer_configuration)
         system.writer.commit_seconds.clear()
         pids_by_role = system.list_pids_by_role() | {"client": system.generator.list_pids()}
         start_cpu_seconds = {role: get_cpu_seconds(pids) for role, pids in pids_by_role.items()}
@@ -224,9 +270,9 @@ class TrafficBenchmark:
 
         def check_answer(response: Response) -> bool:
             if response.result:
-                request = replace(response.arrival.request, daily_plan_path=self._parsed_daily_plan_path)
-                row_count = writer.get_row_count(response.snapshot_id)
-                assert_results_equal(response.result, reference.compute_result(request, row_count))
+                reference.check_result(
+                    response.result, response.arrival.request, writer.get_row_count(response.snapshot_id)
+                )
             return response.result is not None
 
         with ThreadPoolExecutor(16) as executor:
@@ -240,7 +286,17 @@ def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--round-count", type=int, default=3, help="rounds at peak")
     parser.add_argument("--request-count", type=int, default=5000, help="the cluster's requests in a peak round")
     parser.add_argument("--peer-request-count", type=int, default=1000, help="the peer's requests in a peak round")
-    parser.add_argument("--peer-admission-limit", type=int, default=8, help="queries that the peer runs at once")
+    parser.add_argument("--max-peak-seconds", type=float, default=300, help="a peak round starts no request later")
+    parser.add_argument(
+        "--peer-configurations",
+        type=parse_peer_configuration,
+        nargs="+",
+        default=[PeerConfiguration(thread_count=1, admission_limit=16, long_query_limit=8)],
+        metavar="THREADS,LIMIT[,LONG_LIMIT]",
+        help="the peer runs each round once with each: its threads, the queries that it runs at once, and the long "
+        "ones among them; with LONG_LIMIT, it admits short queries first",
+    )
+    parser.add_argument("--runaways", action="store_true", help="follow each peak round by one with runaway queries")
     parser.add_argument("--skip-peer", action="store_true", help="measure only the cluster")
     parser.add_argument("--steady-seconds", type=float, default=30, help="duration of an open-loop round")
     parser.add_argument(
@@ -248,8 +304,8 @@ def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
         type=float,
         nargs="*",
         default=[0.7] * 3,
-        help="one open-loop round for each value, at that multiple of the peer's peak throughput (the cluster's with "
-        "--skip-peer); the peer does not run above 1",
+        help="one open-loop round for each value, at that multiple of the slower side's peak throughput; "
+        "the peer does not run above 1",
     )
     parser.add_argument("--result-cache", action="store_true", help="turn the partial-result cache on")
     parser.add_argument("--checked-share", type=float, default=1, help="share of the answers to check")
@@ -263,10 +319,16 @@ def main() -> None:
     options = create_traffic_parser(__doc__).parse_args()
     with create_testbed(options, includes_peer=not options.skip_peer) as testbed, ExitStack() as stack:
         benchmark = TrafficBenchmark(testbed, options, stack)
-        peak_rounds = [benchmark.run_peak_round() for _ in range(options.round_count)]
-        summaries = list(itertools.chain(*peak_rounds))
+        peak_rounds, summaries = [], []
+        for _ in range(options.round_count):
+            peak_rounds.append(benchmark.run_peak_round())
+            summaries += peak_rounds[-1] + ([benchmark.run_runaway_round()] if options.runaways else [])
+        cluster_rate, *peer_rates = (
+            statistics.median(summary["queries_per_second"] for summary in rounds)
+            for rounds in zip(*peak_rounds, strict=True)
+        )
+        peak_rate = min(cluster_rate, max(peer_rates, default=cluster_rate))
         for load_factor in options.load_factors:
-            peak_rate = statistics.median(peak_round[-1]["queries_per_second"] for peak_round in peak_rounds)
             summaries += benchmark.run_steady_round(round(load_factor * peak_rate, 1), includes_peer=load_factor <= 1)
         if options.scenario_count:
             summaries.append(benchmark.run_five_minute_round())

@@ -1,16 +1,17 @@
-"""Draws the requests of the freight traffic."""
+"""Draws the requests of a workload's traffic."""
 
 import itertools
 import random
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from bench.freight.dataset import FreightDataset
-from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
+from bench.freight.workload import Request
 from bench.load_generator import Arrival
+from bench.workload import Query, Workload
 
-NEW_PLAN_SHARE = 0.2
+NEW_FILE_SHARE = 0.2
 MAX_STREAM_PLAN_COUNT = 100_000
 
 
@@ -19,45 +20,46 @@ def list_session_weights(session_indexes: range) -> list[float]:
 
 
 class TrafficMix:
-    """Session i is chosen in proportion to 1 / (i + 1). It uses route plan i, or a plan that no request has used.
+    """Session i is chosen in proportion to 1 / (i + 1). It uses the files of analyst i, or of a new analyst.
 
-    Mixes with different values of `stream_index` draw different requests and new plans.
+    Mixes with different values of `stream_index` draw different requests and new analysts.
     """
 
     def __init__(
-        self, dataset: FreightDataset, session_count: int, session_subset: range | None = None, stream_index: int = 0
+        self, workload: Workload, session_count: int, session_subset: range | None = None, stream_index: int = 0
     ) -> None:
-        self._dataset = dataset
+        self._workload = workload
         self._sessions = session_subset or range(session_count)
-        self._random = random.Random(dataset.seed + stream_index * MAX_STREAM_PLAN_COUNT)
+        self._random = random.Random(workload.seed + stream_index * MAX_STREAM_PLAN_COUNT)
         self._new_analysts = itertools.count(session_count + stream_index * MAX_STREAM_PLAN_COUNT)
 
     def draw_arrivals(self, request_count: int, checked_share: float = 0) -> list[Arrival]:
-        """Each query has exactly its share of the requests. Generates the plan files that they read."""
-        queries = [query for query in list_queries() for _ in range(query.weight * request_count // 100)]
+        """Each query has its share of the requests, up to rounding. Generates the local files that they read."""
+        weighted_queries = [query for query in self._workload.select_queries() for _ in range(query.weight)]
+        repetition_count, remainder = divmod(request_count, len(weighted_queries))
+        queries = weighted_queries * repetition_count + self._random.sample(weighted_queries, remainder)
         self._random.shuffle(queries)
         weights = list_session_weights(self._sessions)
-        session_indexes = self._random.choices(self._sessions, weights, k=len(queries))
+        session_indexes = self._random.choices(self._sessions, weights, k=request_count)
         analysts = [
-            next(self._new_analysts) if self._random.random() < NEW_PLAN_SHARE else index for index in session_indexes
+            next(self._new_analysts) if self._random.random() < NEW_FILE_SHARE else index for index in session_indexes
         ]
-        plan_paths = self._dataset.generate_route_plans(analysts)
-        daily_plan_path = self._dataset.generate_daily_plan()
-        return [
-            Arrival(
-                session_index,
-                Request(query, plan_path, daily_plan_path, self._random.randint(0, MAX_DATE_SHIFT_DAYS)),
-                keeps_result=self._random.random() < checked_share,
-            )
-            for query, session_index, plan_path in zip(queries, session_indexes, plan_paths, strict=True)
-        ]
+        generators = [random.Random(self._random.random()) for _ in queries]
+
+        def draw_arrival(query: Query, session_index: int, analyst: int, generator: random.Random) -> Arrival:
+            request = self._workload.draw_request(query, analyst, generator)
+            return Arrival(session_index, request, keeps_result=generator.random() < checked_share)
+
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(draw_arrival, queries, session_indexes, analysts, generators))
 
 
 def repeat_arrivals(arrivals: list[Arrival], own_plan_paths: set[Path], output_directory: Path) -> Iterator[Arrival]:
-    """Repeats `arrivals` without end. A new plan stays new, because each repetition omits a different row of it."""
+    """Repeats freight `arrivals` without end. A new plan stays new, because each repetition omits a different row."""
     output_directory.mkdir()
     for repetition_index in itertools.count():
         for arrival in arrivals:
+            assert isinstance(arrival.request, Request)
             path = arrival.request.route_plan_path
             if path not in own_plan_paths:
                 lines = path.read_bytes().split(b"\n", repetition_index + 2)

@@ -3,6 +3,7 @@
 import itertools
 import math
 import statistics
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -10,13 +11,22 @@ from bench.load_generator import Response
 
 # A closed loop starts with a burst, and its mix of queued queries takes time to reach a steady state.
 RAMP_UP_SHARE = 0.2
-TABLE_COLUMNS = ("queries_per_second", "short_p50_ms", "short_p99_ms", "long_p50_ms", "long_p99_ms", "cpu_ms")
+ERROR_LENGTH = 160
+TABLE_COLUMNS = (
+    "queries_per_second",
+    "short_p50_ms",
+    "short_p99_ms",
+    "long_p50_ms",
+    "long_p99_ms",
+    "cpu_ms",
+    "error_count",
+)
 
 Summary = dict[str, Any]
 
 
 def compute_percentile(values: Sequence[float], fraction: float) -> float:
-    return round(sorted(values)[math.ceil(fraction * len(values)) - 1], 1)
+    return round(sorted(values)[math.ceil(fraction * len(values)) - 1], 1) if values else math.nan
 
 
 def list_latencies_ms(responses: Iterable[Response]) -> list[float]:
@@ -29,12 +39,12 @@ def omit_ramp_up(responses: list[Response]) -> list[Response]:
 
 
 def summarize_responses(responses: list[Response], cpu_seconds: float) -> Summary:
-    """Throughput includes the ramp-up and the time in which the last requests drain. Latencies omit the ramp-up."""
+    """Throughput omits failures, and includes the ramp-up and the drain. Latencies omit the ramp-up."""
     duration = max(response.end_time for response in responses) - min(response.start_time for response in responses)
-    errors = [response.error for response in responses if response.error]
+    errors = [f"{item.arrival.request.query.name}: {item.error[:ERROR_LENGTH]}" for item in responses if item.error]
     summary: Summary = {
         "request_count": len(responses),
-        "queries_per_second": round(len(responses) / duration, 1),
+        "queries_per_second": round((len(responses) - len(errors)) / duration, 1),
         "cpu_ms": round(1000 * cpu_seconds / len(responses), 1),
     }
     for label, is_short, sample in (
@@ -50,7 +60,7 @@ def summarize_responses(responses: list[Response], cpu_seconds: float) -> Summar
         "bytes_down": round(statistics.fmean(response.bytes_downloaded for response in responses)),
         "retry_count": sum(response.retry_count for response in responses),
         "error_count": len(errors),
-        "errors": errors[:2],
+        "errors": dict(Counter(errors).most_common(3)),
     }
 
 
@@ -78,7 +88,7 @@ def summarize_commits(commit_seconds: list[float]) -> Summary:
 
 
 def print_table(summaries: list[Summary]) -> None:
-    print(f"{'system':<14}{'arrival_rate':>12}", *TABLE_COLUMNS)
+    print(f"{'system':<24}{'arrival_rate':>12}", *TABLE_COLUMNS)
     for summary in summaries:
         cells = [f"{summary[name]:>{len(name)}}" for name in TABLE_COLUMNS]
-        print(f"{summary['system']:<14}{summary['arrival_rate'] or 'peak':>12}", *cells)
+        print(f"{summary['system']:<24}{summary['arrival_rate'] or 'peak':>12}", *cells)

@@ -11,12 +11,12 @@ from pathlib import Path
 from typing import Any
 
 from bench.freight.dataset import FULL_DAY_COUNT, FreightDataset
-from bench.freight.reference import ReferenceDatabase
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.peer.clickhouse_engine import run_clickhouse
 from bench.peer.engine import Engine, EngineSetup, Rows
 from bench.peer.s3_client_engine import run_s3_client
 from bench.peer.trino_engine import run_trino
+from bench.reference import ReferenceDatabase
 from bench.testbed import get_cpu_seconds, report_duration, restrict_cores
 from harness.cluster import BUILD_DIRECTORY, run_cluster
 from harness.results import QueryResult, assert_results_equal

@@ -55,7 +55,10 @@ def mark_samples(arrivals: list[Arrival], sampled_plan_path: Path, sample_count:
     """Keeps the results of each query's first `sample_count` requests that read `sampled_plan_path`."""
     counts: Counter[str] = Counter()
     for index, arrival in enumerate(arrivals):
-        if arrival.request.route_plan_path == sampled_plan_path and counts[arrival.request.query.name] < sample_count:
+        if (
+            sampled_plan_path in arrival.request.get_local_paths().values()
+            and counts[arrival.request.query.name] < sample_count
+        ):
             counts[arrival.request.query.name] += 1
             arrivals[index] = dataclasses.replace(arrival, keeps_result=True)
 

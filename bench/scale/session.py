@@ -6,6 +6,7 @@ from pathlib import Path
 
 import duckdb
 
+from bench.freight.workload import Request
 from bench.load_generator import Response
 from bench.scale.proxy_process import start_session_proxy
 from bench.scale.records import Record, append_record
@@ -48,6 +49,7 @@ class RecordingSession:
 
     def run_request(self, response: Response) -> None:
         request = response.arrival.request
+        assert isinstance(request, Request)
         record = {
             "phase": self._record_path.name.split(".")[0],
             "session": self._session_index,

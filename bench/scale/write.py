@@ -5,10 +5,10 @@ import threading
 import time
 from pathlib import Path
 
-from bench.freight.writer import BatchWriter
 from bench.scale.commands import run_splitplan
 from bench.scale.dataset import ScaleDataset, create_argument_parser
 from bench.scale.records import append_record, read_records
+from bench.writer import BatchWriter
 
 COMMITS_FILE_NAME = "commits.jsonl"
 

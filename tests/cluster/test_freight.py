@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from bench.freight.dataset import FreightDataset
-from bench.freight.reference import ReferenceDatabase
 from bench.freight.workload import Request, list_queries
-from bench.freight.writer import create_cluster_writer
+from bench.reference import ReferenceDatabase
+from bench.writer import create_cluster_writer
 from harness.cluster import connect_warehouse, get_last_query, wait_until
 from harness.proxy import CountingProxy
 from harness.results import assert_results_equal, compute_download_bound, fetch_result

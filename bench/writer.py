@@ -1,4 +1,4 @@
-"""Appends batches of shipments in the background."""
+"""Appends batches of fact rows in the background."""
 
 import threading
 import time
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
 
-from bench.freight.dataset import FreightDataset
+from bench.workload import Workload
 from harness.cluster import LocalCluster
 
 
@@ -17,8 +17,8 @@ class BatchWriter:
     `commit_batch` returns the snapshot id. A failure is raised on exit.
     """
 
-    def __init__(self, dataset: FreightDataset, commit_batch: Callable[[Path], int], interval_seconds: float) -> None:
-        self._dataset = dataset
+    def __init__(self, workload: Workload, commit_batch: Callable[[Path], int], interval_seconds: float) -> None:
+        self._workload = workload
         self._commit_batch = commit_batch
         self._interval_seconds = interval_seconds
         self._stop_event = threading.Event()
@@ -36,11 +36,11 @@ class BatchWriter:
         self._future.result()
 
     def get_row_count(self, snapshot_id: int) -> int:
-        """Returns the number of shipments in `snapshot_id`. Call it after the writer has exited."""
-        return self._dataset.get_row_count(sum(committed_id <= snapshot_id for committed_id in self.snapshot_ids))
+        """Returns the fact table's row count in `snapshot_id`. Call it after the writer has exited."""
+        return self._workload.get_row_count(sum(committed_id <= snapshot_id for committed_id in self.snapshot_ids))
 
     def write_batch(self) -> None:
-        path = self._dataset.generate_batch(len(self.snapshot_ids))
+        path = self._workload.generate_batch(len(self.snapshot_ids))
         start_time = time.monotonic()
         self.snapshot_ids.append(self._commit_batch(path))
         self.commit_seconds.append(time.monotonic() - start_time)
@@ -52,5 +52,8 @@ class BatchWriter:
             self.write_batch()
 
 
-def create_cluster_writer(dataset: FreightDataset, cluster: LocalCluster, interval_seconds: float) -> BatchWriter:
-    return BatchWriter(dataset, lambda path: cluster.load_files("shipments", path)["snapshot_id"], interval_seconds)
+def create_cluster_writer(workload: Workload, cluster: LocalCluster, interval_seconds: float) -> BatchWriter:
+    def commit_batch(path: Path) -> int:
+        return cluster.load_files(workload.fact_table_name, path)["snapshot_id"]
+
+    return BatchWriter(workload, commit_batch, interval_seconds)
