@@ -12,6 +12,7 @@ void AddProfileCommand(CLI::App& app);
 void AddTableCommand(CLI::App& app);
 void AddMaintenanceCommands(CLI::App& app);
 void AddCatalogCommand(CLI::App& app);
+void AddLoadBalancerCommand(CLI::App& app);
 void AddBackupCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
 void AddDeployCommand(CLI::App& app);

@@ -19,6 +19,7 @@ void AddAllCommands(CLI::App& app) {
     AddDeployCommand(app);
     AddServerCommands(app);
     AddCatalogCommand(app);
+    AddLoadBalancerCommand(app);
     AddBackupCommand(app);
 }
 

@@ -65,6 +65,11 @@ std::string FormatObjectStoreProxyConfig(const proto::Node& node) {
                        GetPlaintextS3Address(node));
 }
 
+Command MakeHaproxyCommand(const std::filesystem::path& config_path) {
+    // -db keeps it in the foreground. -dR disables SO_REUSEPORT, which would share a port that is in use.
+    return {.arguments = {"haproxy", "-db", "-dR", "-f", config_path}};
+}
+
 std::vector<std::string> GetHaproxyEnvironment(const proto::SecurityConfig& security) {
     return {"SPLITPLAN_CERTIFICATE_FILE=" + security.certificate_file()};
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/process.hpp"
 #include "proto/cluster.pb.h"
 
 namespace splitplan {
@@ -13,6 +14,8 @@ std::string FormatLoadBalancerConfig(const proto::Topology& topology, const prot
 
 /// Terminates TLS in front of the object store on the same host.
 std::string FormatObjectStoreProxyConfig(const proto::Node& node);
+
+Command MakeHaproxyCommand(const std::filesystem::path& config_path);
 
 /// Returns the environment variables through which the files refer to the paths in `security`.
 std::vector<std::string> GetHaproxyEnvironment(const proto::SecurityConfig& security);

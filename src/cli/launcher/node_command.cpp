@@ -9,6 +9,7 @@
 #include "cli/launcher/haproxy_config.hpp"
 #include "cli/launcher/topology.hpp"
 #include "proto/catalog_member.pb.h"
+#include "rpc/address.hpp"
 
 namespace splitplan {
 namespace {
@@ -59,11 +60,28 @@ Command PrepareCatalogMember(const proto::Topology& topology, const proto::Node&
     return PrepareSubcommand({"catalog", "run"}, config, directory);
 }
 
-Command PrepareHaproxy(const proto::Topology& topology, const std::string& config, const path& directory) {
-    WriteFileAtomically(directory / "haproxy.cfg", config);
-    // -db keeps it in the foreground. -dR disables SO_REUSEPORT, which would share a port that is in use.
-    return {.arguments = {"haproxy", "-db", "-dR", "-f", directory / "haproxy.cfg"},
-            .environment = GetHaproxyEnvironment(topology.settings().security())};
+/// `host_names` are those that `config` needs resolved.
+Command PrepareHaproxy(const proto::Topology& topology, const std::string& config, const path& directory,
+                       const std::vector<std::string>& host_names = {}) {
+    const path config_path = directory / "haproxy.cfg";
+    WriteFileAtomically(config_path, config);
+    Command command = MakeHaproxyCommand(config_path);
+    if (!host_names.empty()) {
+        command.arguments = {GetExecutablePath(), "load-balancer", "--config", config_path};
+        command.arguments.insert(command.arguments.end(), host_names.begin(), host_names.end());
+    }
+    command.environment = GetHaproxyEnvironment(topology.settings().security());
+    return command;
+}
+
+std::vector<std::string> ListCoordinatorHostNames(const proto::Topology& topology) {
+    std::vector<std::string> host_names;
+    for (const auto& coordinator : ListNodes(topology, proto::Node::coordinator)) {
+        if (!IsIpAddress(coordinator.host())) {
+            host_names.push_back(coordinator.host());
+        }
+    }
+    return host_names;
 }
 
 }  // namespace
@@ -79,7 +97,8 @@ Command PrepareNode(const proto::Topology& topology, const proto::Node& node, co
         case proto::Node::object_store_proxy:
             return PrepareHaproxy(topology, FormatObjectStoreProxyConfig(node), directory);
         case proto::Node::load_balancer:
-            return PrepareHaproxy(topology, FormatLoadBalancerConfig(topology, node), directory);
+            return PrepareHaproxy(topology, FormatLoadBalancerConfig(topology, node), directory,
+                                  ListCoordinatorHostNames(topology));
         default:
             return PrepareServer(topology, node, directory);
     }
