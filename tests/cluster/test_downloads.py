@@ -12,7 +12,7 @@ from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound, fe
 
 ROW_COUNT = 4_000_000
 INCOMPRESSIBLE_BYTES = ROW_COUNT * 32
-KEEPALIVE_BYTES_PER_SECOND = 18
+ALLOWANCE_BYTES_PER_MINUTE = 1536
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -103,18 +103,20 @@ def test_keepalives_of_a_silent_query_are_within_the_promised_rate(cluster, clie
     def measure_download_rate():
         start_time = time.monotonic()
         proxy.reset_counters()
-        time.sleep(3.5)
+        time.sleep(16)  # Each pin is renewed every 15 s.
         return proxy.bytes_downloaded / (time.monotonic() - start_time)
 
-    cluster.load_query("numbers", "SELECT hash(range) AS id FROM range(100000)", "--create")
-    sql = "SELECT max(hash(a.id, b.id, range)) FROM wh.numbers a, wh.numbers b, range(1000)"
+    version = cluster.load_query("numbers", "SELECT hash(range) AS id FROM range(100000)", "--create")["snapshot_id"]
+    sql = f"""SELECT max(hash(a.id, b.id, range))
+              FROM wh.numbers a, wh.numbers b AT (VERSION => {version}), range(1000)"""
+    counted_client.execute("BEGIN")
     cluster.wait_until_idle()
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(counted_client.execute, sql)
         try:
             wait_until(lambda: client.execute("FROM splitplan_queries() WHERE completed_task_count > 0").fetchall())
-            # The first intervals can include the call's headers and progress messages.
-            wait_until(lambda: 0 < measure_download_rate() <= KEEPALIVE_BYTES_PER_SECOND)
+            # The query has both kinds of pin. The first intervals can include the call's headers and progress messages.
+            wait_until(lambda: 0 < measure_download_rate() <= ALLOWANCE_BYTES_PER_MINUTE / 60, timeout_seconds=120)
         finally:
             counted_client.interrupt()
         assert isinstance(result.exception(), duckdb.InterruptException)

@@ -145,6 +145,28 @@ def test_pin_is_renewed_until_commit(tmp_path):
             wait_until(is_snapshot_collected)
 
 
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_transaction_pins_snapshot_of_at_clause(tmp_path, is_prepared):
+    with run_cluster(tmp_path, "--workers", 1) as cluster, cluster.connect_client() as connection:
+        snapshot_id = cluster.load_query("pinned", ROWS_SQL, "--create")["snapshot_id"]
+        cluster.run_command("table", "drop", "pinned")
+        sql = statement = f"SELECT max(name) FROM wh.pinned AT (VERSION => {snapshot_id})"
+        if is_prepared:
+            connection.execute(f"PREPARE past_name AS {sql}")
+            statement = "EXECUTE past_name"
+        assert connection.execute("BEGIN").execute(statement).fetchall() == [("row-99",)]
+        for _ in range(2):
+            cluster.run_command("gc", "--retention", 0)
+        assert connection.execute(statement).fetchall() == [("row-99",)]
+        connection.execute("COMMIT")
+
+        def is_snapshot_collected():
+            cluster.run_command("gc", "--retention", 0)
+            return cluster.run_command("sql", "-c", sql, check=False).returncode != 0
+
+        wait_until(is_snapshot_collected)
+
+
 def test_prepared_statement_pins_each_execution(cluster, table, client):
     client.execute(f"PREPARE row_count AS SELECT count(*) FROM wh.{table}")
     assert client.execute("EXECUTE row_count").fetchall() == [(100,)]

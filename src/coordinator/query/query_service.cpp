@@ -16,6 +16,9 @@ grpc::Status QueryService::DescribeDatabase(grpc::ServerContext* context, const 
         *response->mutable_pin() = selected.pin;
         const auto snapshot =
             request->has_at_snapshot_id() ? database.PinSnapshot(request->at_snapshot_id()) : selected.snapshot;
+        if (request->retain_at_pin()) {
+            *response->mutable_at_pin() = database.CreateClientPin(*snapshot, principal.user);
+        }
         for (const proto::TableDescription& table : snapshot->ListTables()) {
             if (principal.HasTableGrant(table.schema().name())) {
                 *response->add_tables() = table;

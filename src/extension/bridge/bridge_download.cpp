@@ -69,6 +69,8 @@ public:
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
         // This runs for every execution, and for every bridge before any of them sends data.
         CheckUploadPolicy(current.GetClientContext(), *fragment_);
+        RemoteTransaction::Get(current.GetClientContext(), fragment_->catalog_name)
+            .PinPastSnapshots(current.GetClientContext(), *fragment_->plan);
         meta_pipeline.GetState().SetPipelineSource(current, *this);
         for (PhysicalOperator& upload : children) {
             upload.Cast<PhysicalBridgeUpload>().BuildInputPipeline(current, meta_pipeline);

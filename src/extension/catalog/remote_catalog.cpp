@@ -54,7 +54,7 @@ std::pair<std::shared_ptr<const DatabaseSchema>, proto::Pin> RemoteCatalog::Desc
     if (!at_snapshot_id) {
         cached_schema_ = schema;
     }
-    return {std::move(schema), response.pin()};
+    return {std::move(schema), at_snapshot_id ? response.at_pin() : response.pin()};
 }
 
 duckdb::optional_idx RemoteCatalog::GetCatalogVersion(duckdb::ClientContext& context) {

@@ -3,6 +3,7 @@
 #include <duckdb/main/attached_database.hpp>
 
 #include "extension/connection_state.hpp"
+#include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
@@ -58,14 +59,7 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
                                                         std::optional<uint64_t> at_snapshot_id) {
     const std::scoped_lock lock(mutex_);
     if (at_snapshot_id) {
-        auto& schema = schemas_by_snapshot_id_[*at_snapshot_id];
-        if (!schema) {
-            proto::DescribeDatabaseRequest request;
-            *request.mutable_snapshot() = GetSnapshotSelector(context);
-            request.set_at_snapshot_id(*at_snapshot_id);
-            schema = FetchSchema(context, request);
-        }
-        return schema->FindTable(name);
+        return PinPastSnapshot(context, *at_snapshot_id).FindTable(name);
     }
     if (!current_schema_ && ConnectionState::Get(context)->CanRebind()) {
         auto* table = cached_schema_->FindTable(name);
@@ -80,6 +74,28 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
         }
     }
     return GetCurrentSchema(context).FindTable(name);
+}
+
+void RemoteTransaction::PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan) {
+    if (const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&remote_plan); scan && scan->at_snapshot_id) {
+        PinPastSnapshot(context, *scan->at_snapshot_id);
+    }
+    for (const auto& child : remote_plan.children) {
+        PinPastSnapshots(context, *child);
+    }
+}
+
+const DatabaseSchema& RemoteTransaction::PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id) {
+    const std::scoped_lock lock(mutex_);
+    auto& schema = schemas_by_snapshot_id_[snapshot_id];
+    if (!schema) {
+        proto::DescribeDatabaseRequest request;
+        *request.mutable_snapshot() = GetSnapshotSelector(context);
+        request.set_at_snapshot_id(snapshot_id);
+        request.set_retain_at_pin(!past_pin_lease_ || snapshot_id < past_pin_lease_->GetPin().snapshot().snapshot_id());
+        schema = FetchSchema(context, request);
+    }
+    return *schema;
 }
 
 const DatabaseSchema& RemoteTransaction::GetCurrentSchema(duckdb::ClientContext& context) {
@@ -141,11 +157,12 @@ void RemoteTransaction::PinExplicitTransaction(duckdb::ClientContext& context) {
 
 std::shared_ptr<const DatabaseSchema> RemoteTransaction::FetchSchema(duckdb::ClientContext& context,
                                                                      proto::DescribeDatabaseRequest request) {
-    const bool retains_pin = request.snapshot().retain_pin();
+    const bool retains_pin = request.snapshot().retain_pin() || request.retain_at_pin();
+    auto& lease = request.has_at_snapshot_id() ? past_pin_lease_ : pin_lease_;
     auto [schema, pin] = catalog_.DescribeDatabase(context, std::move(request));
     ++round_trip_count_;
     if (retains_pin) {
-        pin_lease_ = std::make_unique<PinLease>(catalog_.GetSession(), std::move(pin));
+        lease = std::make_unique<PinLease>(catalog_.GetSession(), std::move(pin));
     }
     return schema;
 }

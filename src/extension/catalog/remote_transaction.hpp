@@ -24,6 +24,8 @@ public:
     /// Returns nullptr if there is no such table. The entry is valid until the transaction ends.
     duckdb::TableCatalogEntry* FindTable(duckdb::ClientContext& context, const std::string& name,
                                          std::optional<uint64_t> at_snapshot_id);
+    /// Pins the snapshots of the AT clauses of `remote_plan`, which an earlier transaction can have bound.
+    void PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan);
     /// Returns schemas that were read from the cluster after the transaction began.
     const DatabaseSchema& GetCurrentSchema(duckdb::ClientContext& context);
     /// Returns the version of the schemas that a statement would be bound to.
@@ -39,6 +41,8 @@ public:
     uint64_t TakeRoundTripCount();
 
 private:
+    /// Keeps `snapshot_id` from garbage collection until the transaction ends, and returns its schemas.
+    const DatabaseSchema& PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id);
     void PinExplicitTransaction(duckdb::ClientContext& context);
     std::shared_ptr<const DatabaseSchema> FetchSchema(duckdb::ClientContext& context,
                                                       proto::DescribeDatabaseRequest request);
@@ -46,6 +50,7 @@ private:
     RemoteCatalog& catalog_;
     std::recursive_mutex mutex_;
     std::unique_ptr<PinLease> pin_lease_;
+    std::unique_ptr<PinLease> past_pin_lease_;  ///< Of the oldest AT clause. A pin protects all later snapshots.
     std::shared_ptr<const DatabaseSchema> cached_schema_;
     bool is_cached_schema_used_ = false;
     bool has_assumed_file_name_ = false;
