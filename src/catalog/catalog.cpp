@@ -16,6 +16,7 @@ constexpr size_t kRecordsPerTransaction = 64;
 
 constexpr const char* kDatabasePrefix = "database/";
 constexpr const char* kHeadKey = "database/head";
+constexpr const char* kHeadStatusKey = "database/head_status";
 constexpr const char* kHorizonKey = "database/horizon";
 constexpr const char* kHistoryPrefix = "database/history/";
 constexpr const char* kBatchPrefix = "database/batches/";
@@ -33,12 +34,30 @@ std::string MakePinKey(const PinKey& pin) {
     return std::format("{}{}/{:016x}", kPinPrefix, EncodeId(pin.snapshot_id), pin.lease_id);
 }
 
-proto::CommitRecord ParseRecord(const KeyValue& entry) {
-    proto::CommitRecord record;
-    if (!record.ParseFromString(entry.value())) {
-        throw Error(ErrorCode::kCorruptObject, "catalog key={} does not hold a commit record", entry.key());
+template <typename Message = proto::CommitRecord>
+Message ParseEntry(const KeyValue& entry) {
+    Message message;
+    if (!message.ParseFromString(entry.value())) {
+        throw Error(ErrorCode::kCorruptObject, "catalog key={} does not hold a {}", entry.key(), message.GetTypeName());
     }
-    return record;
+    return message;
+}
+
+/// Returns the value that the read at `index` of a transaction found.
+template <typename Message = proto::CommitRecord>
+std::optional<Message> ParseReadResult(const etcdserverpb::TxnResponse& response, int index) {
+    const auto& entries = response.responses().at(index).response_range().kvs();
+    return entries.empty() ? std::nullopt : std::optional(ParseEntry<Message>(entries[0]));
+}
+
+bool HasReadResult(const etcdserverpb::TxnResponse& response, int index) {
+    return !response.responses().at(index).response_range().kvs().empty();
+}
+
+proto::HeadStatus MakePublishedStatus(const proto::CommitRecord& head) {
+    proto::HeadStatus status;
+    status.set_manifest_key(head.snapshot().manifest_key());
+    return status;
 }
 
 void PutRecord(EtcdTransaction& transaction, const proto::CommitRecord& record) {
@@ -71,7 +90,21 @@ void Catalog::CheckQuota() {
 }
 
 HeadState Catalog::ReadHead(const PinKey& pin) {
-    return std::make_from_tuple<HeadState>(ReadRecordAndLease(kHeadKey, MakePinKey(pin)));
+    size_t member_index = 0;
+    const auto response = client_.RunTransaction(EtcdTransaction()
+                                                     .ReadRange({.begin = kHeadKey})
+                                                     .ReadRange({.begin = kHeadStatusKey})
+                                                     .ReadRange({.begin = MakePinKey(pin)}),
+                                                 &member_index);
+    HeadState state{.head = ParseReadResult(response, 0),
+                    .has_pin = HasReadResult(response, 2),
+                    .raft_term = response.header().raft_term(),
+                    .member_index = member_index};
+    const auto status = ParseReadResult<proto::HeadStatus>(response, 1);
+    if (state.head && status && status->manifest_key() == state.head->snapshot().manifest_key()) {
+        state.published_head = status->has_published_parent() ? status->published_parent() : *state.head;
+    }
+    return state;
 }
 
 void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon) {
@@ -84,11 +117,14 @@ void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon) 
 }
 
 bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id) {
+    proto::HeadStatus status = MakePublishedStatus(record);
+    *status.mutable_published_parent() = parent;
     EtcdTransaction transaction;
     transaction.RequireValue(kHeadKey, Compare::EQUAL, parent.SerializeAsString())
         .RequireAbsent({.begin = kBatchPrefix + record.batch_id()})
         .RequirePresent(MakeWriterKey(writer_lease_id))
         .PutValue(kHeadKey, record.SerializeAsString())
+        .PutValue(kHeadStatusKey, status.SerializeAsString())
         .DeleteRange({.begin = MakeWriterKey(writer_lease_id)});
     PutRecord(transaction, record);
     if (client_.RunTransaction(transaction).succeeded()) {
@@ -99,6 +135,12 @@ bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRec
     return stored_record && stored_record->SerializeAsString() == record.SerializeAsString();
 }
 
+void Catalog::PublishHead(const proto::CommitRecord& record) {
+    client_.RunTransaction(EtcdTransaction()
+                               .RequireValue(kHeadKey, Compare::EQUAL, record.SerializeAsString())
+                               .PutValue(kHeadStatusKey, MakePublishedStatus(record).SerializeAsString()));
+}
+
 void Catalog::ClearDatabase() {
     client_.RunTransaction(EtcdTransaction().DeleteRange(MakePrefixRange(kDatabasePrefix)));
 }
@@ -106,7 +148,7 @@ void Catalog::ClearDatabase() {
 std::optional<proto::CommitRecord> Catalog::FindRecord(uint64_t snapshot_id) {
     std::optional<proto::CommitRecord> record;
     client_.ScanRange({.begin = MakeHistoryKey(snapshot_id)}, [&](const KeyValue& entry) {
-        record = ParseRecord(entry);
+        record = ParseEntry(entry);
         return false;
     });
     return record;
@@ -114,7 +156,7 @@ std::optional<proto::CommitRecord> Catalog::FindRecord(uint64_t snapshot_id) {
 
 void Catalog::ScanHistory(uint64_t first_snapshot_id, const std::function<bool(const proto::CommitRecord&)>& visit) {
     client_.ScanRange({.begin = MakeHistoryKey(first_snapshot_id), .end = MakePrefixRange(kHistoryPrefix).end},
-                      [&](const KeyValue& entry) { return visit(ParseRecord(entry)); });
+                      [&](const KeyValue& entry) { return visit(ParseEntry(entry)); });
 }
 
 void Catalog::InsertRecords(std::span<const proto::CommitRecord> records) { ApplyInBatches(records, PutRecord); }
@@ -143,9 +185,10 @@ std::set<LeaseId> Catalog::ListWriters() {
 }
 
 WriteState Catalog::ReadWriteState(const std::string& batch_id, LeaseId writer_lease_id) {
-    auto [record, is_writer_alive, raft_term] =
-        ReadRecordAndLease(kBatchPrefix + batch_id, MakeWriterKey(writer_lease_id));
-    return {.committed_batch = std::move(record), .is_writer_alive = is_writer_alive};
+    const auto response = client_.RunTransaction(EtcdTransaction()
+                                                     .ReadRange({.begin = kBatchPrefix + batch_id})
+                                                     .ReadRange({.begin = MakeWriterKey(writer_lease_id)}));
+    return {.committed_batch = ParseReadResult(response, 0), .is_writer_alive = HasReadResult(response, 1)};
 }
 
 bool Catalog::CreatePin(const PinKey& pin, const std::string& holder) {
@@ -186,15 +229,6 @@ void Catalog::ApplyInBatches(std::span<const proto::CommitRecord> records, const
         client_.RunTransaction(transaction);
         records = records.subspan(batch.size());
     }
-}
-
-std::tuple<std::optional<proto::CommitRecord>, bool, uint64_t> Catalog::ReadRecordAndLease(
-    const std::string& record_key, const std::string& leased_key) {
-    const auto response =
-        client_.RunTransaction(EtcdTransaction().ReadRange({.begin = record_key}).ReadRange({.begin = leased_key}));
-    const auto& records = response.responses().at(0).response_range().kvs();
-    return {records.empty() ? std::nullopt : std::optional(ParseRecord(records[0])),
-            !response.responses().at(1).response_range().kvs().empty(), response.header().raft_term()};
 }
 
 }  // namespace splitplan

@@ -7,7 +7,6 @@
 #include <set>
 #include <span>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "catalog/etcd_client.hpp"
@@ -29,8 +28,12 @@ struct PinEntry {
 
 struct HeadState {
     std::optional<proto::CommitRecord> head;  ///< Absent if the catalog is empty.
+    /// The latest commit that can have been acknowledged or read, which has its commit record: `head` or its parent.
+    /// Absent if `head` did not come from SwapHead.
+    std::optional<proto::CommitRecord> published_head;
     bool has_pin = false;
-    uint64_t raft_term = 0;  ///< Changes with every election, and so with every restart of the whole catalog.
+    uint64_t raft_term = 0;   ///< Changes with every election, and so with every restart of the whole catalog.
+    size_t member_index = 0;  ///< Of the member that answered.
 };
 
 struct WriteState {
@@ -55,8 +58,11 @@ public:
     /// Sets the head and the horizon, unless the catalog already has a head.
     void InitializeHead(const proto::CommitRecord& head, uint64_t horizon);
     /// Makes `record` the head if `parent` is the head, its batch id is absent and the writer is registered.
-    /// Deregisters the writer. Returns whether the history holds `record`, so a repeated call returns true.
+    /// Publishes `parent` and deregisters the writer. Returns whether the history holds `record`, so a repeated call
+    /// returns true.
     bool SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id);
+    /// Does nothing if `record` is no longer the head.
+    void PublishHead(const proto::CommitRecord& record);
     /// Deletes everything that this class stores.
     void ClearDatabase();
 
@@ -88,9 +94,6 @@ private:
     using RecordOperation = std::function<void(EtcdTransaction&, const proto::CommitRecord&)>;
 
     void ApplyInBatches(std::span<const proto::CommitRecord> records, const RecordOperation& add_operations);
-    /// Returns the record at `record_key`, whether `leased_key` exists, and the Raft term.
-    std::tuple<std::optional<proto::CommitRecord>, bool, uint64_t> ReadRecordAndLease(const std::string& record_key,
-                                                                                      const std::string& leased_key);
 
     EtcdClient client_;
     std::chrono::seconds lease_ttl_;

@@ -133,11 +133,14 @@ EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels
 
 EtcdClient::~EtcdClient() = default;
 
-etcdserverpb::TxnResponse EtcdClient::RunTransaction(const EtcdTransaction& transaction) {
+etcdserverpb::TxnResponse EtcdClient::RunTransaction(const EtcdTransaction& transaction, size_t* member_index) {
     const auto& request = transaction.GetRequest();
     const bool is_read_only = std::ranges::all_of(request.success(), &etcdserverpb::RequestOp::has_request_range);
     etcdserverpb::TxnResponse response;
     const auto attempt = [&](Member& member, grpc::ClientContext& context) {
+        if (member_index != nullptr) {
+            *member_index = &member - members_.data();
+        }
         return member.values->Txn(&context, request, &response);
     };
     if (!CallWithFailover(is_read_only ? kReadTimeout : kWriteTimeout, attempt)) {

@@ -65,7 +65,8 @@ public:
     ~EtcdClient();
 
     /// Throws LEASE_EXPIRED if the transaction attaches a key to a lease that has ended.
-    etcdserverpb::TxnResponse RunTransaction(const EtcdTransaction& transaction);
+    /// `member_index`, if given, receives the index in `config.endpoints` of the member that answered.
+    etcdserverpb::TxnResponse RunTransaction(const EtcdTransaction& transaction, size_t* member_index = nullptr);
     std::optional<std::string> GetValue(const std::string& key);
     void PutValue(const std::string& key, const std::string& value, LeaseId lease_id = 0);
     /// Invokes `visit` in key order until it returns false. Each page of 1,000 keys is read at its own revision.

@@ -8,6 +8,7 @@
 #include "cli/catalog_member/member_supervisor.hpp"
 #include "cli/commands.hpp"
 #include "storage/catalog_restore.hpp"
+#include "storage/database.hpp"
 
 namespace splitplan {
 namespace {
@@ -26,7 +27,8 @@ void AddRunCommand(CLI::App& catalog) {
 void RunRestore(const proto::NodeConfig& config) {
     ChannelPool channels(config.security());
     Catalog catalog(config.catalog(), channels);
-    const RestoreResult result = RestoreCatalog(catalog, *CreateS3ObjectStore(config.object_store()));
+    const RestoreResult result = RestoreCatalog(catalog, *CreateS3ObjectStore(config.object_store()),
+                                                2 * DatabaseOptions().head_verification_interval);
     std::cout << nlohmann::ordered_json{{"snapshot_id", result.head.snapshot_id()},
                                         {"catalog_epoch", result.head.catalog_epoch()},
                                         {"horizon_snapshot_id", result.horizon_snapshot_id},

@@ -9,6 +9,7 @@
 #include "coordinator/admin/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
 #include "coordinator/query/query_service.hpp"
+#include "coordinator/write/manifest_service.hpp"
 #include "coordinator/write/write_service.hpp"
 #include "rpc/server.hpp"
 
@@ -63,16 +64,19 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                  .result_storage = {spill_directory, kResultMemoryBytes}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
-    const auto write_service = CreateWriteService(config, tokens, database, *object_store, worker_directory, channels,
-                                                  [&](uint64_t table_id, std::span<const proto::Segment> segments) {
-                                                      environment.commit_prefetcher.PrefetchSegments(
-                                                          table_id, segments, SchedulerClock::now());
-                                                  });
+    ManifestService manifest_service(config, database.GetManifests(), registry_service.GetCoordinatorDirectory(),
+                                     channels);
+    const auto write_service = CreateWriteService(
+        config, tokens, database, *object_store, worker_directory, channels,
+        {.observe_manifest = std::bind_front(&ManifestService::BroadcastManifest, &manifest_service),
+         .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
+             environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
+         }});
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
-    const auto internal_server =
-        StartInternalServer(config.internal_address(), config.security(),
-                            {&upload_service, &registry_service, &membership_service, &partition_detector});
+    const auto internal_server = StartInternalServer(
+        config.internal_address(), config.security(),
+        {&upload_service, &registry_service, &membership_service, &partition_detector, &manifest_service});
     ServeClients(config, {&query_service, write_service.get(), &admin_service}, partition_detector,
                  registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.

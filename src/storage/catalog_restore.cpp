@@ -91,13 +91,14 @@ proto::CommitRecord WriteRestoreLayer(ManifestStore& manifests, const proto::Sna
 
 }  // namespace
 
-RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store) {
+RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store, std::chrono::milliseconds fence_delay) {
     LeaderElection election(catalog.GetClient(), "restore");
     while (!election.TryAcquireLeadership()) {
         std::this_thread::sleep_for(kElectionPollInterval);
     }
     CommitLog commit_log(object_store);
     const uint64_t catalog_epoch = FenceEarlierCatalogs(catalog, commit_log);
+    const auto fence_time = std::chrono::steady_clock::now();
     ReachFaultPoint("restore.before_listing");
     const uint64_t horizon = commit_log.ReadHorizon();
     const std::vector<LogPosition> chain = SelectChain(commit_log.ListPositions());
@@ -115,6 +116,7 @@ RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store) {
     catalog.InsertRecords(records);
     ReachFaultPoint("restore.before_record");
     commit_log.WriteRecord(head);
+    std::this_thread::sleep_until(fence_time + fence_delay);
     ReachFaultPoint("restore.before_head");
     catalog.InitializeHead(head, horizon);
     return {.head = head.snapshot(),

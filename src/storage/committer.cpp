@@ -103,14 +103,15 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
         }
         database_.GetCatalog().CheckQuota();
         if (auto record = AdvanceHead(commit)) {
-            if (observe_commit_) {
-                observe_commit_(record->table_id(), commit.change.added_segments);
+            if (observer_.observe_segments) {
+                observer_.observe_segments(record->table_id(), commit.change.added_segments);
             }
             ReachFaultPoint("commit.before_record");
             database_.GetCommitLog().WriteRecord(*record);
             ReachFaultPoint("commit.before_acknowledgement");
             // A restore writes its fence and then lists the records, so it sees this record or is seen here.
             database_.VerifyHead(*record);
+            database_.GetCatalog().PublishHead(*record);
             return std::move(*record);
         }
     }
@@ -164,6 +165,9 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
     record.set_batch_id(commit.write.batch_id);
     record.set_content_digest(commit.write.content_digest);
     ReachFaultPoint("commit.before_manifest");
+    if (observer_.observe_manifest) {
+        observer_.observe_manifest(record.snapshot().manifest_key(), manifest_content);
+    }
     record.mutable_snapshot()->set_manifest_digest(
         database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
     segment_check.get();

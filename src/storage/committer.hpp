@@ -1,4 +1,4 @@
-// The commit protocol: store the manifest, swap the head, store the commit record, acknowledge.
+// The commit protocol: store the manifest, swap the head, store the commit record, publish the head, acknowledge.
 #pragma once
 
 #include <atomic>
@@ -18,15 +18,20 @@ struct WriteIdentity {
     std::string content_digest;
 };
 
-/// Receives the segments with a commit's new rows, once the head includes them. It must not block.
-using CommitObserver = std::function<void(uint64_t table_id, std::span<const proto::Segment> added_segments)>;
+/// The callbacks are optional and must not block.
+struct CommitObserver {
+    /// Receives each manifest before it is stored. Its commit can still fail.
+    std::function<void(const std::string& manifest_key, const std::string& content)> observe_manifest;
+    /// Receives the segments with a commit's new rows, once the head includes them.
+    std::function<void(uint64_t table_id, std::span<const proto::Segment> added_segments)> observe_segments;
+};
 
 /// Applies each batch id at most once. Thread-safe. Commits through one Committer are serialized up to the swap,
 /// so one stores its manifest while the previous one stores its record.
 class Committer {
 public:
-    explicit Committer(Database& database, CommitObserver observe_commit = {})
-        : database_(database), observe_commit_(std::move(observe_commit)), queue_(database.GetCatalog()) {}
+    explicit Committer(Database& database, CommitObserver observer = {})
+        : database_(database), observer_(std::move(observer)), queue_(database.GetCatalog()) {}
 
     Database& GetDatabase() { return database_; }
 
@@ -53,7 +58,7 @@ private:
     void CheckSegmentsStored(LeaseId lease_id, const TableChange& change);
 
     Database& database_;
-    CommitObserver observe_commit_;
+    CommitObserver observer_;
     std::atomic<int> waiting_count_ = 0;
     std::timed_mutex mutex_;  ///< Guards the members below.
     CommitQueue queue_;

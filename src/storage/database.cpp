@@ -14,6 +14,10 @@ PinKey ParsePinKey(const proto::Pin& pin) {
             .lease_id = absl::SimpleAtoi(pin.pin_id(), &lease_id) ? lease_id : 0};
 }
 
+bool IsSameCommit(const proto::CommitRecord& left, const proto::CommitRecord& right) {
+    return left.snapshot().manifest_key() == right.snapshot().manifest_key();
+}
+
 proto::SnapshotDescription DescribeRecord(const proto::CommitRecord& record) {
     proto::SnapshotDescription description;
     description.set_snapshot_id(record.snapshot().snapshot_id());
@@ -38,19 +42,25 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
       count_catalog_connections_([endpoints = config.endpoints(), &channels] {
-          uint64_t connection_count = 0;
+          std::vector<uint64_t> connection_counts;
           for (const auto& address : endpoints) {
-              connection_count += channels.CountConnectionAttempts(address);
+              connection_counts.push_back(channels.CountConnectionAttempts(address));
           }
-          return connection_count;
+          return connection_counts;
       }),
       head_call_([this] { return ReadHead(); }),
+      published_head_call_([this] { return ReadPublishedHead(); }),
       pin_task_("pin advance", options.pin_advance_interval, [this] { AdvancePin(); }),
       verification_task_("head verification", options.head_verification_interval, [this] {
           catalog_.GetClient().SelectLeader();
           const proto::CommitRecord head = PinHead()->GetRecord();
           VerifyHead(head);
-      }) {}
+      }) {
+    // The first read over a new connection needs the object store, so a later change of member should not open one.
+    for (const auto& address : config.endpoints()) {
+        channels.GetChannel(address)->GetState(true);
+    }
+}
 
 Database::~Database() {
     if (!retries_at_shutdown_) {
@@ -70,7 +80,10 @@ SnapshotPointer Database::PinUnverifiedHead() {
 }
 
 SnapshotPointer Database::PinSnapshot(uint64_t snapshot_id) {
-    SnapshotPointer head = PinHead();
+    SnapshotPointer head = PinPublishedHead();
+    if (snapshot_id > head->GetId()) {
+        head = PinHead();
+    }
     if (snapshot_id == head->GetId()) {
         return head;
     }
@@ -125,7 +138,7 @@ void Database::ReleaseClientPin(const proto::Pin& pin, const std::string& user) 
 }
 
 std::vector<proto::SnapshotDescription> Database::ListSnapshots() {
-    const SnapshotPointer head = PinHead();
+    const SnapshotPointer head = PinPublishedHead();
     std::vector<proto::SnapshotDescription> snapshots;
     catalog_.ScanHistory(std::max<uint64_t>(catalog_.ReadHorizon(), 1), [&](const proto::CommitRecord& record) {
         if (record.snapshot().snapshot_id() > head->GetId()) {
@@ -154,13 +167,6 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
     if (position.snapshot_id > 0 && (positions.empty() || positions.front() != position)) {
         commit_log_.WriteRecord(head, listing_time);
     }
-    const std::scoped_lock lock(verification_mutex_);
-    verified_head_ = head.SerializeAsString();
-}
-
-bool Database::IsVerified(const proto::CommitRecord& record) {
-    const std::scoped_lock lock(verification_mutex_);
-    return !is_catalog_stale_ && verified_head_ == record.SerializeAsString();
 }
 
 std::unique_ptr<RenewedLease> Database::CreateWriter() {
@@ -169,8 +175,19 @@ std::unique_ptr<RenewedLease> Database::CreateWriter() {
     return lease;
 }
 
+Database::KnownHead Database::GetKnownHead() {
+    const std::scoped_lock lock(known_head_mutex_);
+    return known_head_;
+}
+
+bool Database::IsTrusted(const HeadState& state, const KnownHead& known_head) {
+    return known_head.snapshot && !is_catalog_stale_ && state.raft_term == known_head.raft_term &&
+           count_catalog_connections_()[state.member_index] == known_head.connection_counts[state.member_index];
+}
+
 SnapshotPointer Database::ReadHead() {
     while (true) {
+        KnownHead head = GetKnownHead();
         const PinKey pin_key = node_pin_.GetKey();
         const HeadState state = catalog_.ReadHead(pin_key);
         if (!state.head) {
@@ -180,21 +197,47 @@ SnapshotPointer Database::ReadHead() {
         } else if (!state.has_pin) {
             node_pin_.ReplaceLostPin(pin_key);
         } else {
-            // A catalog that restarts with an old disk can repeat a head that was verified before later commits.
-            const uint64_t connection_count = count_catalog_connections_();
-            const bool may_have_restarted =
-                state.raft_term != last_read_raft_term_ || connection_count != last_read_connection_count_;
-            if (!head_ || may_have_restarted || is_catalog_stale_ ||
-                head_->GetReference().manifest_key() != state.head->snapshot().manifest_key()) {
-                // A commit through this process has verified its head before the acknowledgement.
-                head_ = OpenHead(*state.head, !may_have_restarted && IsVerified(*state.head));
+            const bool is_trusted = IsTrusted(state, head);
+            if (is_trusted && IsSameCommit(head.snapshot->GetRecord(), *state.head)) {
+                return head.snapshot;
+            }
+            const bool is_published = state.published_head && IsSameCommit(*state.published_head, *state.head);
+            if (!is_trusted) {
+                head.raft_term = state.raft_term;
+                head.connection_counts = count_catalog_connections_();
+            }
+            head.snapshot = OpenHead(*state.head, is_trusted && is_published);
+            if (state.published_head && !is_published) {
+                catalog_.PublishHead(*state.head);
+            }
+            const std::scoped_lock lock(known_head_mutex_);
+            known_head_ = head;
+            if (!is_trusted) {
                 is_catalog_stale_ = false;
             }
-            last_read_raft_term_ = state.raft_term;
-            last_read_connection_count_ = connection_count;
-            return head_;
+            return head.snapshot;
         }
     }
+}
+
+SnapshotPointer Database::ReadPublishedHead() {
+    const KnownHead head = GetKnownHead();
+    const HeadState state = catalog_.ReadHead(node_pin_.GetKey());
+    if (!state.head || !state.has_pin || !IsTrusted(state, head)) {
+        return PinHead();
+    }
+    if (IsSameCommit(head.snapshot->GetRecord(), state.published_head.value_or(*state.head))) {
+        return head.snapshot;
+    }
+    if (!state.published_head) {
+        return PinHead();
+    }
+    SnapshotPointer snapshot = OpenHead(*state.published_head, true);
+    const std::scoped_lock lock(known_head_mutex_);
+    if (known_head_.snapshot == head.snapshot) {
+        known_head_.snapshot = snapshot;
+    }
+    return snapshot;
 }
 
 SnapshotPointer Database::OpenHead(const proto::CommitRecord& record, bool is_verified) {

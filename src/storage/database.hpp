@@ -30,10 +30,14 @@ public:
              const std::string& node_name = "coordinator", const DatabaseOptions& options = {});
     ~Database();
 
-    /// Pins a head that includes every commit acknowledged before this call. Concurrent calls share a catalog read,
-    /// for which a call waits at most `batching_interval`.
-    SnapshotPointer PinHead(std::chrono::nanoseconds batching_interval = {}) {
-        return head_call_.GetResult(batching_interval);
+    /// Pins a head that includes every commit that had swapped the head before this call, and publishes it.
+    /// Concurrent calls share a catalog read.
+    SnapshotPointer PinHead() { return head_call_.GetResult(); }
+    /// Pins a head that includes every commit acknowledged or read before this call. It does not wait for a commit in
+    /// progress, and reads the object store only for an uncached manifest or after the catalog may have restarted.
+    /// Concurrent calls share a catalog read, for which a call waits at most `batching_interval`.
+    SnapshotPointer PinPublishedHead(std::chrono::nanoseconds batching_interval = {}) {
+        return published_head_call_.GetResult(batching_interval);
     }
     /// Like PinHead, but the head can lack its commit record. The caller must call VerifyHead before it acts on it.
     SnapshotPointer PinUnverifiedHead();
@@ -68,9 +72,19 @@ public:
     std::unique_ptr<RenewedLease> CreateWriter();
 
 private:
+    struct KnownHead {
+        SnapshotPointer snapshot;  ///< Published. Its hold keeps the pin at or below any head that is read later.
+        // Both are from the last verification against the object store.
+        uint64_t raft_term = 0;
+        std::vector<uint64_t> connection_counts;  ///< By catalog member.
+    };
+
     SnapshotPointer ReadHead();
+    SnapshotPointer ReadPublishedHead();
+    KnownHead GetKnownHead();
+    /// Returns false if the member that returned `state` can have restarted, and so can have an old disk.
+    bool IsTrusted(const HeadState& state, const KnownHead& known_head);
     SnapshotPointer OpenHead(const proto::CommitRecord& record, bool is_verified);
-    bool IsVerified(const proto::CommitRecord& record);
     /// Throws UNAVAILABLE unless the catalog's head has reached `position`.
     void CheckCatalogReached(const LogPosition& position);
     bool HoldsClientPin(const proto::Pin& pin, const std::string& user);
@@ -83,14 +97,12 @@ private:
     ManifestStore manifests_;
     CommitLog commit_log_;
     NodePin node_pin_;
-    SnapshotPointer head_;  ///< Only ReadHead uses it. Its hold keeps the pin at or below any head that is read next.
-    uint64_t last_read_raft_term_ = 0;
-    uint64_t last_read_connection_count_ = 0;
-    std::function<uint64_t()> count_catalog_connections_;
+    std::mutex known_head_mutex_;
+    KnownHead known_head_;
+    std::function<std::vector<uint64_t>()> count_catalog_connections_;
     std::atomic<bool> is_catalog_stale_ = false;
-    std::mutex verification_mutex_;
-    std::string verified_head_;  ///< The serialized record that last passed VerifyHead.
     BatchedCall<SnapshotPointer> head_call_;
+    BatchedCall<SnapshotPointer> published_head_call_;
     PeriodicTask pin_task_;
     PeriodicTask verification_task_;
 };

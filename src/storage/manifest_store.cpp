@@ -9,9 +9,6 @@
 namespace splitplan {
 namespace {
 
-/// The nodes of a larger manifest are parsed on demand, because queries wait while a new head is read.
-constexpr size_t kMaxEagerManifestBytes = size_t{2} << 20;
-
 void VerifyDigest(const std::string& content, const std::string& digest, const std::string& manifest_key) {
     if (ComputeDigest(content) != digest) {
         throw Error(ErrorCode::kCorruptObject, "manifest_key={} does not match digest={}; restore it from a backup",

@@ -13,6 +13,9 @@ namespace splitplan {
 
 inline constexpr uint32_t kStorageFormatVersion = 1;
 
+/// The nodes of a larger manifest are parsed on demand, because queries wait while a new head is read.
+inline constexpr size_t kMaxEagerManifestBytes = size_t{2} << 20;
+
 /// Throws VERSION_MISMATCH unless this release can read `format_version`.
 void CheckFormatVersion(uint32_t format_version, std::string_view object_key);
 
@@ -35,9 +38,11 @@ public:
     /// Returns the digest of `content` once the object is durable.
     std::string WriteManifest(const std::string& manifest_key, const std::string& content);
 
-private:
+    /// `digest` must be that of `content`.
     std::shared_ptr<const proto::Manifest> CacheManifest(const std::string& manifest_key, const std::string& digest,
                                                          const std::string& content);
+
+private:
     NodePointer FetchNode(const proto::NodeReference& reference, CachePolicy policy);
 
     ObjectStore& object_store_;

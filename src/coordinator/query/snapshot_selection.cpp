@@ -9,7 +9,10 @@ namespace {
 
 std::shared_ptr<const Snapshot> PinMonotonicHead(Database& database, const proto::ClientSession& session,
                                                  std::chrono::nanoseconds batching_interval) {
-    auto snapshot = database.PinHead(batching_interval);
+    auto snapshot = database.PinPublishedHead(batching_interval);
+    if (snapshot->GetId() < session.highest_snapshot_id()) {
+        snapshot = database.PinHead();
+    }
     if (const uint64_t head_id = snapshot->GetReference().snapshot_id(); head_id < session.highest_snapshot_id()) {
         throw Error(ErrorCode::kSnapshotNotFound,
                     "the head is snapshot_id={}, but this session has read snapshot_id={}, so the endpoint now serves "

@@ -52,7 +52,7 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 class WriteService final : public proto::WriteService::Service {
 public:
     WriteService(proto::NodeConfig config, TokenRegistry& tokens, Database& database, ObjectStore& object_store,
-                 const NodeDirectory& workers, ChannelPool& channels, CommitObserver observe_commit)
+                 const NodeDirectory& workers, ChannelPool& channels, CommitObserver commit_observer)
         : config_(std::move(config)),
           tokens_(tokens),
           database_(database),
@@ -60,7 +60,7 @@ public:
           object_store_(object_store),
           workers_(workers),
           channels_(channels),
-          committer_(database, std::move(observe_commit)) {
+          committer_(database, std::move(commit_observer)) {
         CreatePrivateDirectory(config_.data_directory());
         if (!config_.maintenance().is_disabled()) {
             maintenance_.emplace(config_.maintenance(), committer_, workers, channels);
@@ -263,9 +263,9 @@ private:
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
                                                   const NodeDirectory& workers, ChannelPool& channels,
-                                                  CommitObserver observe_commit) {
+                                                  CommitObserver commit_observer) {
     return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels,
-                                          std::move(observe_commit));
+                                          std::move(commit_observer));
 }
 
 }  // namespace splitplan

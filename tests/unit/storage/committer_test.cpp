@@ -7,8 +7,9 @@ using CommitterTest = DatabaseFixture;
 
 TEST_F(CommitterTest, ObserverSeesOnlyCommittedSegments) {
     size_t observed_segment_count = 0;
-    Committer committer(node.database,
-                        [&](uint64_t /*table_id*/, auto segments) { observed_segment_count += segments.size(); });
+    Committer committer(node.database, {.observe_segments = [&](uint64_t /*table_id*/, auto segments) {
+                            observed_segment_count += segments.size();
+                        }});
     for (int attempt = 0; attempt < 2; ++attempt) {  // The second is a duplicate, whose segments nothing validates.
         const PreparedWrite write = node.PrepareAppend("observed", 1);
         committer.CommitChange(write.identity, write.change);
