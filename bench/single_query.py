@@ -14,7 +14,14 @@ import duckdb
 
 from bench.peer.duckdb_peer import PeerConnection, run_peer
 from bench.sessions import interrupt_after
-from bench.testbed import Testbed, create_argument_parser, create_testbed, get_cpu_seconds, restrict_cores
+from bench.testbed import (
+    Testbed,
+    create_argument_parser,
+    create_testbed,
+    get_cpu_seconds,
+    raise_on_sigterm,
+    restrict_cores,
+)
 from bench.workload import Query, Request
 from harness.cluster import connect_warehouse, get_last_query
 from harness.proxy import CountingProxy
@@ -128,6 +135,7 @@ def print_totals(medians: dict[Query, Measurement]) -> None:
 
 
 def main() -> None:
+    raise_on_sigterm()
     parser = create_argument_parser(__doc__)
     parser.add_argument("--repeat-count", type=int, default=7, help="timed runs of each query, each with new literals")
     parser.add_argument(

@@ -4,6 +4,7 @@ import argparse
 import functools
 import os
 import shutil
+import signal
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -65,6 +66,11 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--data-directory", type=Path, default=DATA_DIRECTORY, help="keeps generated files")
     parser.add_argument("--cluster-copy", type=Path, help="keeps the loaded cluster's files for later runs")
     return parser
+
+
+def raise_on_sigterm() -> None:
+    """Makes SIGTERM unwind the stack like Ctrl-C. Otherwise the cluster's processes would outlive the benchmark."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @functools.cache

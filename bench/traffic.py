@@ -24,6 +24,7 @@ from bench.testbed import (
     create_testbed,
     get_cpu_seconds,
     get_peak_resident_mib,
+    raise_on_sigterm,
     restrict_cores,
     wait_for_idle_cluster,
 )
@@ -316,6 +317,7 @@ def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 def main() -> None:
+    raise_on_sigterm()
     options = create_traffic_parser(__doc__).parse_args()
     with create_testbed(options, includes_peer=not options.skip_peer) as testbed, ExitStack() as stack:
         benchmark = TrafficBenchmark(testbed, options, stack)
