@@ -55,6 +55,7 @@ class SingleQueryBenchmark:
         generator = random.Random(f"{workload.seed} {query.name}")
         requests = [workload.create_warm_up_request(query, 0)]
         requests += [workload.draw_request(query, 0, generator) for _ in range(self._options.repeat_count)]
+        self._peer_connection.load_files(requests[0].list_read_paths())
         if self._options.explain:
             sql = requests[0].render_sql()
             print(sql, self._connection.execute(f"EXPLAIN ANALYZE {sql}").fetchall()[0][1], sep="\n")
