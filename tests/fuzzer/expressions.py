@@ -36,9 +36,17 @@ FUNCTIONS = {
         ("TRY_CAST({} AS TINYINT)", "integer"),
         ("coalesce({}, 1)", "integer"),
         ("nullif({}, 2)", "integer"),
+        ("({}::HUGEINT - 3)", "integer"),
+        ("(7 - {}::HUGEINT)", "integer"),
+        ("least({}, 17)", "integer"),
     ],
-    "decimal": [("({} * 2)", "decimal"), ("TRY_CAST({} AS INTEGER)", "integer"), ("(- {})", "decimal")],
-    "float": [("({} * 2)", "float"), ("TRY_CAST({} AS INTEGER)", "integer"), ("(- {})", "float")],
+    **{
+        kind: [
+            *[(template, kind) for template in ("({} * 2)", "(- {})", "floor({})", "round({})", "abs({})")],
+            *[("TRY_CAST({} AS INTEGER)", "integer")] * 2,
+        ]
+        for kind in ("decimal", "float")
+    },
     "string": [
         ("lower({})", "string"),
         ("length({})", "integer"),
@@ -54,6 +62,9 @@ FUNCTIONS = {
         ("({} + INTERVAL 1 DAY)", "time"),
         ("day({})", "integer"),
         ("hour({})", "integer"),
+        ("(year({}) - 2025)", "integer"),
+        ("month({})", "integer"),
+        ("({} - INTERVAL 1 MONTH)", "time"),
         (TIMESTAMPTZ_TEXT, "string"),
     ],
     "boolean": [("(NOT {})", "boolean"), ("{}::INTEGER", "integer")],
@@ -192,8 +203,16 @@ class ExpressionGenerator:
         left, right = self.generate_key_pair(left_columns, right_columns)
         return f"({left} {operator or self.random.choice(COMPARISONS)} {right})"
 
+    def generate_interval_condition(self, point_columns, bound_columns):
+        point, kind = self.generate_scalar(point_columns)
+        lower, upper = (self.generate_scalar_of_kind(bound_columns, (kind,)) for _ in range(2))
+        return self.random.choice(
+            [f"({point} BETWEEN {lower} AND {upper})", f"({point} >= {lower} AND {point} < {upper})"]
+        )
+
     def generate_join_condition(self, left_columns, right_columns):
         sides = (left_columns, right_columns)
+        interval = self.generate_interval_condition(*self.random.sample(sides, 2))
         equality = self.generate_comparison(*sides, "=")
         return self.random.choice(
             [
@@ -201,7 +220,11 @@ class ExpressionGenerator:
                 *[f"{equality} AND {self.generate_comparison(*sides, '=')}"] * 2,
                 f"{equality} AND {self.generate_comparison(*sides)}",
                 f"{equality} AND {self.generate_predicate(left_columns | right_columns)}",
+                f"{equality} AND {self.generate_predicate(self.random.choice(sides))}",
+                f"{equality} AND {interval}",
+                interval,
                 f"{equality} OR {self.generate_comparison(*sides, '=')}",
+                f"({equality} OR {self.generate_comparison(*sides, '=')}) AND {self.generate_comparison(*sides)}",
                 self.generate_comparison(*sides, "IS NOT DISTINCT FROM"),
                 f"{self.generate_comparison(*sides, '>=')} AND {self.generate_comparison(*sides, '<')}",
             ]

@@ -63,8 +63,19 @@ class NewerVersionOracle:
 
     def start_process(self):
         server = self.exit_stack.enter_context(run_peer(Path(":memory:"), os.sched_getaffinity(0), admission_limit=1))
+        self.pid = server.pid
         self.connection = self.exit_stack.enter_context(closing(PeerConnection(server.port)))
         self.connection.run_sql(f"SET threads = 1; {self.setup_sql}")
+
+    def run_sql(self, sql, timeout_seconds):
+        """Raises RuntimeError if `sql` fails or times out, after replacing a process that has become unusable."""
+        try:
+            self.connection.run_sql(f"SET max_execution_time = {timeout_seconds * 1000}; {sql}")
+        except (RuntimeError, ValueError, OSError) as error:
+            if not isinstance(error, RuntimeError) or str(error).startswith(("INTERNAL", "FATAL")):
+                self.close()
+                self.start_process()
+            raise RuntimeError(str(error)) from error
 
     def fetch_result(self, sql, columns, reader, is_optimized=True, timeout_seconds=JUDGEMENT_TIMEOUT_SECONDS):
         """Returns None if `sql` fails or times out.
@@ -75,17 +86,11 @@ class NewerVersionOracle:
         names = ", ".join(name for name, _ in columns)
         texts = ", ".join(f"{name}::{type_name}::VARCHAR AS {name}" for name, type_name in columns)
         values = ", ".join(f"{name}::{type_name} AS {name}" for name, type_name in columns)
+        copy_sql = f"COPY (SELECT {texts} FROM ({sql}) result({names})) TO {self.result_literal}"
         try:
-            self.connection.run_sql(
-                f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer; "
-                f"SET max_execution_time = {timeout_seconds * 1000}; "
-                f"COPY (SELECT {texts} FROM ({sql}) result({names})) TO {self.result_literal}"
-            )
+            self.run_sql(f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer; {copy_sql}", timeout_seconds)
             return fetch_result(reader, f"SELECT {values} FROM {self.result_literal}")
-        except (RuntimeError, ValueError, OSError, OverflowError) as error:
-            if not isinstance(error, RuntimeError) or str(error).startswith(("INTERNAL", "FATAL")):
-                self.close()
-                self.start_process()
+        except (RuntimeError, OverflowError):
             return None
 
     def close(self):

@@ -13,6 +13,7 @@ from fuzzer.expressions import (
 )
 
 MAX_ROW_PAIRS = 1_000_000
+MAX_LOCAL_ROW_COUNT = 100_000
 JOIN_TYPES = ["INNER"] * 5 + ["LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"]
 
 
@@ -36,7 +37,8 @@ class Query:
 
 
 class QueryGenerator:
-    def __init__(self, generator, tables):
+    def __init__(self, generator, tables, max_row_pairs=MAX_ROW_PAIRS):
+        self.max_row_pairs = max_row_pairs
         self.random = generator
         self.tables = tables
         self.expressions = ExpressionGenerator(generator)
@@ -48,7 +50,7 @@ class QueryGenerator:
         self.name_indexes = itertools.count()
         if self.random.random() < 0.08:
             return self.generate_udf_query()
-        relation = self.generate_relation(self.random.choice([1, 1, 2, 2, 3]))
+        relation = self.generate_relation(self.random.choice([0, *[1, 1, 2, 2, 3] * 2]), self.max_row_pairs)
         if "wh." not in relation.sql:
             return self.generate_query()
         if self.random.random() < 0.45:
@@ -107,7 +109,7 @@ class QueryGenerator:
             udf_input_text=f"SELECT {input_list} FROM ({source.sql}) {clauses}",
         )
 
-    def generate_relation(self, depth, max_row_count=MAX_ROW_PAIRS):
+    def generate_relation(self, depth, max_row_count):
         if depth <= 0:
             relation = self.generate_scan(max_row_count)
             return self.generate_filter(relation) if self.random.random() < 0.25 else relation
@@ -130,7 +132,7 @@ class QueryGenerator:
         if self.random.random() < 0.1:
             return self.generate_cte(left, depth, max_row_count)
         right = self.generate_relation(
-            self.random.randrange(depth), min(max_row_count, MAX_ROW_PAIRS // (left.row_count + 1))
+            self.random.randrange(depth), min(max_row_count, self.max_row_pairs // (left.row_count + 1))
         )
         return self.generate_binary_operator(left, right)
 
@@ -161,7 +163,8 @@ class QueryGenerator:
         else:
             tables = [table for table in self.tables if table.row_count <= max(max_row_count, 20)]
             (source,) = self.random.choices(tables, [min(table.row_count + 2, 40) for table in tables])
-            name = self.random.choice(["wh.{}", "wh.{}", "wh.{}", "{}", "{}_file"]).format(source.name)
+            local_names = ["{}", "{}_file"] if source.row_count <= MAX_LOCAL_ROW_COUNT else []
+            name = self.random.choice(["wh.{}", "wh.{}", "wh.{}", *local_names]).format(source.name)
         columns = self.random.sample(list(source.columns.items()), min(4, len(source.columns)))
         return self.make_select(columns, f"FROM {name}", source.row_count)
 
@@ -325,13 +328,15 @@ class QueryGenerator:
             ]
         )
         further_predicate = self.random.choice(["", f"AND {predicate}", f"OR {predicate}"])
-        condition = f"({left_key} = {key} {further_predicate}) AND {left_time} {operator} {time}"
+        has_equality = self.random.random() < 0.85
+        equality = f"{left_key} = {key}" if has_equality else "true"
+        condition = f"({equality} {further_predicate}) AND {left_time} {operator} {time}"
         join_type = self.random.choice(["INNER", "INNER", "LEFT", "LEFT", "SEMI", "ANTI"])
         columns = dict(left.columns)
         definition = f"({left.sql}) {join_type} JOIN ({right.sql}) ON {condition}"
         if join_type in ("INNER", "LEFT"):
             columns[time] = kinds[1]
-            if not further_predicate.startswith("OR"):
+            if has_equality and not further_predicate.startswith("OR"):
                 columns[key] = kinds[0]
             definition = (
                 f"(SELECT *, row_number() OVER () AS row_id FROM ({left.sql})) {join_type} JOIN ({right.sql}) "

@@ -41,9 +41,8 @@ def compute_score(digest):
 class FuzzDatabase:
     """The tables of one seed: in a cluster, as local tables and files of a client, and in plain DuckDB."""
 
-    def __init__(self, generator, cluster, proxy, directory):
-        self.cluster, self.proxy, self.directory = cluster, proxy, directory
-        self.tables = generate_tables(generator)
+    def __init__(self, generator, tables, cluster, proxy, directory):
+        self.tables, self.cluster, self.proxy, self.directory = tables, cluster, proxy, directory
         self.time_zone = generator.choice(TIME_ZONES)
         self.exit_stack = ExitStack()
         with connect_plain_duckdb(threads=1) as connection:
@@ -123,13 +122,19 @@ def generate_cluster_arguments(generator, directory):
 
 
 @contextmanager
-def create_fuzz_database(generator):
+def create_fuzz_database(generator, large_row_count=None):
+    """With `large_row_count`, the largest table has that many rows and the cluster has the default settings."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitplan-fuzz-")))
-        cluster_arguments = generate_cluster_arguments(generator, directory)
+        cluster_arguments = (
+            ("--workers", 2, "--worker-threads", 1)
+            if large_row_count
+            else generate_cluster_arguments(generator, directory)
+        )
+        tables = generate_tables(generator, large_row_count)
         cluster = stack.enter_context(run_cluster(directory / "cluster", *cluster_arguments))
         proxy = stack.enter_context(CountingProxy(cluster.endpoint))
-        yield stack.enter_context(closing(FuzzDatabase(generator, cluster, proxy, directory)))
+        yield stack.enter_context(closing(FuzzDatabase(generator, tables, cluster, proxy, directory)))
 
 
 def generate_distinct_queries(seed, tables, query_count, excluded_patterns):

@@ -111,13 +111,13 @@ def generate_table(generator, name, row_count):
     return Table(name, select_list, columns, row_count, load_arguments, generator.randint(1, 3))
 
 
-def generate_tables(generator):
+def generate_tables(generator, large_row_count=None):
     row_counts = [
         generator.choice([0, 1, 3]),
         20,
         150,
         150,
         generator.choice([700, 3000]),
-        generator.choice([9000, 40000]),
+        large_row_count or generator.choice([9000, 40000]),
     ]
     return [generate_table(generator, f"t{index}", row_count) for index, row_count in enumerate(row_counts)]
