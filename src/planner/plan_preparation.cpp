@@ -11,6 +11,7 @@
 #include "planner/corrections/joins.hpp"
 #include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/struct_updates.hpp"
+#include "planner/joins/one_sided_predicates.hpp"
 
 namespace splitplan {
 namespace {
@@ -35,6 +36,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kOptimized, .run = RemoveOptimizerGuards},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
     {.phase = PlanPhase::kOptimized, .run = CorrectArgumentOrders},
+    {.phase = PlanPhase::kOptimized, .run = MoveOneSidedPredicates},
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
     {.phase = PlanPhase::kExecutable, .run = CompareMarkJoinSortKeys},

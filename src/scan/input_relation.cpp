@@ -1,5 +1,7 @@
 #include "scan/input_relation.hpp"
 
+#include <ranges>
+
 #include "scan/column_encoder.hpp"
 
 namespace splitplan {
@@ -13,8 +15,8 @@ ChunkReader MakeCollectionReader(const duckdb::ColumnDataCollection& rows) {
 
 }  // namespace
 
-InputRelation::InputRelation(const duckdb::ColumnDataCollection& rows)
-    : InputRelation(rows.Types(), MakeCollectionReader(rows)) {}
+InputRelation::InputRelation(const duckdb::ColumnDataCollection& rows, const BuildScheduler& scheduler)
+    : InputRelation(rows.Types(), MakeCollectionReader(rows), scheduler) {}
 
 InputRelation::InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const ChunkReader& read_chunk,
                              const BuildScheduler& scheduler)
@@ -41,6 +43,9 @@ uint64_t InputRelation::GetMemoryBytes() const {
     uint64_t byte_count = column_bytes_;
     for (const auto& [key_columns, structures] : key_structures_) {
         byte_count += structures.index.GetMemoryBytes() + structures.rows.GetMemoryBytes();
+        for (const auto& [bounds, range_index] : structures.range_indexes) {
+            byte_count += range_index.GetMemoryBytes();
+        }
     }
     return byte_count;
 }
@@ -76,6 +81,30 @@ const KeyRows& InputRelation::GetKeyRows(const std::vector<uint32_t>& key_column
     }
     return GetKeyStructures(key_columns).rows.GetValue(scheduler, [&] {
         return std::make_unique<KeyRows>(index.GroupRows(scheduler));
+    });
+}
+
+const RangeIndex& InputRelation::GetRangeIndex(const std::vector<uint32_t>& key_columns,
+                                               const std::vector<RangeBound>& bounds,
+                                               const BuildScheduler& scheduler) const {
+    KeyStructures& structures = GetKeyStructures(key_columns);
+    std::unique_lock lock(mutex_);
+    LazyValue<RangeIndex>& range_index = structures.range_indexes[bounds];
+    lock.unlock();
+    return range_index.GetValue(scheduler, [&] {
+        const auto row_count = static_cast<uint32_t>(row_count_);
+        if (!key_columns.empty() && !GetKeyIndex(key_columns, scheduler).IsUnique()) {
+            return std::make_unique<RangeIndex>(columns_, bounds, GetKeyRows(key_columns, scheduler), scheduler);
+        }
+        const auto make_sequence = [](uint32_t count) {
+            const auto numbers = std::views::iota(0U, count);
+            return HugePageVector<uint32_t>(numbers.begin(), numbers.end());
+        };
+        // The id of a unique key is its row.
+        const KeyRows groups{
+            .offsets = key_columns.empty() ? HugePageVector<uint32_t>{0, row_count} : make_sequence(row_count + 1),
+            .rows = make_sequence(row_count)};
+        return std::make_unique<RangeIndex>(columns_, bounds, groups, scheduler);
     });
 }
 

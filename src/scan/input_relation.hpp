@@ -10,6 +10,7 @@
 
 #include "scan/encoded_column.hpp"
 #include "scan/key_index.hpp"
+#include "scan/range_index.hpp"
 
 namespace splitplan {
 
@@ -23,7 +24,7 @@ public:
     /// Throws LIMIT_EXCEEDED for more than kMaxColumnRowCount rows.
     InputRelation(const duckdb::vector<duckdb::LogicalType>& types, const ChunkReader& read_chunk,
                   const BuildScheduler& scheduler = {});
-    explicit InputRelation(const duckdb::ColumnDataCollection& rows);
+    explicit InputRelation(const duckdb::ColumnDataCollection& rows, const BuildScheduler& scheduler = {});
 
     [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return types_; }
     [[nodiscard]] uint64_t GetRowCount() const { return row_count_; }
@@ -41,11 +42,16 @@ public:
     /// Requires an index that is not unique.
     [[nodiscard]] const KeyRows& GetKeyRows(const std::vector<uint32_t>& key_columns,
                                             const BuildScheduler& scheduler) const;
+    /// `key_columns` can be empty. Every bound's column must satisfy KeyIndex::SupportsType.
+    [[nodiscard]] const RangeIndex& GetRangeIndex(const std::vector<uint32_t>& key_columns,
+                                                  const std::vector<RangeBound>& bounds,
+                                                  const BuildScheduler& scheduler) const;
 
 private:
     struct KeyStructures {
         LazyValue<KeyIndex> index;
         LazyValue<KeyRows> rows;
+        std::map<std::vector<RangeBound>, LazyValue<RangeIndex>> range_indexes;  ///< Guarded by `mutex_`.
     };
 
     KeyStructures& GetKeyStructures(const std::vector<uint32_t>& key_columns) const;

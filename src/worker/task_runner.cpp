@@ -11,6 +11,7 @@
 #include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
+#include "worker/operators/indexed_join.hpp"
 #include "worker/operators/scan_binding.hpp"
 #include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/output_writer.hpp"
@@ -127,6 +128,7 @@ private:
                                       .batch_storage = stage_.worker.batch_storage,
                                       .yield_cpu = scan_task_.yield_cpu});
         BindInputs(plan, open_input);
+        ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu});
         return plan;
     }
 

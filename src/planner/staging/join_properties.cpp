@@ -67,8 +67,12 @@ std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& jo
     return keys;
 }
 
+bool HasResidualPredicate(const duckdb::LogicalOperator& node) {
+    return node.type == LOGICAL_COMPARISON_JOIN && node.Cast<duckdb::LogicalComparisonJoin>().predicate;
+}
+
 bool IsEquiJoin(duckdb::LogicalOperator& node) {
-    return node.type == LOGICAL_COMPARISON_JOIN &&
+    return node.type == LOGICAL_COMPARISON_JOIN && !HasResidualPredicate(node) &&
            GetKeyConditions(node).size() == node.Cast<duckdb::LogicalComparisonJoin>().conditions.size();
 }
 

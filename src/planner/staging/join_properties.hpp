@@ -30,6 +30,9 @@ ExpressionPointer& GetOperand(duckdb::JoinCondition& condition, size_t side);
 /// the comparison of `x IN (...)` in a mark join, whose result depends on NULLs among all the right rows.
 std::vector<duckdb::JoinCondition*> GetKeyConditions(duckdb::LogicalOperator& join);
 
+/// Returns true if `node` is a comparison join with a `predicate`, which DuckDB's operators would ignore.
+bool HasResidualPredicate(const duckdb::LogicalOperator& node);
+
 /// Returns true if `node` is a comparison join with key conditions only.
 bool IsEquiJoin(duckdb::LogicalOperator& node);
 

@@ -9,6 +9,7 @@
 #include "planner/determinism.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
 #include "planner/staging/distinct_key_join.hpp"
+#include "planner/staging/join_predicates.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan::staging {
@@ -152,6 +153,7 @@ private:
 }  // namespace
 
 void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
+    RewriteBottomUp(plan, NormalizeJoinPredicate);
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
     RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
 }

@@ -72,6 +72,7 @@ void ValidateComparisonJoin(duckdb::LogicalComparisonJoin& join, const ColumnSco
         }
     }
     if (join.predicate) {
+        RequirePlan(join.type == LOGICAL_ASOF_JOIN, "a comparison join has a predicate");
         ValidatePredicate(*join.predicate, scope);
     }
 }

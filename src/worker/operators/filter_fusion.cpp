@@ -183,25 +183,6 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
     return TryAddDictionaryFilter(pipeline, predicate.Copy());
 }
 
-ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
-    ScanBatch& batch = pipeline.GetBatch();
-    if (!MatchOperation(*predicate)) {
-        const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
-        return [&batch, executor](uint32_t* indexes) {
-            return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
-        };
-    }
-    return [&batch, slot = batch.AddComputedColumn(std::move(predicate))](uint32_t* indexes) {
-        const IntegerVector& results = batch.GetIntegers(slot);
-        size_t row_count = 0;
-        for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-            indexes[row_count] = index;
-            row_count += static_cast<size_t>(results.values[index] != 0);
-        }
-        return row_count;
-    };
-}
-
 void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
     const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *predicate);
     const auto select_rows = CreateRowPredicate(pipeline, std::move(predicate));
@@ -235,6 +216,25 @@ void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input
 }
 
 }  // namespace
+
+ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
+    ScanBatch& batch = pipeline.GetBatch();
+    if (!MatchOperation(*predicate)) {
+        const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
+        return [&batch, executor](uint32_t* indexes) {
+            return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
+        };
+    }
+    return [&batch, slot = batch.AddComputedColumn(std::move(predicate))](uint32_t* indexes) {
+        const IntegerVector& results = batch.GetIntegers(slot);
+        size_t row_count = 0;
+        for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+            indexes[row_count] = index;
+            row_count += static_cast<size_t>(results.values[index] != 0);
+        }
+        return row_count;
+    };
+}
 
 void FuseKeyFilters(ScanPipeline& pipeline) {
     const ScanTask& task = pipeline.GetTask();

@@ -1,6 +1,5 @@
 #include "worker/operators/join_fusion.hpp"
 
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/operator/logical_column_data_get.hpp>
 
@@ -8,6 +7,7 @@
 
 #include "planner/determinism.hpp"
 #include "worker/operators/filter_fusion.hpp"
+#include "worker/operators/indexed_join_step.hpp"
 #include "worker/operators/lookup_join.hpp"
 
 namespace splitplan {
@@ -15,19 +15,6 @@ namespace {
 
 using duckdb::ExpressionType;
 using duckdb::JoinType;
-
-/// A subplan that yields columns of an in-memory input.
-struct BuildSide {
-    const InputRelation* input = nullptr;
-    duckdb::column_binding_map_t<uint32_t> column_indexes;
-
-    [[nodiscard]] std::optional<uint32_t> FindColumn(const duckdb::Expression& expression) const {
-        if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) {
-            return std::nullopt;
-        }
-        return column_indexes.at(expression.Cast<duckdb::BoundColumnRefExpression>().binding);
-    }
-};
 
 const InputRelation* FindInput(ScanPipeline& pipeline, const duckdb::LogicalOperator& plan) {
     if (plan.type == duckdb::LogicalOperatorType::LOGICAL_CHUNK_GET) {  // The constants of a long IN list.
@@ -41,6 +28,7 @@ const InputRelation* FindInput(ScanPipeline& pipeline, const duckdb::LogicalOper
                : nullptr;
 }
 
+/// Matches a subplan that yields columns of an in-memory input.
 std::optional<BuildSide> MatchBuildSide(ScanPipeline& pipeline, duckdb::LogicalOperator& plan) {
     const auto bindings = plan.GetColumnBindings();
     if (const InputRelation* input = FindInput(pipeline, plan)) {
@@ -88,6 +76,7 @@ struct JoinKeys {
     std::vector<const duckdb::Expression*> probe_expressions;
     std::vector<uint32_t> build_columns;
     bool matches_nulls = false;
+    bool has_inequality = false;
     bool has_build_casts = false;  ///< Only an index with integer keys can be probed with a wider type.
     duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> residual_predicates;
 };
@@ -108,6 +97,7 @@ JoinKeys SplitConditions(const duckdb::LogicalComparisonJoin& join, size_t scan_
             keys.matches_nulls |= matches_nulls;
             keys.has_build_casts |= build_expression.return_type != probe_expression.return_type;
         } else {
+            keys.has_inequality |= IsInequality(condition);
             keys.residual_predicates.push_back(duckdb::make_uniq<duckdb::BoundComparisonExpression>(
                 condition.comparison, condition.left->Copy(), condition.right->Copy()));
         }
@@ -131,7 +121,8 @@ const KeyIndex* FindJoinIndex(const ScanPipeline& pipeline, JoinType join_type, 
     const KeyIndex& index = pipeline.GetKeyIndex(input, keys.build_columns);
     const bool is_inexact =
         (keys.matches_nulls && index.HasNullKeys()) || (keys.has_build_casts && !index.HasIntegerKeys());
-    return is_inexact ? nullptr : &index;
+    const bool compares_all_pairs = keys.has_inequality && !index.IsUnique();
+    return is_inexact || compares_all_pairs ? nullptr : &index;
 }
 
 std::vector<Slot> AddKeyColumns(ScanPipeline& pipeline, const JoinKeys& keys, const KeyIndex& index) {
@@ -158,17 +149,18 @@ void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vec
     }
 }
 
-}  // namespace
-
-bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, size_t scan_child_index) {
-    const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
-    const auto build_side = MatchBuildSide(pipeline, *join.children[1 - scan_child_index]);
-    if (!pipeline.GetTask().options.use_lookup_joins || join_type == JoinType::INVALID || !build_side ||
-        join.predicate || !join.mark_types.empty() || HasVolatileCondition(join)) {
+bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size_t scan_child_index,
+                     const BuildSide& build_side) {
+    if (node.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
         return false;
     }
-    const InputRelation& input = *build_side->input;
-    const JoinKeys keys = SplitConditions(join, scan_child_index, *build_side);
+    const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
+    const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
+    if (join_type == JoinType::INVALID || join.predicate || !join.mark_types.empty() || HasVolatileCondition(join)) {
+        return false;
+    }
+    const InputRelation& input = *build_side.input;
+    const JoinKeys keys = SplitConditions(join, scan_child_index, build_side);
     const KeyIndex* index = FindJoinIndex(pipeline, join_type, keys, input);
     if (index == nullptr) {
         return false;
@@ -186,16 +178,34 @@ bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, si
     } else {
         const KeyRows* key_rows =
             index->IsUnique() ? nullptr : &input.GetKeyRows(keys.build_columns, pipeline.GetTask().build_scheduler);
-        const size_t source_index =
-            probe.AddMatchingJoin(key_rows, /*keeps_unmatched_rows=*/join_type == JoinType::LEFT);
-        for (const auto& [binding, column_index] : build_side->column_indexes) {
-            const auto load_storage = std::bind_front(&InputRelation::GetColumn, &input, column_index);
-            pipeline.BindColumn(binding, pipeline.GetBatch().AddStoredColumn(input.GetTypes()[column_index],
-                                                                             source_index, load_storage));
-        }
+        BindBuildColumns(pipeline, build_side,
+                         probe.AddMatchingJoin(key_rows, /*keeps_unmatched_rows=*/join_type == JoinType::LEFT));
     }
     FusePredicates(pipeline, keys.residual_predicates);
     return true;
+}
+
+bool TryFuseIndexedJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index,
+                        const BuildSide& build_side) {
+    // The index of a computed operand belongs to one task, and only an operator that is not fused counts its memory.
+    constexpr uint64_t kMaxComputedRowCount = 1 << 18;
+    const auto plan = PlanLookups(pipeline.GetContext(), join, scan_child_index);
+    if (!plan || duckdb::IsRightOuterJoin(plan->join_type) ||
+        (build_side.input->GetRowCount() > kMaxComputedRowCount &&
+         std::ranges::any_of(plan->lookups, HasComputedOperand))) {
+        return false;
+    }
+    AddIndexedJoin(pipeline, *plan, build_side);
+    return true;
+}
+
+}  // namespace
+
+bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index) {
+    const auto build_side = MatchBuildSide(pipeline, *join.children[1 - scan_child_index]);
+    return pipeline.GetTask().options.use_lookup_joins && build_side &&
+           (TryFuseEquiJoin(pipeline, join, scan_child_index, *build_side) ||
+            TryFuseIndexedJoin(pipeline, join, scan_child_index, *build_side));
 }
 
 }  // namespace splitplan

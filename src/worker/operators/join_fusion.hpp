@@ -8,6 +8,6 @@
 namespace splitplan {
 
 /// Appends `join`, whose child at `scan_child_index` is `pipeline`. Returns false if DuckDB must execute the join.
-bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalComparisonJoin& join, size_t scan_child_index);
+bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index);
 
 }  // namespace splitplan

@@ -67,8 +67,9 @@ bool TryFuseOperator(ScanPipeline& pipeline, LogicalOperator& parent, const Logi
             FusePredicates(pipeline, parent.expressions);
             return true;
         case LogicalOperatorType::LOGICAL_COMPARISON_JOIN:
-            return TryFuseJoin(pipeline, parent.Cast<duckdb::LogicalComparisonJoin>(),
-                               parent.children[0].get() == &child ? 0 : 1);
+        case LogicalOperatorType::LOGICAL_ASOF_JOIN:
+        case LogicalOperatorType::LOGICAL_ANY_JOIN:
+            return TryFuseJoin(pipeline, parent, parent.children[0].get() == &child ? 0 : 1);
         default:
             return false;
     }

@@ -1,0 +1,59 @@
+#include "planner/staging/join_predicates.hpp"
+
+#include <duckdb/planner/operator/logical_any_join.hpp>
+
+#include <algorithm>
+
+#include "planner/determinism.hpp"
+#include "planner/joins/join_terms.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using enum duckdb::LogicalOperatorType;
+
+bool FiltersJoinByDisjunction(duckdb::LogicalOperator& node) {
+    if (node.type != LOGICAL_FILTER || HasVolatileExpression(node)) {
+        return false;
+    }
+    auto& join = *node.children[0];
+    if (!IsJoin(join) || join.type == LOGICAL_ASOF_JOIN || GetJoinType(join) != duckdb::JoinType::INNER ||
+        HasVolatileExpression(join)) {
+        return false;
+    }
+    const JoinSides sides(*join.children[kLeftSide]);
+    return std::ranges::any_of(node.expressions,
+                               [&](const auto& predicate) { return ComparesSides(sides, ListDisjuncts(*predicate)); });
+}
+
+void AddPredicates(OperatorPointer& join, ExpressionList predicates) {
+    if (join->type == LOGICAL_CROSS_PRODUCT) {
+        auto any_join = duckdb::make_uniq<duckdb::LogicalAnyJoin>(duckdb::JoinType::INNER);
+        any_join->children = std::move(join->children);
+        join = std::move(any_join);
+    }
+    auto& predicate = join->type == LOGICAL_ANY_JOIN ? join->Cast<duckdb::LogicalAnyJoin>().condition
+                                                     : join->Cast<duckdb::LogicalComparisonJoin>().predicate;
+    if (predicate) {
+        predicates.insert(predicates.begin(), std::move(predicate));
+    }
+    predicate = MakeConjunction(duckdb::ExpressionType::CONJUNCTION_AND, std::move(predicates));
+}
+
+}  // namespace
+
+OperatorPointer NormalizeJoinPredicate(OperatorPointer node) {
+    if (FiltersJoinByDisjunction(*node)) {
+        AddPredicates(node->children[0], std::exchange(node->expressions, {}));
+    } else if (IsRewritableAnyJoin(*node)) {
+        auto terms =
+            JoinSides(*node->children[kLeftSide]).SplitPredicate(*node->Cast<duckdb::LogicalAnyJoin>().condition);
+        if (std::ranges::any_of(terms.comparisons, IsEquality)) {
+            return MakeComparisonJoin(*node, std::move(terms));
+        }
+    }
+    return node;
+}
+
+}  // namespace splitplan::staging

@@ -1,0 +1,13 @@
+// Gives a join all of its predicate, with the comparisons between its sides as conditions.
+#pragma once
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan::staging {
+
+/// If `node` is a join on an arbitrary condition with such comparisons, returns a comparison join whose `predicate`
+/// holds the rest, so that its equalities can partition and filter its inputs. If `node` filters an inner join by a
+/// disjunction of such comparisons, moves its predicates into that join. The output columns stay the same.
+OperatorPointer NormalizeJoinPredicate(OperatorPointer node);
+
+}  // namespace splitplan::staging

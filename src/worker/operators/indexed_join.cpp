@@ -1,0 +1,365 @@
+#include "worker/operators/indexed_join.hpp"
+
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/execution/operator/join/physical_join.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_extension_operator.hpp>
+#include <duckdb/storage/buffer_manager.hpp>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.hpp"
+#include "planner/staging/join_properties.hpp"
+#include "worker/operators/join_matcher.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::DataChunk;
+using duckdb::ExecutionContext;
+using duckdb::Vector;
+using staging::kLeftSide;
+using staging::kRightSide;
+
+/// The columns of a pair of rows are those of the probe side, followed by those of the build side.
+struct JoinDefinition {
+    LookupPlan plan;
+    duckdb::column_binding_map_t<uint32_t> pair_column_indexes;
+    duckdb::column_binding_map_t<uint32_t> build_column_indexes;
+    duckdb::vector<duckdb::LogicalType> pair_types;
+    size_t probe_column_count = 0;
+    std::vector<uint32_t> output_columns;
+    bool has_spilling_alternative = false;
+    BuildScheduler scheduler;
+};
+
+void LookUpVectors(const KeyIndex& index, std::span<Vector> keys, size_t row_count, uint32_t* key_ids) {
+    if (!index.HasIntegerKeys()) {
+        DataChunk chunk;
+        for (Vector& key : keys) {
+            chunk.data.emplace_back(key);
+        }
+        chunk.SetCardinality(row_count);
+        index.LookUpVectors(chunk, key_ids);
+        return;
+    }
+    IntegerVector integers;
+    const auto read_integers = [&](size_t key_column) -> const IntegerVector& {
+        TryWidenVector(keys[key_column], row_count, integers);
+        return integers;
+    };
+    const auto read_key_ids = [&](size_t key_column, uint32_t* digits) {
+        LookUpVectors(*index.GetDigitIndex(key_column), keys.subspan(key_column, 1), row_count, digits);
+    };
+    index.LookUpDigits({.read_integers = read_integers, .read_key_ids = read_key_ids}, row_count, key_ids);
+}
+
+/// Evaluates the expressions of one lookup.
+struct LookupExecutor {
+    LookupExecutor(ClientContext& context, const JoinLookup& lookup, const JoinDefinition& definition)
+        : operand_executor(context), residual_executor(context) {
+        duckdb::vector<duckdb::LogicalType> types;
+        for (const auto* comparisons : {&lookup.keys, &lookup.bounds}) {
+            for (const duckdb::JoinCondition& comparison : *comparisons) {
+                operand_executor.AddExpression(
+                    *expressions.emplace_back(ResolveColumns(*comparison.left, definition.pair_column_indexes)));
+                types.push_back(comparison.left->return_type);
+            }
+        }
+        if (!types.empty()) {
+            operands.Initialize(context, types);
+        }
+        if (lookup.residual) {
+            residual_executor.AddExpression(
+                *expressions.emplace_back(ResolveColumns(*lookup.residual, definition.pair_column_indexes)));
+            duckdb::ExpressionIterator::VisitExpression<duckdb::BoundReferenceExpression>(
+                *expressions.back(),
+                [&](const duckdb::BoundReferenceExpression& reference) { residual_columns.insert(reference.index); });
+        }
+    }
+
+    std::vector<ExpressionPointer> expressions;
+    duckdb::ExpressionExecutor operand_executor;
+    duckdb::ExpressionExecutor residual_executor;
+    DataChunk operands;  ///< Of the keys, then of the bounds.
+    std::set<size_t> residual_columns;
+};
+
+class JoinState final : public duckdb::GlobalSinkState, private ProbeBatch {
+public:
+    JoinState(ClientContext& context, const JoinDefinition& definition,
+              const duckdb::vector<duckdb::LogicalType>& build_types)
+        : context_(context),
+          definition_(definition),
+          buffered_rows_(duckdb::BufferManager::GetBufferManager(context), build_types) {
+        for (const JoinLookup& lookup : definition.plan.lookups) {
+            executors_.emplace_back(context, lookup, definition);
+        }
+        pair_chunk_.Initialize(context, definition.pair_types);
+    }
+
+    void AppendBuildRows(DataChunk& chunk) {
+        constexpr uint64_t kIndexBytesPerRow = 80;  // Includes temporary arrays.
+        buffered_rows_.Append(chunk);
+        const uint64_t byte_count =
+            buffered_rows_.AllocationSize() + (buffered_rows_.Count() * kIndexBytesPerRow * executors_.size());
+        if (definition_.has_spilling_alternative &&
+            byte_count > duckdb::BufferManager::GetBufferManager(context_).GetMaxMemory()) {
+            throw duckdb::OutOfMemoryException("the indexes of a join do not fit in memory");
+        }
+    }
+
+    void BuildIndexes() {
+        build_rows_ = std::make_unique<InputRelation>(buffered_rows_, definition_.scheduler);
+        buffered_rows_.Reset();
+        matcher_ = std::make_unique<JoinMatcher>(
+            context_, definition_.plan,
+            BuildSide{.input = build_rows_.get(), .column_indexes = definition_.build_column_indexes},
+            definition_.scheduler);
+        if (duckdb::IsRightOuterJoin(definition_.plan.join_type)) {
+            is_matched_.resize(build_rows_->GetRowCount() + 1);
+        }
+    }
+
+    /// `input` must stay unchanged until ReadJoinedRows returns false.
+    void StartChunk(DataChunk& input) {
+        probe_rows_ = &input;
+        for (LookupExecutor& executor : executors_) {
+            executor.operands.Reset();
+            if (executor.operands.ColumnCount() > 0 && build_rows_->GetRowCount() > 0) {
+                executor.operand_executor.Execute(input, executor.operands);
+            }
+        }
+        matcher_->StartBatch(*this, input.size());
+    }
+
+    /// Fills `output` with the next rows of the current chunk. Returns false if there are none.
+    bool ReadJoinedRows(DataChunk& output) {
+        const RowPairs* pairs = matcher_->FindPairs(*this);
+        if (pairs == nullptr) {
+            return false;
+        }
+        for (size_t index = 0; index < pairs->count && !is_matched_.empty(); ++index) {
+            is_matched_[pairs->build_rows[index]] = true;
+        }
+        WriteOutput(*pairs, output);
+        return true;
+    }
+
+    /// Fills `output` with the next build rows without a match. Returns false if there are none.
+    bool ReadUnmatchedRows(uint32_t& next_row, DataChunk& output) {
+        RowPairs pairs{};
+        for (; next_row < build_rows_->GetRowCount() && pairs.count < kVectorSize; ++next_row) {
+            pairs.build_rows[pairs.count] = next_row;
+            pairs.count += is_matched_[next_row] ? 0 : 1;
+        }
+        probe_rows_ = nullptr;
+        WriteOutput(pairs, output);
+        return pairs.count > 0;
+    }
+
+private:
+    void LookUpKeys(size_t lookup_index, const KeyIndex& index, uint32_t* key_ids) override {
+        const size_t key_count = definition_.plan.lookups[lookup_index].keys.size();
+        LookUpVectors(index, {executors_[lookup_index].operands.data.data(), key_count}, probe_rows_->size(), key_ids);
+    }
+
+    Vector& EvaluateBound(size_t lookup_index, size_t bound_index) override {
+        return executors_[lookup_index].operands.data[definition_.plan.lookups[lookup_index].keys.size() + bound_index];
+    }
+
+    size_t SelectPairs(size_t lookup_index, const RowPairs& pairs, uint32_t* indexes) override {
+        pair_chunk_.Reset();
+        const auto probe_selection = SelectProbeRows(pairs);
+        for (const size_t column : executors_[lookup_index].residual_columns) {
+            ReadColumn(pairs, probe_selection, column, pair_chunk_.data[column]);
+        }
+        pair_chunk_.SetCardinality(pairs.count);
+        duckdb::SelectionVector selection(indexes);
+        const size_t count = executors_[lookup_index].residual_executor.SelectExpression(pair_chunk_, selection);
+        std::sort(indexes, indexes + count);  // DuckDB lists the rows of an OR by its operands.
+        return count;
+    }
+
+    static duckdb::SelectionVector SelectProbeRows(const RowPairs& pairs) {
+        duckdb::SelectionVector selection(kVectorSize);
+        std::copy_n(pairs.probe_indexes.begin(), pairs.count, selection.data());
+        return selection;
+    }
+
+    void ReadColumn(const RowPairs& pairs, const duckdb::SelectionVector& probe_selection, size_t column,
+                    Vector& output) const {
+        if (column >= definition_.probe_column_count) {
+            build_rows_->GetColumn(column - definition_.probe_column_count)
+                ->ReadVector({.rows = pairs.build_rows.data(), .count = pairs.count, .has_null_row = true}, output);
+        } else if (probe_rows_ != nullptr) {
+            output.Slice(probe_rows_->data[column], probe_selection, pairs.count);
+        } else {
+            output.Reference(duckdb::Value(output.GetType()));
+        }
+    }
+
+    void WriteOutput(const RowPairs& pairs, DataChunk& output) const {
+        const auto probe_selection = SelectProbeRows(pairs);
+        for (size_t index = 0; index < output.ColumnCount() && pairs.count > 0; ++index) {
+            ReadColumn(pairs, probe_selection, definition_.output_columns[index], output.data[index]);
+        }
+        output.SetCardinality(pairs.count);
+    }
+
+    ClientContext& context_;
+    const JoinDefinition& definition_;
+    duckdb::ColumnDataCollection buffered_rows_;
+    std::unique_ptr<InputRelation> build_rows_;
+    std::unique_ptr<JoinMatcher> matcher_;
+    std::deque<LookupExecutor> executors_;
+    DataChunk* probe_rows_ = nullptr;  ///< Null for the build rows without a match.
+    DataChunk pair_chunk_;
+    std::vector<bool> is_matched_;  ///< By build row, including the NULL row. Empty unless the join preserves them.
+};
+
+class PhysicalIndexedJoin final : public duckdb::PhysicalJoin {
+public:
+    PhysicalIndexedJoin(duckdb::PhysicalPlan& plan, duckdb::LogicalOperator& join, JoinDefinition definition)
+        : PhysicalJoin(plan, join, duckdb::PhysicalOperatorType::EXTENSION, definition.plan.join_type,
+                       join.estimated_cardinality),
+          definition_(std::move(definition)) {}
+
+    [[nodiscard]] std::string GetName() const override { return "INDEXED_JOIN"; }
+    [[nodiscard]] bool IsSink() const override { return true; }
+    [[nodiscard]] bool IsSource() const override { return duckdb::IsRightOuterJoin(join_type); }
+
+    duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
+        return duckdb::make_uniq<JoinState>(context, definition_, children[kRightSide].get().types);
+    }
+
+    duckdb::SinkResultType Sink(ExecutionContext& context, DataChunk& chunk,
+                                duckdb::OperatorSinkInput& input) const override {
+        GetState().AppendBuildRows(chunk);
+        return duckdb::SinkResultType::NEED_MORE_INPUT;
+    }
+
+    duckdb::SinkFinalizeType Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event, ClientContext& context,
+                                      duckdb::OperatorSinkFinalizeInput& input) const override {
+        GetState().BuildIndexes();
+        return duckdb::SinkFinalizeType::READY;
+    }
+
+    duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(ExecutionContext& context) const override {
+        return duckdb::make_uniq<ProbeState>();
+    }
+
+    duckdb::OperatorResultType ExecuteInternal(ExecutionContext& context, DataChunk& input, DataChunk& chunk,
+                                               duckdb::GlobalOperatorState& /*global_state*/,
+                                               duckdb::OperatorState& state) const override {
+        bool& has_more_output = state.Cast<ProbeState>().has_more_output;
+        if (!has_more_output) {
+            GetState().StartChunk(input);
+        }
+        has_more_output = GetState().ReadJoinedRows(chunk);
+        return has_more_output ? duckdb::OperatorResultType::HAVE_MORE_OUTPUT
+                               : duckdb::OperatorResultType::NEED_MORE_INPUT;
+    }
+
+    duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(ClientContext& context) const override {
+        return duckdb::make_uniq<UnmatchedRowsState>();
+    }
+
+    duckdb::SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
+                                     duckdb::OperatorSourceInput& input) const override {
+        return GetState().ReadUnmatchedRows(input.global_state.Cast<UnmatchedRowsState>().next_row, chunk)
+                   ? duckdb::SourceResultType::HAVE_MORE_OUTPUT
+                   : duckdb::SourceResultType::FINISHED;
+    }
+
+private:
+    struct ProbeState final : duckdb::CachingOperatorState {
+        bool has_more_output = false;
+    };
+    struct UnmatchedRowsState final : duckdb::GlobalSourceState {
+        uint32_t next_row = 0;
+    };
+
+    [[nodiscard]] JoinState& GetState() const { return sink_state->Cast<JoinState>(); }
+
+    JoinDefinition definition_;
+};
+
+class LogicalIndexedJoin final : public duckdb::LogicalExtensionOperator {
+public:
+    LogicalIndexedJoin(duckdb::LogicalOperator& join, LookupPlan plan, const BuildScheduler& scheduler)
+        : bindings_(join.GetColumnBindings()),
+          definition_{.plan = std::move(plan),
+                      .has_spilling_alternative = !staging::HasResidualPredicate(join),
+                      .scheduler = scheduler} {
+        children = std::move(join.children);
+        SetEstimatedCardinality(join.estimated_cardinality);
+        for (const size_t side : {kLeftSide, kRightSide}) {
+            children[side]->ResolveOperatorTypes();
+            definition_.probe_column_count = definition_.pair_types.size();
+            const auto columns = children[side]->GetColumnBindings();
+            for (uint32_t index = 0; index < columns.size(); ++index) {
+                definition_.pair_column_indexes.emplace(columns[index], definition_.pair_types.size());
+                definition_.pair_types.push_back(children[side]->types[index]);
+                if (side == kRightSide) {
+                    definition_.build_column_indexes.emplace(columns[index], index);
+                }
+            }
+        }
+        for (const duckdb::ColumnBinding& binding : bindings_) {
+            definition_.output_columns.push_back(definition_.pair_column_indexes.at(binding));
+        }
+    }
+
+    BindingList GetColumnBindings() override { return bindings_; }
+
+    duckdb::PhysicalOperator& CreatePlan(ClientContext& context, duckdb::PhysicalPlanGenerator& planner) override {
+        auto& left = planner.CreatePlan(*children[kLeftSide]);
+        auto& right = planner.CreatePlan(*children[kRightSide]);
+        auto& join = planner.Make<PhysicalIndexedJoin>(*this, std::move(definition_));
+        join.children.push_back(left);
+        join.children.push_back(right);
+        return join;
+    }
+
+protected:
+    void ResolveTypes() override {
+        for (const uint32_t column : definition_.output_columns) {
+            types.push_back(definition_.pair_types[column]);
+        }
+    }
+
+private:
+    BindingList bindings_;
+    JoinDefinition definition_;
+};
+
+bool BenefitsFromIndexes(const duckdb::LogicalOperator& join) {
+    const auto* comparison_join = dynamic_cast<const duckdb::LogicalComparisonJoin*>(&join);
+    return comparison_join == nullptr || std::ranges::any_of(comparison_join->conditions, IsInequality);
+}
+
+}  // namespace
+
+void ReplaceJoins(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler) {
+    for (auto& child : plan->children) {
+        ReplaceJoins(context, child, scheduler);
+    }
+    const bool is_required = staging::HasResidualPredicate(*plan);
+    if (!is_required && (context.config.force_external || !BenefitsFromIndexes(*plan))) {
+        return;
+    }
+    if (auto lookups = PlanLookups(context, *plan, kLeftSide)) {
+        plan = duckdb::make_uniq<LogicalIndexedJoin>(*plan, std::move(*lookups), scheduler);
+    } else if (is_required) {
+        throw Error(ErrorCode::kInvalidPlan, "no operator can evaluate the predicate of a join of type={}",
+                    duckdb::JoinTypeToString(staging::GetJoinType(*plan)));
+    }
+}
+
+}  // namespace splitplan

@@ -1,0 +1,14 @@
+// A join operator for the conditions on which DuckDB compares all pairs of rows, or all pairs with equal keys.
+#pragma once
+
+#include "planner/plan_builder.hpp"
+#include "scan/build_scheduler.hpp"
+
+namespace splitplan {
+
+/// Replaces the ASOF joins of `plan` and those with an inequality, a disjunction or a residual predicate. The
+/// replacement holds its right child in memory. If that is too large and DuckDB's operator can execute the join, it
+/// fails so that the task is repeated with force_external, which keeps that operator. It runs on one thread.
+void ReplaceJoins(duckdb::ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler);
+
+}  // namespace splitplan
