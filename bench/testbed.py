@@ -29,6 +29,7 @@ WORKLOADS: dict[str, tuple[Callable[[Path, int, int], Workload], int]] = {
     "freight": (FreightDataset, 100_000_000),
     "varied-tuning": (functools.partial(VariedWorkload, half="tuning"), 10_000_000),
     "varied-validation": (functools.partial(VariedWorkload, half="validation"), 10_000_000),
+    "varied-operators": (functools.partial(VariedWorkload, half="operators"), 10_000_000),
     "tpch-remote": (functools.partial(TpchWorkload, has_local_tables=False), 0),
     "tpch-hybrid": (functools.partial(TpchWorkload, has_local_tables=True), 0),
 }

@@ -9,3 +9,6 @@ add_executable(scan_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/scan/
     ${PROJECT_SOURCE_DIR}/tests/unit/worker/scan_harness.cpp)
 target_include_directories(scan_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(scan_benchmark PRIVATE splitplan_worker CLI11::CLI11)
+
+# Stage plans can hold joins that only the worker's operators execute.
+target_link_libraries(planner_test PRIVATE splitplan_worker)

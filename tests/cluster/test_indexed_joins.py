@@ -123,7 +123,8 @@ def test_asof_join_finds_nearest_value(client, oracle, keys, column, comparison)
                          FROM {left} a LEFT JOIN {right} b ON CASE WHEN {condition} THEN true END GROUP BY a.id"""
         for join_type, predicate in (("", "value IS NOT NULL"), ("LEFT", "true")):
             expected_sql = f"SELECT count(*), sum(hash(id, value)) FROM ({definition}) WHERE {predicate}"
-            sql = f"SELECT count(*), sum(hash(a.id, b.{column})) FROM {left} a ASOF {join_type} JOIN {right} b ON {condition}"
+            join = f"{left} a ASOF {join_type} JOIN {right} b ON {condition}"
+            sql = f"SELECT count(*), sum(hash(a.id, b.{column})) FROM {join}"
             assert client.execute(sql).fetchall() == oracle.execute(expected_sql.replace("wh.", "")).fetchall(), sql
 
 
@@ -146,7 +147,8 @@ def test_join_in_recursive_cte(client, oracle):
     sql = """WITH RECURSIVE walk(position, depth) AS (
                  SELECT low, 0 FROM wh.small WHERE id < 5010 UNION
                  SELECT b.high, depth + 1 FROM walk LEFT JOIN wh.small b
-                 ON position BETWEEN b.low AND b.high AND position % 2 = b.id % 3 AND position + b.id > 5100 WHERE depth < 4)
+                 ON position BETWEEN b.low AND b.high AND position % 2 = b.id % 3 AND position + b.id > 5100
+                 WHERE depth < 4)
              SELECT count(*), sum(hash(position, depth)) FROM walk"""
     assert client.execute(sql).fetchall() == oracle.execute(sql.replace("wh.", "")).fetchall()
 

@@ -72,7 +72,8 @@ void ValidateComparisonJoin(duckdb::LogicalComparisonJoin& join, const ColumnSco
         }
     }
     if (join.predicate) {
-        RequirePlan(join.type == LOGICAL_ASOF_JOIN, "a comparison join has a predicate");
+        RequirePlan(join.type != LOGICAL_DELIM_JOIN && join.join_type != duckdb::JoinType::MARK,
+                    "a delim or mark join has a predicate");
         ValidatePredicate(*join.predicate, scope);
     }
 }

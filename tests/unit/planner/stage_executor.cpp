@@ -11,6 +11,7 @@
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/plan_preparation.hpp"
+#include "worker/operators/indexed_join.hpp"
 
 namespace splitplan::test {
 namespace {
@@ -153,8 +154,9 @@ private:
         worker_.context->RunFunctionInTransaction([&] {
             plan = DeserializeClientPlan(*worker_.context, stage.plan());
             PreparePlan(PlanPhase::kExecutable, {.client = *worker_.context}, plan);
+            ReplaceLeaves(plan, split, inputs);
+            ReplaceJoins(*worker_.context, plan, {});
         });
-        ReplaceLeaves(plan, split, inputs);
         plan->ResolveOperatorTypes();
         return FetchRows(*worker_.Query(duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(plan))));
     }
