@@ -169,6 +169,7 @@ private:
         }
         for (const auto& [task_index, input] : inputs) {
             AddStatistics(input.statistics(), *result.mutable_statistics());
+            result.mutable_profiles()->MergeFrom(input.profiles());
             proto::AttemptReference& attempt = *result.add_merged_attempts();
             attempt.set_task_index(task_index);
             attempt.set_attempt_id(input.attempt_id());

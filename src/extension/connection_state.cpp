@@ -82,6 +82,7 @@ void ConnectionState::RecordCollectorReference() {
 }
 
 void ConnectionState::QueryBegin(duckdb::ClientContext& context) {
+    statement_start_time_ = std::chrono::steady_clock::now();
     // The Python module replaces the function for each Arrow result.
     if (auto& function = context.config.get_result_collector; function.target<CollectorObserver>() == nullptr) {
         function = CollectorObserver{function};

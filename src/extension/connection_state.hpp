@@ -25,6 +25,9 @@ public:
     void AddStatistics(uint64_t query_number, const QueryStatistics& statistics);
     [[nodiscard]] std::optional<QueryStatistics> GetLastStatistics() const;
 
+    /// Thread-safe.
+    [[nodiscard]] std::chrono::steady_clock::time_point GetStatementStartTime() const { return statement_start_time_; }
+
     /// `context` is null once the connection is closed; its results can still be read then.
     void SetOpenContext(const duckdb::weak_ptr<duckdb::ClientContext>& context);
     /// Returns true if no result object exists through which the running statement could be read. On Ctrl-C, DuckDB's
@@ -49,6 +52,7 @@ public:
 private:
     bool can_rebind_ = false;
     std::atomic<uint64_t> downloaded_bytes_ = 0;
+    std::atomic<std::chrono::steady_clock::time_point> statement_start_time_ = std::chrono::steady_clock::now();
     mutable std::mutex mutex_;
     duckdb::weak_ptr<duckdb::ClientContext> open_context_;
     bool has_collector_reference_ = false;

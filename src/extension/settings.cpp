@@ -2,6 +2,8 @@
 
 #include <duckdb/main/config.hpp>
 
+#include <cmath>
+
 #include "base/error.hpp"
 
 namespace splitplan {
@@ -12,6 +14,7 @@ constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
 constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
 constexpr const char* kMaxInputBytesName = "splitplan_max_input_bytes";
 constexpr const char* kResultCacheName = "splitplan_result_cache";
+constexpr const char* kStatementTimeoutName = "splitplan_statement_timeout_seconds";
 
 UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
     const std::string text = duckdb::StringUtil::Lower(value.ToString());
@@ -25,6 +28,15 @@ UploadPolicy ParseUploadPolicy(const duckdb::Value& value) {
 void RejectNullValue(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
     if (value.IsNull()) {
         throw Error(ErrorCode::kInvalidArgument, "this setting cannot be NULL; use RESET to restore the default");
+    }
+}
+
+void ValidateTimeout(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
+    RejectNullValue(context, scope, value);
+    if (const auto seconds = value.GetValue<double>(); std::isnan(seconds) || seconds < 0) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "{}={} is not a duration; use a positive number, or 0 for the cluster's default",
+                    kStatementTimeoutName, seconds);
     }
 }
 
@@ -51,6 +63,9 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(4ULL << 30), RejectNullValue);
     config.AddExtensionOption(kResultCacheName, "Whether a query reuses and stores partial results in the cluster",
                               duckdb::LogicalType::BOOLEAN, duckdb::Value::BOOLEAN(true), RejectNullValue);
+    config.AddExtensionOption(kStatementTimeoutName,
+                              "The time after which a statement's remote work is cancelled; 0: the cluster's default",
+                              duckdb::LogicalType::DOUBLE, duckdb::Value::DOUBLE(0), ValidateTimeout);
 }
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {
@@ -67,6 +82,10 @@ uint64_t GetMaxInputBytes(duckdb::ClientContext& context) {
 
 bool IsResultCacheEnabled(duckdb::ClientContext& context) {
     return GetSetting(context, kResultCacheName).GetValue<bool>();
+}
+
+double GetStatementTimeoutSeconds(duckdb::ClientContext& context) {
+    return GetSetting(context, kStatementTimeoutName).GetValue<double>();
 }
 
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context) {

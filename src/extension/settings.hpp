@@ -22,6 +22,9 @@ bool IsResultCacheEnabled(duckdb::ClientContext& context);
 /// Returns 0 if only the coordinator's limit applies.
 uint64_t GetMaxDownloadBytes(duckdb::ClientContext& context);
 
+/// Returns 0 if the cluster's default applies.
+double GetStatementTimeoutSeconds(duckdb::ClientContext& context);
+
 /// Returns the encoded size at which a local input is refused, before any reduction of it.
 uint64_t GetMaxInputBytes(duckdb::ClientContext& context);
 

@@ -2,6 +2,7 @@
 
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/connection_state.hpp"
+#include "extension/profile_tree.hpp"
 #include "extension/row_function.hpp"
 
 namespace splitplan {
@@ -36,6 +37,25 @@ duckdb::TableFunction MakeLastQueryFunction() {
     return MakeRowFunction("splitplan_last_query", {}, std::move(columns), produce_rows);
 }
 
+std::vector<ValueRow> ListLastProfile(duckdb::ClientContext& context, const ValueRow& /*arguments*/) {
+    std::vector<ValueRow> rows;
+    const auto statistics = ConnectionState::Get(context)->GetLastStatistics().value_or(QueryStatistics());
+    for (const proto::QueryProfile& profile : statistics.profiles) {
+        duckdb::vector<std::string> parts;
+        for (const auto& [name, microseconds] : ListCriticalPath(profile.critical_path())) {
+            parts.push_back(name + "=" + FormatMicroseconds(microseconds));
+        }
+        rows.push_back({Value(), Value::INTEGER(0), Value("CRITICAL_PATH"), Value(), Value(), Value(),
+                        Value(duckdb::StringUtil::Join(parts, "; "))});
+        for (const ProfileNode& node : BuildProfileTree(profile)) {
+            rows.push_back({Value::UINTEGER(node.stage_id), Value::UINTEGER(node.depth + 1), Value(node.name),
+                            Value::UBIGINT(node.row_count), Value::UBIGINT(node.byte_count),
+                            Value::UBIGINT(node.cpu_microseconds), Value(node.details)});
+        }
+    }
+    return rows;
+}
+
 std::vector<ValueRow> ListSnapshots(duckdb::ClientContext& context, const ValueRow& arguments) {
     const auto response = RemoteCatalog::Get(context, arguments[0].ToString())
                               .GetSession()
@@ -55,6 +75,15 @@ std::vector<ValueRow> ListSnapshots(duckdb::ClientContext& context, const ValueR
 
 void RegisterStatusFunctions(duckdb::ExtensionLoader& loader) {
     loader.RegisterFunction(MakeLastQueryFunction());
+    loader.RegisterFunction(MakeRowFunction("splitplan_last_profile", {},
+                                            {{"stage_id", LogicalType::INTEGER},
+                                             {"depth", LogicalType::INTEGER},
+                                             {"operator_name", LogicalType::VARCHAR},
+                                             {"row_count", LogicalType::BIGINT},
+                                             {"byte_count", LogicalType::BIGINT},
+                                             {"cpu_microseconds", LogicalType::BIGINT},
+                                             {"details", LogicalType::VARCHAR}},
+                                            ListLastProfile));
     loader.RegisterFunction(MakeRowFunction("splitplan_snapshots", {LogicalType::VARCHAR},
                                             {{"snapshot_id", LogicalType::BIGINT},
                                              {"committed_at", LogicalType::TIMESTAMP_TZ},

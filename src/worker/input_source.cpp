@@ -3,6 +3,7 @@
 #include <duckdb/execution/physical_plan_generator.hpp>
 
 #include "bridge/batch_codec.hpp"
+#include "worker/task_profiler.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,9 +14,20 @@ public:
                         InputOpener open_input)
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, leaf.types, leaf.estimated_cardinality),
           input_id_(input_id),
-          open_input_(std::move(open_input)) {}
+          open_input_(std::move(open_input)) {
+        if (TaskProfiler* profiler = TaskProfiler::FindOperatorProfiler()) {
+            source_index_ = profiler->AddSource(input_id == kScanInputId ? std::nullopt : std::optional(input_id));
+            profile_ = &profiler->GetSource(source_index_);
+        }
+    }
 
     [[nodiscard]] bool IsSource() const override { return true; }
+
+    [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
+        duckdb::InsertionOrderPreservingMap<std::string> parameters;
+        parameters[TaskProfiler::kSourceIndexKey] = std::to_string(source_index_);
+        return parameters;
+    }
 
     duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext& context) const override {
         auto state = duckdb::make_uniq<SourceState>();
@@ -25,6 +37,7 @@ public:
 
     duckdb::SourceResultType GetData(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                      duckdb::OperatorSourceInput& input) const override {
+        const TaskProfiler::Scope scope(profile_);
         return input.global_state.Cast<SourceState>().read_chunk(chunk) ? duckdb::SourceResultType::HAVE_MORE_OUTPUT
                                                                         : duckdb::SourceResultType::FINISHED;
     }
@@ -36,6 +49,8 @@ private:
 
     uint32_t input_id_;
     InputOpener open_input_;
+    size_t source_index_ = 0;
+    proto::OperatorProfile* profile_ = nullptr;
 };
 
 class LogicalInputSource final : public LogicalLeaf {

@@ -10,6 +10,9 @@
 
 namespace splitplan {
 
+/// The input_id of the leaf that reads from a stage's scan and the operators that are fused into it.
+inline constexpr uint32_t kScanInputId = UINT32_MAX;
+
 /// Starts a pass over an input. An input is read once per leaf, and once per iteration in a recursive CTE.
 using InputOpener = std::function<ChunkReader(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types)>;
 

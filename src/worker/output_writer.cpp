@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "bridge/column_layout.hpp"
 #include "bridge/unit_checksum.hpp"
+#include "worker/task_profiler.hpp"
 
 namespace splitplan {
 namespace {
@@ -43,6 +44,7 @@ OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
 }
 
 void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
+    const TaskProfiler::Scope scope(TaskProfiler::FindOutputProfile());
     if (partition_count_ == 1) {
         AppendIndexRange(row_indexes_[0], 0, chunk.size());
         AppendToPartition(0, chunk);
@@ -53,6 +55,7 @@ void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
 
 google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryOutputs& outputs,
                                                                           const std::string& worker_address) {
+    const TaskProfiler::Scope scope(TaskProfiler::FindOutputProfile());
     for (uint32_t partition_index = 0; partition_index < encoders_.size(); ++partition_index) {
         FlushPartition(partition_index);
     }

@@ -11,6 +11,7 @@ struct StageContext {
     std::stop_token stop_token;
     std::shared_ptr<QueryOutputs> outputs;
     std::map<uint32_t, CompleteInput> complete_inputs;
+    std::chrono::nanoseconds input_wait{0};  ///< The time that loading `complete_inputs` took.
 };
 
 }  // namespace splitplan

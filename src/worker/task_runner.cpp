@@ -15,15 +15,10 @@
 #include "worker/operators/scan_binding.hpp"
 #include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/output_writer.hpp"
+#include "worker/task_profiler.hpp"
 
 namespace splitplan {
 namespace {
-
-uint64_t GetThreadCpuMicroseconds() {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return (time.tv_sec * 1'000'000) + (time.tv_nsec / 1'000);
-}
 
 void RecordFailure(const StageContext& stage, const std::exception& exception, proto::TaskResult& result) {
     const Error error = ConvertExecutionError(exception);
@@ -55,17 +50,18 @@ std::map<uint32_t, uint64_t> CountPartitionedRows(const proto::Task& task) {
 class TaskExecution {
 public:
     TaskExecution(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task,
-                  proto::TaskResult& result)
+                  TaskProfiler& profiler, proto::TaskResult& result)
         : stage_(stage),
           task_(task),
           scheduled_task_(scheduled_task),
+          profiler_(profiler),
           result_(result),
           memory_(stage.worker.operator_memory),
           scan_task_{.column_cache = stage.worker.column_cache,
                      .scan = stage.request.stage().scan(),
                      .splits = task.splits(),
                      .yield_cpu = [this] { YieldCpu(); },
-                     .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task),
+                     .run_blocking = profiler.MeasureIo(std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)),
                      .build_scheduler = {.yield_cpu = [this] { YieldCpuWhileBuilding(); },
                                          .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)},
                      .get_load_priority = std::bind_front(&ScheduledTask::GetLoadPriority, &scheduled_task),
@@ -108,9 +104,11 @@ private:
                                 .yield_cpu = scan_task_.yield_cpu},
                                spill_mode);
         *result_.mutable_units() = output.FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
+        profiler_.FinishPlan();
     }
 
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
+        profiler_.StartPlan(context);
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
         if (stage_.request.stage().has_scan()) {
             AcquireRelations();
@@ -203,6 +201,7 @@ private:
     const proto::Task& task_;
     ScheduledTask& scheduled_task_;
     std::stop_token stop_token_ = scheduled_task_.GetStopToken();
+    TaskProfiler& profiler_;
     proto::TaskResult& result_;
     int64_t initial_heap_bytes_ = GetThreadHeapBytes();
     OperatorMemory::Reservation memory_;
@@ -214,6 +213,7 @@ private:
 
 std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
     const auto& declared_inputs = stage.request.stage().inputs();
+    const auto start_time = std::chrono::steady_clock::now();
     proto::TaskResult failure;
     try {
         for (const proto::TaskInput& input : stage.request.complete_inputs()) {
@@ -225,6 +225,7 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
                 stage.worker.inputs.LoadInput(stage.request.user(), input, declaration->column_types(),
                                               [&] { return FetchCompleteInput(stage, input, failure); });
         }
+        stage.input_wait = std::chrono::steady_clock::now() - start_time;
         return std::nullopt;
     } catch (const std::exception& exception) {
         RecordFailure(stage, exception, failure);
@@ -233,11 +234,11 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
 }
 
 proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
-    const uint64_t start_cpu_microseconds = GetThreadCpuMicroseconds();
+    TaskProfiler profiler(stage.request, stage.input_wait);
     ClearUnusedStack();
     proto::TaskResult result;
     try {
-        TaskExecution(stage, task, scheduled_task, result).ExecuteTask();
+        TaskExecution(stage, task, scheduled_task, profiler, result).ExecuteTask();
         if (ReadsLocalPartition(stage, task)) {
             ReachFaultPoint("shuffle.before_result");
         }
@@ -245,7 +246,7 @@ proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, Sc
         RecordFailure(stage, exception, result);
     }
     result.set_is_cache_thrashing(stage.worker.column_cache.IsThrashing());
-    result.mutable_statistics()->set_cpu_microseconds(GetThreadCpuMicroseconds() - start_cpu_microseconds);
+    profiler.FinishTask(result);
     return result;
 }
 

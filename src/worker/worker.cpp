@@ -8,6 +8,7 @@
 #include "rpc/server.hpp"
 #include "worker/compaction/compaction_service.hpp"
 #include "worker/heap_usage.hpp"
+#include "worker/task_usage.hpp"
 #include "worker/worker_service.hpp"
 
 namespace splitplan {
@@ -31,13 +32,14 @@ void RunWorker(const proto::NodeConfig& config) {
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);
     CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);
+    TaskUsageService usage_service(config.security());
     std::atomic<bool> has_registered = false;
     MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {
         return has_registered && node.name() == config.name();
     });
-    const auto server =
-        StartInternalServer(config.internal_address(), config.security(),
-                            {&worker_service, &exchange_service, &compaction_service, &membership_service});
+    const auto server = StartInternalServer(
+        config.internal_address(), config.security(),
+        {&worker_service, &exchange_service, &compaction_service, &usage_service, &membership_service});
     {
         const NodeRegistration registration(config.catalog(), worker.channels,
                                             {.name = config.name(),

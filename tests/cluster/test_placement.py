@@ -161,6 +161,7 @@ def test_explain_analyze_shows_only_measured_row_counts(hybrid, tmp_path):
     # Once the upload is cached, the file is not scanned.
     for _ in range(4):
         text = hybrid.execute(sql).fetchone()[1].partition("BRIDGE_DOWNLOAD")[2]
+        text = "".join(line[:29] for line in text.splitlines())  # The first column of boxes holds the upload.
         row_counts.add(("Input: cached" in text, *re.findall(r"(\d+) rows?\b", text)))
     assert row_counts == {(False, "1", "3", "3"), (True, "1", "3")}
 

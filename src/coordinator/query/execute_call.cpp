@@ -4,12 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.hpp"
+#include "coordinator/query/query_profiler.hpp"
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
 #include "coordinator/scheduler/stage_scheduler.hpp"
 
 namespace splitplan {
 namespace {
+
+using Phase = QueryProfiler::Phase;
 
 constexpr std::chrono::milliseconds kProgressInterval{500};
 /// When even the shortest queries take long, a query waits for a small part of that time to share its catalog read.
@@ -25,7 +28,7 @@ public:
           context_(context),
           stream_(stream),
           start_(start),
-          registration_(environment.registry, DescribeQuery(), [this] { InterruptStream(); }) {}
+          registration_(environment.registry, DescribeQuery(), [this] { InterruptStream(); }, GetTimeout()) {}
 
     void RunQuery() {
         QueryUploads uploads(environment_.uploads, principal_.user, start_);
@@ -35,14 +38,17 @@ public:
         }
         // A slow upload holds neither an admission slot nor a pin.
         ReceiveUploads(uploads);
+        profiler_.StartPhase(Phase::kAdmission);
         registration_.WaitForAdmission(environment_.worker_pool.ListRegisteredWorkers()->size());
 
+        profiler_.StartPhase(Phase::kPin);
         registration_.UpdateDescription(
             [](proto::QueryDescription& description) { description.set_state("planning"); });
         const auto batching_interval =
             std::min(environment_.registry.GetShortestRunTime() / kRunTimePerPinInterval, kMaxPinInterval);
         SelectedSnapshot selected = SelectSnapshot(environment_.database, start_.snapshot(), start_.session(),
                                                    principal_.user, batching_interval);
+        profiler_.StartPhase(Phase::kPlanning);
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned =
             environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
@@ -52,6 +58,7 @@ public:
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
         environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
 
+        profiler_.StartExecution(query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
         StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
         try {
             SendSummary(scheduler.RunQuery());
@@ -81,8 +88,15 @@ public:
         SendProgress(progress);
     }
 
+    void RecordTask(const proto::TaskProfile& profile) override { profiler_.RecordTask(profile); }
     void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
-    void AppendResult(const BatchBuffer& batches) override { result_->AppendResult(batches); }
+
+    void AppendResult(const BatchBuffer& batches) override {
+        profiler_.StartPhase(Phase::kDownload);
+        result_->AppendResult(batches);
+        profiler_.StartPhase(Phase::kExecution);
+    }
+
     void RestartResult() override { result_->RestartResult(); }
 
 private:
@@ -94,6 +108,12 @@ private:
         description.set_start_time_microseconds(absl::ToUnixMicros(absl::Now()));
         description.set_coordinator(environment_.config.name());
         return description;
+    }
+
+    [[nodiscard]] StatementTimeout GetTimeout() const {
+        const double seconds = start_.statement_timeout_seconds();
+        return {.seconds = seconds > 0 ? seconds : static_cast<double>(environment_.limits.statement_timeout.count()),
+                .initial_age_seconds = std::max(0.0, start_.statement_age_seconds())};
     }
 
     void ReceiveUploads(QueryUploads& uploads) {
@@ -169,6 +189,7 @@ private:
         *query.request_prototype.mutable_snapshot() = pin.snapshot();
         *query.request_prototype.mutable_settings() = start_.settings();
         query.request_prototype.set_icu_version(start_.icu_version());
+        query.request_prototype.set_profiles_operators(start_.returns_profile());
         for (const proto::Upload& upload : start_.uploads()) {
             query.uploads_by_digest.emplace(upload.digest(), upload);
         }
@@ -196,11 +217,15 @@ private:
     }
 
     void SendSummary(proto::QuerySummary summary) {
+        profiler_.StartPhase(Phase::kDownload);
         if (auto last_chunk = result_->FinishResult()) {
             *response_.mutable_result() = std::move(*last_chunk);
         }
         summary.mutable_statistics()->set_segments_scanned(scanned_segment_count_);
         summary.mutable_statistics()->set_segments_pruned(pruned_segment_count_);
+        if (start_.returns_profile()) {
+            *summary.mutable_profile() = profiler_.BuildProfile();
+        }
         *response_.mutable_summary() = std::move(summary);
         stream_.WriteLast(response_, {});  // Sent in one write with the call's status.
     }
@@ -237,6 +262,7 @@ private:
     grpc::ServerContext& context_;
     ExecuteStream& stream_;
     const proto::StartQuery& start_;
+    QueryProfiler profiler_;
     std::atomic<bool> is_waiting_for_client_ = false;
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.

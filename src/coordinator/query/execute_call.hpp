@@ -1,6 +1,7 @@
 // One QueryService.Execute call, from its first message to the summary.
 #pragma once
 
+#include "base/periodic_task.hpp"
 #include "coordinator/admin/token_registry.hpp"
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
@@ -24,6 +25,8 @@ struct QueryEnvironment {
     BatchStorage result_storage;
     QueryRegistry registry{limits};
     EventDelayMonitor delay_monitor{[this](auto delay) { registry.RecordEventDelay(delay); }};
+    PeriodicTask timeout_check{"statement timeout check", std::chrono::milliseconds(100),
+                               [this] { registry.CancelExpiredQueries(); }};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};

@@ -29,6 +29,8 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.result_cache_bytes, config.result_cache_bytes());
     override_limit(limits.max_running_queries, config.max_running_queries());
     override_limit(limits.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
+    override_limit(limits.statement_timeout, std::chrono::seconds(config.statement_timeout_seconds()));
+    override_limit(limits.query_history_bytes, config.query_history_bytes());
     override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));
     override_limit(limits.planner_options.max_broadcast_bytes, config.max_broadcast_bytes());
     override_limit(limits.planner_options.max_gather_rows, config.max_gather_rows());

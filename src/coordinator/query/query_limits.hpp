@@ -19,6 +19,9 @@ struct QueryLimits {
     uint64_t result_cache_bytes = 256ULL << 20U;
     uint32_t max_running_queries = 512;
     std::chrono::milliseconds queue_timeout = std::chrono::seconds(30);
+    /// The default of splitplan_statement_timeout_seconds.
+    std::chrono::seconds statement_timeout = std::chrono::hours(1);
+    uint64_t query_history_bytes = 16ULL << 20U;
     /// A query counts against GetMaxRecentQueryCount for this long after its admission, so that long queries and idle
     /// readers do not block the others.
     std::chrono::milliseconds max_recent_query_age = std::chrono::seconds(10);

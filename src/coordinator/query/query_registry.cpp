@@ -35,12 +35,15 @@ void CheckQueryId(const std::string& query_id) {
 }
 
 QueryRegistry::Registration::Registration(QueryRegistry& registry, proto::QueryDescription description,
-                                          std::function<void()> interrupt_query)
+                                          std::function<void()> interrupt_query, StatementTimeout timeout)
     : registry_(registry) {
     const std::scoped_lock lock(registry_.mutex_);
     entry_ = registry_.entries_.emplace(registry_.entries_.end());
-    entry_->is_cancelled = std::ranges::any_of(
-        registry_.cancellations_, [&](const auto& request) { return IsCancelledBy(request, description); });
+    entry_->timeout = timeout;
+    entry_->is_cancelled = timeout.HasExpired(timeout.start_time) ||
+                           std::ranges::any_of(registry_.cancellations_, [&](const auto& request) {
+                               return IsCancelledBy(request, description);
+                           });
     entry_->description = std::move(description);
     entry_->interrupt_query = std::move(interrupt_query);
 }
@@ -99,6 +102,12 @@ bool QueryRegistry::Registration::IsCancelled() const {
 }
 
 void QueryRegistry::Registration::ThrowIfCancelled() const {
+    if (entry_->is_cancelled && entry_->timeout.HasExpired(std::chrono::steady_clock::now())) {
+        throw Error(ErrorCode::kLimitExceeded,
+                    "query_id={} reached its statement timeout, splitplan_statement_timeout_seconds={}; simplify the "
+                    "query or SET a higher value",
+                    entry_->description.query_id(), entry_->timeout.seconds);
+    }
     if (entry_->is_cancelled) {
         throw Error(ErrorCode::kCancelled, "query_id={} was cancelled by request", entry_->description.query_id());
     }
@@ -123,12 +132,26 @@ bool QueryRegistry::CancelQuery(const proto::QueryRegistryRequest& request) {
     for (Entry& entry : entries_) {
         if (IsCancelledBy(request, entry.description)) {
             is_found = true;
-            entry.is_cancelled = true;
-            entry.state_changed.notify_one();
-            entry.interrupt_query();
+            entry.CancelQuery();
         }
     }
     return is_found;
+}
+
+void QueryRegistry::CancelExpiredQueries() {
+    const std::scoped_lock lock(mutex_);
+    const auto now = std::chrono::steady_clock::now();
+    for (Entry& entry : entries_) {
+        if (!entry.is_cancelled && entry.timeout.HasExpired(now)) {
+            entry.CancelQuery();
+        }
+    }
+}
+
+void QueryRegistry::Entry::CancelQuery() {
+    is_cancelled = true;
+    state_changed.notify_one();
+    interrupt_query();
 }
 
 std::chrono::nanoseconds QueryRegistry::GetShortestRunTime() {

@@ -1,6 +1,7 @@
 // Admission, listing and cancellation of the queries on one coordinator.
 #pragma once
 
+#include <cmath>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -16,6 +17,17 @@ namespace splitplan {
 /// Throws INVALID_ARGUMENT unless `query_id` is short and safe to write to logs and listings.
 void CheckQueryId(const std::string& query_id);
 
+/// Ends a query once `seconds` have passed since its statement began.
+struct StatementTimeout {
+    double seconds = INFINITY;
+    double initial_age_seconds = 0;
+    std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+
+    [[nodiscard]] bool HasExpired(std::chrono::steady_clock::time_point now) const {
+        return initial_age_seconds + std::chrono::duration<double>(now - start_time).count() >= seconds;
+    }
+};
+
 /// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
 /// the fewest running queries, and one user holds at most three quarters of the slots. Queries also wait while
 /// QueryLimits::GetMaxRecentQueryCount recent ones run, and at the limit that RecordEventDelay sets. Thread-safe.
@@ -25,8 +37,11 @@ class QueryRegistry {
         std::function<void()> interrupt_query;
         std::condition_variable state_changed;
         std::chrono::steady_clock::time_point admission_time;
+        StatementTimeout timeout;
         bool is_admitted = false;
         bool is_cancelled = false;
+
+        void CancelQuery();
     };
 
 public:
@@ -35,14 +50,14 @@ public:
     public:
         /// CancelQuery calls `interrupt_query` from another thread; it must not block.
         Registration(QueryRegistry& registry, proto::QueryDescription description,
-                     std::function<void()> interrupt_query);
+                     std::function<void()> interrupt_query, StatementTimeout timeout = {});
         Registration(const Registration&) = delete;
         Registration& operator=(const Registration&) = delete;
         ~Registration();
 
         /// Throws OVERLOADED or CANCELLED.
         void WaitForAdmission(size_t worker_count);
-        /// Throws CANCELLED once the query has been cancelled.
+        /// Throws CANCELLED once the query has been cancelled, or LIMIT_EXCEEDED if its timeout has expired.
         void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
         [[nodiscard]] bool IsCancelled() const;
 
@@ -59,6 +74,8 @@ public:
     std::vector<proto::QueryDescription> ListQueries(const proto::QueryRegistryRequest& request);
     /// Returns false if there is no such query.
     bool CancelQuery(const proto::QueryRegistryRequest& request);
+    /// Cancels the queries whose timeout has expired.
+    void CancelExpiredQueries();
     /// Returns the least time from admission to completion among recent queries.
     std::chrono::nanoseconds GetShortestRunTime();
     /// Takes a measurement of EventDelayMonitor. Until the next one, a few more queries can run than ended within

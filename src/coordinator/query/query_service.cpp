@@ -1,6 +1,7 @@
 #include "coordinator/query/query_service.hpp"
 
 #include "base/error.hpp"
+#include "coordinator/query/running_task_usage.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
 #include "rpc/status.hpp"
 
@@ -65,8 +66,10 @@ grpc::Status QueryService::Execute(grpc::ServerContext* context, ExecuteStream* 
 
 grpc::Status QueryService::ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* /*request*/,
                                        proto::ListQueriesResponse* response) {
-    return HandleUserCall(*context,
-                          [&](const Principal& principal) { *response = registries_.ListClusterQueries(principal); });
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        *response = registries_.ListClusterQueries(principal);
+        AddRunningTaskCpuTime(environment_.worker_pool, *response);
+    });
 }
 
 grpc::Status QueryService::CancelQuery(grpc::ServerContext* context, const proto::CancelQueryRequest* request,

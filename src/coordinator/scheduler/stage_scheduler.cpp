@@ -215,6 +215,9 @@ void StageScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
 void StageScheduler::HandleOutcome(TaskOutcome& outcome) {
     proto::TaskResult& result = outcome.result;
     AddStatistics(result.statistics(), *summary_.mutable_statistics());
+    for (const proto::TaskProfile& profile : result.profiles()) {
+        listener_.RecordTask(profile);
+    }
     StageState& stage = graph_.GetStages()[outcome.stage_id];
     if (!result.merged_attempts().empty()) {
         graph_.FinishMergedAttempts(stage, std::move(result));

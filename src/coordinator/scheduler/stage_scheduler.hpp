@@ -22,6 +22,8 @@ public:
 
     /// Called at least every 250 ms, except during AppendResult.
     virtual void ReportProgress(const QueryProgress& progress) = 0;
+    /// Called for each profile in a task result, when it arrives.
+    virtual void RecordTask(const proto::TaskProfile& profile) {}
     /// Announces the size of the next AppendResult, before the batches are fetched.
     virtual void CheckResultSize(uint64_t byte_count) = 0;
     /// Delivers the complete, verified output of one task. No new task starts while this call blocks.

@@ -6,6 +6,7 @@
 #include "extension/bridge/bridge_upload.hpp"
 #include "extension/bridge/chunk_coalescer.hpp"
 #include "extension/bridge/explain.hpp"
+#include "extension/bridge/explain_analyze.hpp"
 #include "extension/bridge/fragment_reader.hpp"
 #include "extension/bridge/input_cache.hpp"
 #include "extension/bridge/upload_policy.hpp"
@@ -88,8 +89,13 @@ public:
             state.reader = OpenReader(context.client);
             state.has_reader = true;
         }
-        return state.coalescer.ReadChunk(
-            chunk, [&](duckdb::DataChunk& rows) { return state.reader->ReadChunk(rows, input.interrupt_state); });
+        return state.coalescer.ReadChunk(chunk, [&](duckdb::DataChunk& rows) {
+            const auto result = state.reader->ReadChunk(rows, input.interrupt_state);
+            if (result == duckdb::SourceResultType::FINISHED) {
+                ShowRemoteProfiles(context.client, *this, state.reader->GetStatistics().profiles);
+            }
+            return result;
+        });
     }
 
     duckdb::ProgressData GetProgress(duckdb::ClientContext& context,

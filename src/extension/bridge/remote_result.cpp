@@ -1,5 +1,7 @@
 #include "extension/bridge/remote_result.hpp"
 
+#include <duckdb/main/query_profiler.hpp>
+
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
@@ -37,6 +39,11 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     }
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
+    start.set_returns_profile(duckdb::QueryProfiler::Get(context).IsEnabled());
+    start.set_statement_timeout_seconds(GetStatementTimeoutSeconds(context));
+    const auto statement_age =
+        std::chrono::steady_clock::now() - ConnectionState::Get(context)->GetStatementStartTime();
+    start.set_statement_age_seconds(std::chrono::duration<double>(statement_age).count());
     start.set_local_consumer(fragment.local_reason);
     auto is_interrupted = [&context, state = ConnectionState::Get(context)] {
         return context.interrupted || state->IsStatementAbandoned();

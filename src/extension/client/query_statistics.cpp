@@ -28,6 +28,7 @@ void QueryStatistics::AddCall(const QueryStatistics& call) {
     query_id = call.query_id;
     upload_rewrite = call.upload_rewrite.empty() ? upload_rewrite : call.upload_rewrite;
     snapshot_id = call.snapshot_id ? call.snapshot_id : snapshot_id;
+    profiles.insert(profiles.end(), call.profiles.begin(), call.profiles.end());
     for (const auto& [name, counter] : kClientCounters) {
         this->*counter += call.*counter;
     }

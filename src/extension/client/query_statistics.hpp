@@ -18,7 +18,8 @@ struct QueryStatistics {
     uint64_t rows_uploaded = 0;  ///< Including the rows of uploads that the cluster already had.
     uint64_t rows_downloaded = 0;
     uint64_t round_trip_count = 0;
-    proto::ExecutionStatistics execution;  ///< Its retry_count includes the client's own retries.
+    proto::ExecutionStatistics execution;       ///< Its retry_count includes the client's own retries.
+    std::vector<proto::QueryProfile> profiles;  ///< Of each finished call, if DuckDB profiles the statement.
 
     std::string upload_rewrite;  ///< The rewrite that reduced a large upload, if any.
 

@@ -108,6 +108,8 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
     proto::ExecuteRequest request;
     auto& start = *request.mutable_start() = start_;
     start.set_query_id(statistics_.query_id);
+    const std::chrono::duration<double> age = std::chrono::steady_clock::now() - creation_time_;
+    start.set_statement_age_seconds(start.statement_age_seconds() + age.count());
     *start.mutable_session() = session_->DescribeClient();
     if (start.has_resume_position() && !start.snapshot().has_pin()) {
         *start.mutable_snapshot()->mutable_pin() = pin_;
@@ -208,6 +210,9 @@ void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel,
         result_row_count_ = response.summary().row_count();
         statistics_.execution = response.summary().statistics();
         statistics_.execution.set_retry_count(statistics_.execution.retry_count() + sent_plan_count_ - 1);
+        if (response.summary().has_profile()) {
+            statistics_.profiles = {response.summary().profile()};
+        }
     }
 }
 

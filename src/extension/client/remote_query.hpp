@@ -66,6 +66,7 @@ private:
     std::shared_ptr<RemoteSession> session_;
     std::shared_ptr<ClusterConnection> connection_;
     proto::StartQuery start_;
+    std::chrono::steady_clock::time_point creation_time_ = std::chrono::steady_clock::now();
     std::map<uint32_t, SharedUpload> uploads_;
     std::function<bool()> is_interrupted_;  ///< Called from both threads.
     InterruptFlag is_cancelled_ = false;

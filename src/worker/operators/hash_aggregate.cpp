@@ -26,6 +26,11 @@ public:
         children.push_back(aggregate.children[0]);
     }
 
+    [[nodiscard]] std::string GetName() const override { return "HASH_AGGREGATE"; }
+    [[nodiscard]] duckdb::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
+        return aggregate_.ParamsToString();
+    }
+
 protected:
     [[nodiscard]] PhysicalHashAggregate& GetAggregate() const { return aggregate_; }
 

@@ -9,6 +9,7 @@
 #include "worker/operators/filter_fusion.hpp"
 #include "worker/operators/join_fusion.hpp"
 #include "worker/operators/top_n_threshold.hpp"
+#include "worker/task_profiler.hpp"
 
 namespace splitplan {
 namespace {
@@ -93,6 +94,7 @@ PlanPointer CreateSource(const std::shared_ptr<ScanPipeline>& pipeline, const Bi
                          uint64_t estimated_row_count) {
     const std::vector<Slot> output_slots = GetSlots(*pipeline, bindings);
     auto leaf = duckdb::make_uniq<LogicalInput>();
+    leaf->input_id = kScanInputId;
     leaf->bindings = bindings;
     for (const Slot slot : output_slots) {
         leaf->column_types.push_back(pipeline->GetBatch().GetType(slot));
@@ -116,15 +118,22 @@ PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask&
         return plan;
     }
     const auto pipeline = std::make_shared<ScanPipeline>(context, task, dynamic_cast<LogicalRemoteScan&>(**path[0]));
-    FuseKeyFilters(*pipeline);
+    TaskProfiler::DescribeFusion(nullptr, [&] {
+        FuseKeyFilters(*pipeline);
+        return !task.scan.key_filters().empty();
+    });
     size_t parent_index = 1;
-    while (parent_index < path.size() && TryFuseOperator(*pipeline, **path[parent_index], **path[parent_index - 1])) {
+    const auto fuse_parent = [&] { return TryFuseOperator(*pipeline, **path[parent_index], **path[parent_index - 1]); };
+    while (parent_index < path.size() && TaskProfiler::DescribeFusion(path[parent_index]->get(), fuse_parent)) {
         ++parent_index;
     }
     PlanPointer& fused_plan = *path[parent_index - 1];
     Bindings bindings = fused_plan->GetColumnBindings();
     if (parent_index < path.size()) {
-        FuseReduction(*pipeline, **path[parent_index], bindings);
+        TaskProfiler::DescribeFusion(path[parent_index]->get(), [&] {
+            FuseReduction(*pipeline, **path[parent_index], bindings);
+            return false;
+        });
     }
     fused_plan = CreateSource(pipeline, bindings, fused_plan->estimated_cardinality);
     return plan;

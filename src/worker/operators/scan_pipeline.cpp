@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "planner/determinism.hpp"
+#include "worker/task_profiler.hpp"
 
 namespace splitplan {
 namespace {
@@ -34,6 +35,29 @@ private:
     ScanStep& child_;
     ScanBatch& batch_;
     ScanPipeline::RowPredicate predicate_;
+};
+
+class ProfilingStep final : public ScanStep {
+public:
+    ProfilingStep(ScanStep& child, const ScanBatch& batch, proto::OperatorProfile& profile)
+        : child_(child), batch_(batch), profile_(profile) {}
+
+    bool ReadBatch() override {
+        const TaskProfiler::Scope scope(&profile_);
+        if (!child_.ReadBatch()) {
+            return false;
+        }
+        profile_.set_row_count(profile_.row_count() + batch_.GetRowCount());
+        // A step passes on row indexes instead of values.
+        profile_.set_byte_count(profile_.byte_count() + (batch_.GetRowCount() * source_count_ * sizeof(uint32_t)));
+        return true;
+    }
+
+private:
+    ScanStep& child_;
+    const ScanBatch& batch_;
+    proto::OperatorProfile& profile_;
+    size_t source_count_ = batch_.GetSourceCount();
 };
 
 }  // namespace
@@ -62,6 +86,11 @@ ScanPipeline::ScanPipeline(duckdb::ClientContext& context, ScanTask& task, const
             BindColumn(scan.bindings[index],
                        AddExpression(duckdb::BoundConstantExpression(duckdb::Value(scan.column_types[index]))));
         }
+    }
+    scan_profile_ = ProfileLastStep();
+    if (scan_profile_ != nullptr) {
+        scan_profile_->set_name("SCAN");
+        scan_profile_->set_details(scan.table.name());
     }
 }
 
@@ -100,6 +129,21 @@ ScanStep& ScanPipeline::PrepareLastStep() {
     return GetLastStep();
 }
 
+void ScanPipeline::AddStep(std::unique_ptr<ScanStep> step) {
+    steps_.push_back(std::move(step));
+    ProfileLastStep();
+}
+
+proto::OperatorProfile* ScanPipeline::ProfileLastStep() {
+    TaskProfiler* profiler = TaskProfiler::FindOperatorProfiler();
+    if (profiler == nullptr) {
+        return nullptr;
+    }
+    proto::OperatorProfile& profile = profiler->AddFusedOperator();
+    steps_.push_back(std::make_unique<ProfilingStep>(GetLastStep(), batch_, profile));
+    return &profile;
+}
+
 void ScanPipeline::AddPredicate(RowPredicate predicate) {
     AddStep(std::make_unique<PredicateStep>(PrepareLastStep(), batch_, std::move(predicate)));
 }
@@ -118,6 +162,7 @@ bool ScanPipeline::ReadChunk(const std::vector<Slot>& output_slots, duckdb::Data
 }
 
 bool ScanPipeline::StartNextRowGroup() {
+    const TaskProfiler::Scope scope(scan_profile_);
     task_.yield_cpu();
     const auto row_count = cursor_.AdvanceRowGroup();
     if (!row_count) {

@@ -59,7 +59,7 @@ public:
     [[nodiscard]] ScanStep& GetLastStep() { return steps_.empty() ? selector_ : *steps_.back(); }
     /// Like GetLastStep, for a step that removes rows. It first appends the evaluations that are required.
     ScanStep& PrepareLastStep();
-    void AddStep(std::unique_ptr<ScanStep> step) { steps_.push_back(std::move(step)); }
+    void AddStep(std::unique_ptr<ScanStep> step);
     void AddPredicate(RowPredicate predicate);
 
     [[nodiscard]] bool HasStarted() const { return has_started_; }
@@ -68,6 +68,8 @@ public:
 
 private:
     bool StartNextRowGroup();
+    /// If the task profiles operators, appends a step that measures the last one.
+    proto::OperatorProfile* ProfileLastStep();
 
     duckdb::ClientContext& context_;
     ScanTask& task_;
@@ -80,6 +82,7 @@ private:
     std::vector<uint32_t> scanned_column_ids_;  ///< By slot.
     duckdb::column_binding_map_t<Slot> binding_slots_;
     std::vector<Slot> unevaluated_slots_;
+    proto::OperatorProfile* scan_profile_ = nullptr;
     bool has_started_ = false;
 };
 
