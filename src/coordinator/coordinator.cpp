@@ -8,6 +8,7 @@
 #include "catalog/partition_detector.hpp"
 #include "coordinator/admin/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
+#include "coordinator/history/history_service.hpp"
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/write/manifest_service.hpp"
 #include "coordinator/write/write_service.hpp"
@@ -64,6 +65,9 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                  .result_storage = {spill_directory, kResultMemoryBytes}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
+    HistoryService history_service(config, tokens, environment.history, registry_service.GetCoordinatorDirectory(),
+                                   channels);
+    HistoryPeerService history_peer_service(config.security(), environment.history);
     ManifestService manifest_service(config, database.GetManifests(), registry_service.GetCoordinatorDirectory(),
                                      channels);
     const auto write_service = CreateWriteService(
@@ -74,10 +78,10 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
          }});
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
-    const auto internal_server = StartInternalServer(
-        config.internal_address(), config.security(),
-        {&upload_service, &registry_service, &membership_service, &partition_detector, &manifest_service});
-    ServeClients(config, {&query_service, write_service.get(), &admin_service}, partition_detector,
+    const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
+                                                     {&upload_service, &registry_service, &membership_service,
+                                                      &partition_detector, &manifest_service, &history_peer_service});
+    ServeClients(config, {&query_service, write_service.get(), &admin_service, &history_service}, partition_detector,
                  registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());

@@ -6,6 +6,7 @@
 #include "extension/catalog/scan_function.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/file_cache/file_cache.hpp"
+#include "extension/history_function.hpp"
 #include "extension/hybrid_optimizer.hpp"
 #include "extension/query_list_functions.hpp"
 #include "extension/settings.hpp"
@@ -26,6 +27,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     splitplan::RegisterWarehouseSecret(loader);
     splitplan::RegisterStatusFunctions(loader);
     splitplan::RegisterQueryListFunctions(loader);
+    splitplan::RegisterHistoryFunction(loader);
     loader.RegisterFunction(splitplan::MakeRemoteScanFunction());
 }
 }

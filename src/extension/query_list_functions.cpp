@@ -13,14 +13,12 @@ namespace {
 using duckdb::LogicalType;
 using duckdb::Value;
 
-template <typename Request, typename Response>
-std::vector<Response> CallEveryWarehouse(duckdb::ClientContext& context,
-                                         RemoteSession::UnaryMethod<Request, Response> method, const Request& request) {
+template <typename Stub, typename Request, typename Response>
+std::vector<Response> CallEveryWarehouse(duckdb::ClientContext& context, UnaryMethod<Stub, Request, Response> method,
+                                         const Request& request) {
     std::vector<Response> responses;
-    for (const auto& database : duckdb::DatabaseManager::Get(context).GetDatabases(context)) {
-        if (const auto* catalog = dynamic_cast<RemoteCatalog*>(&database->GetCatalog())) {
-            responses.push_back(catalog->GetSession()->Call(method, request, context.interrupted));
-        }
+    for (const auto& session : ListRemoteSessions(context)) {
+        responses.push_back(session->Call(method, request, context.interrupted));
     }
     return responses;
 }
@@ -48,6 +46,16 @@ std::vector<ValueRow> CancelQuery(duckdb::ClientContext& context, const ValueRow
 }
 
 }  // namespace
+
+std::vector<std::shared_ptr<RemoteSession>> ListRemoteSessions(duckdb::ClientContext& context) {
+    std::vector<std::shared_ptr<RemoteSession>> sessions;
+    for (const auto& database : duckdb::DatabaseManager::Get(context).GetDatabases(context)) {
+        if (const auto* catalog = dynamic_cast<RemoteCatalog*>(&database->GetCatalog())) {
+            sessions.push_back(catalog->GetSession());
+        }
+    }
+    return sessions;
+}
 
 void RegisterQueryListFunctions(duckdb::ExtensionLoader& loader) {
     loader.RegisterFunction(MakeRowFunction("splitplan_queries", {},

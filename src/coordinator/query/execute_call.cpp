@@ -52,6 +52,7 @@ public:
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned =
             environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
+        redacted_plan_ = std::move(planned.redacted_plan);
         AnnouncePin(selected.pin);
         OpenResult(planned, selected);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
@@ -74,6 +75,15 @@ public:
             }
             throw;
         }
+    }
+
+    /// `error_code` is empty after success.
+    void RecordHistory(std::string_view error_code) {
+        proto::QueryRecord record =
+            CreateQueryRecord(registration_.GetDescription(), response_.summary(), profiler_.BuildProfile());
+        record.set_bytes_downloaded(record.bytes_downloaded() + response_.ByteSizeLong());
+        record.set_error_code(error_code);
+        environment_.history.AddRecord(std::move(record), std::move(redacted_plan_), principal_);
     }
 
     void ReportProgress(const QueryProgress& progress) override {
@@ -263,6 +273,7 @@ private:
     ExecuteStream& stream_;
     const proto::StartQuery& start_;
     QueryProfiler profiler_;
+    RedactedPlan redacted_plan_;
     std::atomic<bool> is_waiting_for_client_ = false;
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
@@ -285,9 +296,12 @@ void ServeExecuteCall(QueryEnvironment& environment, const Principal& principal,
     const proto::StartQuery& start = request.start();
     CheckClientVersions(start.session());
     CheckQueryId(start.query_id());
+    ExecuteCall call(environment, principal, context, stream, start);
     try {
-        ExecuteCall(environment, principal, context, stream, start).RunQuery();
+        call.RunQuery();
+        call.RecordHistory("");
     } catch (const Error& error) {
+        call.RecordHistory(error.GetCodeName());
         spdlog::info("query failed: query_id={} user={} error_code={}", start.query_id(), principal.user,
                      error.GetCodeName());
         throw;

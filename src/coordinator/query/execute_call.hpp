@@ -3,6 +3,7 @@
 
 #include "base/periodic_task.hpp"
 #include "coordinator/admin/token_registry.hpp"
+#include "coordinator/history/query_history.hpp"
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
@@ -27,6 +28,7 @@ struct QueryEnvironment {
     EventDelayMonitor delay_monitor{[this](auto delay) { registry.RecordEventDelay(delay); }};
     PeriodicTask timeout_check{"statement timeout check", std::chrono::milliseconds(100),
                                [this] { registry.CancelExpiredQueries(); }};
+    QueryHistory history{database, limits.query_history_bytes};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};

@@ -94,7 +94,7 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, ScanResolve
         ApplyPlanSettings(*connection.context, start.settings());
         connection.context->transaction.BeginTransaction();
         auto plan = DeserializeClientPlan(*connection.context, start.plan());
-        PlannedQuery planned{.result_types = plan->types};
+        PlannedQuery planned{.result_types = plan->types, .redacted_plan = RedactedPlan(*plan)};
         if (start.uses_result_cache()) {
             options.output_mergers = &planned.output_mergers;
         }

@@ -10,6 +10,7 @@
 
 #include "coordinator/query/scan_resolver.hpp"
 #include "icu/icu_library.hpp"
+#include "planner/plan_redaction.hpp"
 #include "planner/stage_planner.hpp"
 
 namespace splitplan {
@@ -18,6 +19,7 @@ struct PlannedQuery {
     proto::StagePlan plan;
     duckdb::vector<duckdb::LogicalType> result_types;
     std::map<uint32_t, proto::Stage> output_mergers;  ///< By stage_id. Empty without the partial-result cache.
+    RedactedPlan redacted_plan;
 };
 
 /// Plans queries on one DuckDB instance per ICU library, which it replaces if a plan invalidates it. Thread-safe.

@@ -101,6 +101,11 @@ bool QueryRegistry::Registration::IsCancelled() const {
     return entry_->is_cancelled;
 }
 
+proto::QueryDescription QueryRegistry::Registration::GetDescription() const {
+    const std::scoped_lock lock(registry_.mutex_);
+    return entry_->description;
+}
+
 void QueryRegistry::Registration::ThrowIfCancelled() const {
     if (entry_->is_cancelled && entry_->timeout.HasExpired(std::chrono::steady_clock::now())) {
         throw Error(ErrorCode::kLimitExceeded,

@@ -60,6 +60,7 @@ public:
         /// Throws CANCELLED once the query has been cancelled, or LIMIT_EXCEEDED if its timeout has expired.
         void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
         [[nodiscard]] bool IsCancelled() const;
+        [[nodiscard]] proto::QueryDescription GetDescription() const;
 
     private:
         void ThrowIfCancelled() const;

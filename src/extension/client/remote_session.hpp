@@ -26,9 +26,6 @@ void CheckInterrupt(bool interrupted);
 /// Shared by every connection of the DuckDB instance that attached the cluster. Thread-safe.
 class RemoteSession {
 public:
-    template <typename Request, typename Response>
-    using UnaryMethod = splitplan::UnaryMethod<proto::QueryService::Stub, Request, Response>;
-
     explicit RemoteSession(const ClientOptions& options);
 
     /// Returns the connection for calls other than queries.
@@ -38,8 +35,9 @@ public:
     std::shared_ptr<ClusterConnection> AcquireQueryConnection(bool has_large_upload);
 
     /// Calls the idempotent `method`, with failover.
-    template <typename Request, typename Response>
-    Response Call(UnaryMethod<Request, Response> method, const Request& request, const InterruptFlag& interrupted) {
+    template <typename Stub, typename Request, typename Response>
+    Response Call(UnaryMethod<Stub, Request, Response> method, const Request& request,
+                  const InterruptFlag& interrupted) {
         // After a failed statement, DuckDB leaves the flag set while it binds the next relation.
         const bool is_flag_stale = interrupted;
         Response response;
