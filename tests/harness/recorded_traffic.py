@@ -110,12 +110,15 @@ def split_call_payload(payload: bytes) -> Iterator[bytes]:
 
 
 def parse_fields(message: bytes) -> dict[int, list[bytes]]:
-    """Returns the length-delimited fields of a protobuf message by field number, and skips its varints."""
+    """Returns the length-delimited fields of a protobuf message by field number, and skips its numbers."""
     reader = ByteReader(message)
     fields = defaultdict(list)
     while reader.has_remaining_bytes():
         field_number, wire_type = divmod(reader.read_varint(), 8)
-        assert wire_type in (0, 2)
+        assert wire_type in (0, 1, 2)
+        if wire_type == 1:
+            reader.read(8)
+            continue
         value = reader.read_varint()
         if wire_type == 2:
             fields[field_number].append(reader.read(value))
