@@ -116,13 +116,16 @@ void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon) 
     client_.RunTransaction(transaction);
 }
 
-bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id) {
+bool Catalog::SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id,
+                       std::optional<uint64_t> source_snapshot_id) {
     proto::HeadStatus status = MakePublishedStatus(record);
     *status.mutable_published_parent() = parent;
     EtcdTransaction transaction;
     transaction.RequireValue(kHeadKey, Compare::EQUAL, parent.SerializeAsString())
         .RequireAbsent({.begin = kBatchPrefix + record.batch_id()})
         .RequirePresent(MakeWriterKey(writer_lease_id))
+        .RequireValue(kHorizonKey, Compare::LESS,
+                      EncodeId(source_snapshot_id.value_or(parent.snapshot().snapshot_id()) + 1))
         .PutValue(kHeadKey, record.SerializeAsString())
         .PutValue(kHeadStatusKey, status.SerializeAsString())
         .DeleteRange({.begin = MakeWriterKey(writer_lease_id)});

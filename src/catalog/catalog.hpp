@@ -57,10 +57,11 @@ public:
     HeadState ReadHead(const PinKey& pin = {});
     /// Sets the head and the horizon, unless the catalog already has a head.
     void InitializeHead(const proto::CommitRecord& head, uint64_t horizon);
-    /// Makes `record` the head if `parent` is the head, its batch id is absent and the writer is registered.
-    /// Publishes `parent` and deregisters the writer. Returns whether the history holds `record`, so a repeated call
-    /// returns true.
-    bool SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id);
+    /// Makes `record` the head if `parent` is the head, its batch id is absent, the writer is registered and the
+    /// horizon has not passed `source_snapshot_id`, whose objects `record` can name. Publishes `parent` and deregisters
+    /// the writer. Returns whether the history holds `record`, so a repeated call returns true.
+    bool SwapHead(const proto::CommitRecord& parent, const proto::CommitRecord& record, LeaseId writer_lease_id,
+                  std::optional<uint64_t> source_snapshot_id = std::nullopt);
     /// Does nothing if `record` is no longer the head.
     void PublishHead(const proto::CommitRecord& record);
     /// Deletes everything that this class stores.

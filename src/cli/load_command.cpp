@@ -106,6 +106,14 @@ void RunLoad(LoadArguments arguments) {
     }
 }
 
+CLI::Option* AddColumnListOption(CLI::App& command, const std::string& name, std::vector<std::string>& columns,
+                                 const std::string& description) {
+    return command.add_option(name, columns, description)
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->transform([](const std::string& column) { return std::string(absl::StripAsciiWhitespace(column)); });
+}
+
 void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
     auto& group = *command.add_option_group("CSV");
     group.add_option("--delimiter", csv.delimiter, "Field delimiter (default: detected)");
@@ -134,10 +142,8 @@ void AddLoadCommand(CLI::App& app) {
     command.add_option("FILE", load.file_patterns, "Files or glob patterns");
     command.add_flag("--create", load.creates_table, "Create the table if it does not exist");
     command.add_option("--partition-by", load.table.partition_by, "SQL expression that partitions a new table");
-    command.add_option("--cluster-by", load.table.cluster_by, "Comma-separated columns that sort a new table")
-        ->delimiter(',')
-        ->allow_extra_args(false)
-        ->transform([](const std::string& name) { return std::string(absl::StripAsciiWhitespace(name)); });
+    AddColumnListOption(command, "--cluster-by", load.table.cluster_by,
+                        "Comma-separated columns that sort a new table");
     command.add_option("--column-type", arguments->column_types, "NAME=TYPE for a column of a new table; repeatable")
         ->allow_extra_args(false);
     command.add_flag("--allow-missing-columns", load.allows_missing_columns, "Load NULL for columns that a file lacks");
@@ -147,6 +153,9 @@ void AddLoadCommand(CLI::App& app) {
     command.add_option_function<std::string>(
         "--replace-where", [&load](const std::string& predicate) { load.replace_where = predicate; },
         "In the same commit, delete the existing rows that satisfy this SQL predicate");
+    AddColumnListOption(command, "--merge-on", load.merge_on,
+                        "Comma-separated key columns; a new row replaces the existing rows with its key")
+        ->excludes("--replace-where");
     command
         .add_option("--memory-limit", arguments->memory_limit_bytes, "Default: a third of the memory, at most 12GiB")
         ->transform(CLI::AsSizeValue(false).description(""))

@@ -13,6 +13,7 @@
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
 #include "ingest/segment_writer.hpp"
+#include "ingest/table_definition.hpp"
 #include "ingest/type_widening.hpp"
 #include "ingest/write_client.hpp"
 
@@ -85,6 +86,9 @@ std::string ComputeContentDigest(const std::stop_token& stop_token, const LoadOp
                                csv.date_format, csv.timestamp_format, JoinSqlList(csv.null_texts),
                                std::format("{} {} {}", csv.skipped_row_count, csv.has_header.value_or(true),
                                            csv.keeps_empty_rows.value_or(true))});
+    for (const auto& name : options.merge_on) {
+        parts.push_back(duckdb::StringUtil::Lower(name));
+    }
     DigestBuilder digest;
     for (const auto& part : parts) {
         digest.AddBytes(ComputeDigest(part));
@@ -117,6 +121,20 @@ proto::TableSchema ResolveTable(IngestSession& session, const LoadOptions& optio
                     options.table.name);
     }
     return InferTableSchema(session, options.table, files, options.csv);
+}
+
+std::vector<uint32_t> ResolveMergeColumns(const proto::TableSchema& table, const std::vector<std::string>& names) {
+    std::vector<uint32_t> column_ids;
+    for (const auto& name : names) {
+        const auto* column = FindColumnByName(table, name);
+        if (column == nullptr || std::ranges::count(column_ids, column->column_id()) > 0) {
+            throw Error(ErrorCode::kInvalidArgument, "--merge-on names '{}', which {}", name,
+                        column == nullptr ? std::format("is not a column of table '{}'", table.name())
+                                          : "it has already named");
+        }
+        column_ids.push_back(column->column_id());
+    }
+    return column_ids;
 }
 
 /// Stores the rows of `files` as segments.
@@ -157,6 +175,7 @@ proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transac
 proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
                                    const std::vector<InputFile>& files, const LoadObserver& observer) {
     proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
+    ResolveMergeColumns(table, options.merge_on);  // Reports a wrong name before any row is stored.
     try {
         return StoreRows(session, transaction, options, table, files, observer);
     } catch (const Error& error) {
@@ -201,7 +220,8 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     change_detector.RequireUnchangedFiles();
     request.set_batch_id(options.batch_id);
-    return transaction.Commit(std::move(request));
+    const auto merge_column_ids = ResolveMergeColumns(request.table(), options.merge_on);
+    return transaction.Commit(std::move(request), merge_column_ids);
 }
 
 }  // namespace splitplan

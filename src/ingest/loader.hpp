@@ -18,6 +18,7 @@ struct LoadOptions {
     bool uses_hive_partitioning = true;
     std::string batch_id;
     std::optional<std::string> replace_where;
+    std::vector<std::string> merge_on;  ///< Column names. Excludes `replace_where`.
 };
 
 struct LoadObserver {

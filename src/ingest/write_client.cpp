@@ -61,13 +61,18 @@ proto::Segment WriteTransaction::PutSegment(const std::filesystem::path& path) {
     return segment;
 }
 
-proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request) {
+proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request,
+                                               const std::vector<uint32_t>& merge_column_ids) {
     *request.mutable_lease() = write_.lease();
+    proto::MergeRequest merge;
+    *merge.mutable_commit() = std::move(request);
+    merge.mutable_key_column_ids()->Assign(merge_column_ids.begin(), merge_column_ids.end());
     // The stored segments belong to the lease, so a new transaction would have to store them again.
     Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(5));
     for (int attempt_count = 1;; ++attempt_count) {
         try {
-            return CallCoordinator(connection_, &WriteStub::Commit, request);
+            return merge_column_ids.empty() ? CallCoordinator(connection_, &WriteStub::Commit, merge.commit())
+                                            : CallCoordinator(connection_, &WriteStub::Merge, merge);
         } catch (const Error& error) {
             if (error.GetCode() != ErrorCode::kOverloaded || attempt_count == kMaxCommitAttemptCount) {
                 throw;

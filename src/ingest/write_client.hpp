@@ -21,7 +21,8 @@ public:
     [[nodiscard]] const proto::TableSchema* FindTable() const;
     /// Thread-safe.
     proto::Segment PutSegment(const std::filesystem::path& path);
-    proto::CommitResponse Commit(proto::CommitRequest request);
+    /// With `merge_column_ids`, the new rows replace the existing rows that have the same values in those columns.
+    proto::CommitResponse Commit(proto::CommitRequest request, const std::vector<uint32_t>& merge_column_ids = {});
 
 private:
     ClusterConnection& connection_;

@@ -44,9 +44,10 @@ void CheckSameBatch(const proto::CommitRecord& record, const WriteIdentity& writ
     }
     // Acknowledging the duplicate would report rows that the table of this name does not hold.
     const auto* table = head.FindTable(table_name);
-    if (record.added_row_count() > 0 && (table == nullptr || table->schema().table_id() != record.table_id())) {
+    if (record.added_row_count() > 0 && (table == nullptr || !ContainsCommit(*table, record))) {
         throw Error(ErrorCode::kBatchIdReused,
-                    "batch_id={} was committed as snapshot_id={} to a table that was then dropped; use a new batch id",
+                    "batch_id={} was committed as snapshot_id={} to a table that was then dropped or rolled back; "
+                    "use a new batch id",
                     write.batch_id, record.snapshot().snapshot_id());
     }
 }
@@ -147,8 +148,12 @@ std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
         proto::CommitRecord record = PrepareLayer(commit, *parent);
         ReachFaultPoint("commit.before_swap");
         commit.has_sent_swap = true;
-        if (catalog.SwapHead(parent->GetRecord(), record, write.lease_id)) {
+        const SnapshotPointer& source = commit.change.restored_snapshot ? commit.change.restored_snapshot : parent;
+        if (catalog.SwapHead(parent->GetRecord(), record, write.lease_id, source->GetId())) {
             return record;
+        }
+        if (source != parent) {
+            database_.CheckRetained(source->GetId());
         }
         if (Clock::now() > deadline) {
             ThrowCommitTimeout(write);

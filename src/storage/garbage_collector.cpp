@@ -9,6 +9,7 @@
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/snapshot_objects.hpp"
+#include "storage/table_change.hpp"
 
 namespace splitplan {
 namespace {
@@ -83,13 +84,17 @@ std::vector<std::string> ListCandidates(Database& database) {
     return object_keys;
 }
 
-/// A snapshot after the horizon consists of objects of the horizon and objects of the writers that committed since,
-/// so only one tree is traversed however long the history is.
+/// A commit other than a rollback adds only its writer's objects to its parent's. So only the horizon and the rollbacks
+/// are traversed, however long the history is.
 void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, std::vector<std::string>& object_keys) {
     const uint64_t head_id = database.PinHead()->GetId();
     uint64_t next_id = horizon.GetId() + 1;
     absl::flat_hash_set<std::string> writer_prefixes;
+    std::vector traversed_snapshots{horizon.GetReference()};
     database.GetCatalog().ScanHistory(next_id, [&](const proto::CommitRecord& record) {
+        if (record.operation() == kRollbackOperationName) {
+            traversed_snapshots.push_back(record.snapshot());
+        }
         writer_prefixes.emplace(GetWriterPrefix(record.snapshot().manifest_key()));
         next_id += record.snapshot().snapshot_id() == next_id ? 1 : 0;
         return true;
@@ -99,8 +104,10 @@ void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, s
                     next_id);
     }
     ExcludeWriters(object_keys, writer_prefixes);
-    const auto horizon_objects = ListSnapshotObjects(database.GetManifests(), horizon.GetReference());
-    std::erase_if(object_keys, [&](const std::string& key) { return horizon_objects.contains(key); });
+    for (const proto::SnapshotReference& snapshot : traversed_snapshots) {
+        const auto objects = ListSnapshotObjects(database.GetManifests(), snapshot);
+        std::erase_if(object_keys, [&](const std::string& key) { return objects.contains(key); });
+    }
 }
 
 /// Returns the number of records that the object store refused to delete. Their batch ids stay.

@@ -15,13 +15,18 @@ namespace {
 constexpr int kMaxTableCount = 2000;
 
 /// CommitRecord.operation of each TableOperation.
-constexpr std::array kOperationNames{"append", "replace", "compact", "add_column", "drop_table"};
+constexpr std::array kOperationNames{"append",     "replace",    "compact",
+                                     "add_column", "drop_table", kRollbackOperationName};
 
-proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSchema& schema) {
+void CheckTableLimit(const PinnedSnapshot& parent) {
     if (parent.GetManifest().tables_size() >= kMaxTableCount) {
         throw Error(ErrorCode::kLimitExceeded, "the database has reached its limit of {} tables; drop a table",
                     kMaxTableCount);
     }
+}
+
+proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSchema& schema) {
+    CheckTableLimit(parent);
     ValidateSchema(schema);
     proto::TableState table;
     *table.mutable_schema() = schema;
@@ -33,9 +38,29 @@ proto::TableState CreateTable(const PinnedSnapshot& parent, const proto::TableSc
     return table;
 }
 
+/// The new table_id makes concurrent writes conflict, and keeps reused segment ids and schema versions out of caches.
+proto::TableState RestoreTable(const PinnedSnapshot& parent, const PinnedSnapshot& snapshot, const std::string& name) {
+    if (parent.FindTable(name) == nullptr) {
+        CheckTableLimit(parent);
+    }
+    const proto::TableState* past_table = snapshot.FindTable(name);
+    if (past_table == nullptr) {
+        throw Error(ErrorCode::kTableNotFound,
+                    "table \"{}\" does not exist in snapshot_id={}; splitplan_snapshots() lists its commits", name,
+                    snapshot.GetId());
+    }
+    proto::TableState table = *past_table;
+    (*table.mutable_restored_snapshot_ids())[table.schema().table_id()] = snapshot.GetId();
+    table.mutable_schema()->set_table_id(parent.GetId() + 1);
+    return table;
+}
+
 /// Returns the state of the table that `change` applies to.
 proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& change) {
     const proto::TableSchema& schema = change.table;
+    if (change.operation == TableOperation::kRollback) {
+        return RestoreTable(parent, *change.restored_snapshot, schema.name());
+    }
     if (change.operation == TableOperation::kAddColumn || change.operation == TableOperation::kDropTable) {
         return parent.GetTable(schema.name());
     }
@@ -63,7 +88,7 @@ void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState&
     for (const proto::Segment& segment : SearchTree(manifests, table.root(), change.replace_ranges)) {
         if (segment.segment_id() > change.last_examined_segment_id) {
             throw Error(ErrorCode::kCommitConflict,
-                        "concurrent commits added rows to table \"{}\" that replace_where can match; "
+                        "concurrent commits added rows to table \"{}\" that the deletion can match; "
                         "repeat the operation",
                         table.schema().name());
         }
@@ -111,6 +136,12 @@ uint64_t SumRowCounts(std::span<const proto::Segment> segments) {
     return row_count;
 }
 
+bool ContainsCommit(const proto::TableState& table, const proto::CommitRecord& commit) {
+    const auto restored = table.restored_snapshot_ids().find(commit.table_id());
+    return restored == table.restored_snapshot_ids().end() ? table.schema().table_id() == commit.table_id()
+                                                           : commit.snapshot().snapshot_id() <= restored->second;
+}
+
 Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
                  LeaseId writer_lease_id) {
     proto::TableState table = ResolveTable(parent, change);
@@ -125,8 +156,9 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
     UpdateSegments(manifests, change, table, manifest, builder);
 
     auto& tables = *manifest.mutable_tables() = parent.GetManifest().tables();
+    const proto::TableState* parent_table = parent.FindTable(table.schema().name());
     const auto get_table_id = [](const proto::TableState& state) { return state.schema().table_id(); };
-    const auto position = std::ranges::find(tables, get_table_id(table), get_table_id);
+    const auto position = std::ranges::find(tables, get_table_id(parent_table ? *parent_table : table), get_table_id);
     if (change.operation == TableOperation::kDropTable) {
         tables.erase(position);
     } else {
@@ -141,6 +173,10 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
     record.set_table_id(table.schema().table_id());
     record.set_added_row_count(SumRowCounts(change.added_segments));
     record.set_removed_row_count(CountDeletedRows(change));
+    if (change.operation == TableOperation::kRollback) {
+        record.set_added_row_count(table.root().row_count());
+        record.set_removed_row_count(parent_table ? parent_table->root().row_count() : 0);
+    }
     return {.manifest_content = builder.FinishManifest(std::move(manifest)), .record = std::move(record)};
 }
 

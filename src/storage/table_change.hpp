@@ -8,11 +8,14 @@
 
 namespace splitplan {
 
-enum class TableOperation : uint8_t { kAppend, kReplace, kCompact, kAddColumn, kDropTable };
+enum class TableOperation : uint8_t { kAppend, kReplace, kCompact, kAddColumn, kDropTable, kRollback };
+
+/// CommitRecord.operation of the only kind of commit that can name objects which its parent does not.
+inline constexpr const char* kRollbackOperationName = "rollback";
 
 struct TableChange {
     TableOperation operation = TableOperation::kAppend;
-    /// The schema of the new segments; table_id=0 creates the table. kAddColumn and kDropTable use only the name.
+    /// The schema of the new segments; table_id=0 creates the table. Operations without segments use only the name.
     proto::TableSchema table;
     std::vector<proto::Segment> added_segments;
     std::vector<proto::Segment> removed_segments;
@@ -21,6 +24,7 @@ struct TableChange {
     /// kReplace conflicts with any segment that overlaps replace_ranges and has an id above last_examined_segment_id.
     std::vector<proto::ColumnRange> replace_ranges;
     uint64_t last_examined_segment_id = 0;
+    SnapshotPointer restored_snapshot;  ///< Holds the state to which kRollback returns the table.
 };
 
 struct Layer {
@@ -29,6 +33,9 @@ struct Layer {
 };
 
 uint64_t SumRowCounts(std::span<const proto::Segment> segments);
+
+/// Returns false if `table` was dropped, or rolled back past `commit`, since that commit.
+bool ContainsCommit(const proto::TableState& table, const proto::CommitRecord& commit);
 
 /// Returns the layer that applies `change` to `parent`. Throws COMMIT_CONFLICT if a commit since the change was
 /// prepared invalidates it.

@@ -93,6 +93,9 @@ proto::RewriteSegmentsResponse RewriteClient::CallWorker(const proto::RewriteSeg
     proto::CompactionService::Stub stub(channels_.GetChannel(worker.address));
     proto::RewriteSegmentsResponse response;
     CheckStatus(stub.RewriteSegments(context.get(), request, &response), worker.name);
+    if (!request.key_segments().empty() && response.key_count() == 0) {
+        throw Error(ErrorCode::kVersionMismatch, "worker={} does not support --merge-on; upgrade it", worker.name);
+    }
     return response;
 }
 

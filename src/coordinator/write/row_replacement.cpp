@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "storage/column_ranges.hpp"
 #include "storage/fault_point.hpp"
+#include "storage/object_keys.hpp"
 #include "storage/schema_validation.hpp"
 
 namespace splitplan {
@@ -52,7 +54,7 @@ std::vector<SegmentGroup> GroupUnexaminedSegments(const SegmentGroup& segments, 
         byte_count += segment.byte_count();
     }
     if (groups.empty() && rewrites.empty()) {
-        groups.emplace_back();  // A rewrite without segments validates the predicate.
+        groups.emplace_back();  // A rewrite without segments validates the predicate or the keys.
     }
     return groups;
 }
@@ -69,16 +71,13 @@ SegmentGroup FindCandidates(const PinnedSnapshot& head, TableChange& change) {
     return head.FindSegments(table->schema().table_id(), change.replace_ranges).CopySegments();
 }
 
-}  // namespace
-
-proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
-                                const TableChange& append, const std::string& predicate) {
+/// `request` selects the rows to delete.
+proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
+                                       const TableChange& append, proto::RewriteSegmentsRequest request) {
     if (auto record = committer.FindCommit(write, append.table.name())) {
         return std::move(*record);
     }
-    proto::RewriteSegmentsRequest request;
     request.set_lease_id(write.lease_id);
-    request.set_delete_predicate(predicate);
     // Each attempt rewrites only the segments that were committed during the preceding one.
     std::vector<Rewrite> completed_rewrites;
     for (int attempt_count = 1;; ++attempt_count) {
@@ -107,6 +106,42 @@ proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewri
             }
         }
     }
+}
+
+}  // namespace
+
+proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
+                                const TableChange& append, const std::string& predicate) {
+    proto::RewriteSegmentsRequest request;
+    request.set_delete_predicate(predicate);
+    return CommitWithDeletion(committer, rewrites, write, append, std::move(request));
+}
+
+proto::CommitRecord MergeRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
+                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids) {
+    if (key_column_ids.empty()) {
+        throw Error(ErrorCode::kInvalidArgument, "key_column_ids is empty; a merge needs a key");
+    }
+    if (append.added_segments.empty()) {
+        return committer.CommitChange(write, append);
+    }
+    ColumnRanges ranges = append.added_segments.front().column_ranges();
+    for (const auto& segment : append.added_segments) {
+        // A worker's error can quote a key, so the segment must not be another table's.
+        if (!IsKeyOfWriter(segment.object_key(), write.lease_id)) {
+            throw Error(ErrorCode::kInvalidArgument, "object_key={} is not stored under lease_id={}",
+                        segment.object_key(), write.lease_id);
+        }
+        WidenRanges(ranges, segment.column_ranges());
+    }
+    append.replace_ranges.clear();
+    std::ranges::copy_if(ranges, std::back_inserter(append.replace_ranges), [&](const proto::ColumnRange& range) {
+        return std::ranges::count(key_column_ids, range.column_id()) > 0;
+    });
+    proto::RewriteSegmentsRequest request;
+    *request.mutable_key_column_ids() = key_column_ids;
+    request.mutable_key_segments()->Assign(append.added_segments.begin(), append.added_segments.end());
+    return CommitWithDeletion(committer, rewrites, write, append, std::move(request));
 }
 
 }  // namespace splitplan

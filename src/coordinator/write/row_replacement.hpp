@@ -1,4 +1,4 @@
-// Deletes the rows that match a predicate and adds new segments in one commit.
+// Deletes the rows that match a predicate or a key, and adds new segments in one commit.
 #pragma once
 
 #include "coordinator/write/rewrite_client.hpp"
@@ -10,5 +10,10 @@ namespace splitplan {
 /// parent snapshot, including rows committed while this call runs.
 proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
                                 const TableChange& append, const std::string& predicate);
+
+/// Like ReplaceRows, but deletes the rows whose key occurs in `append`. Throws INVALID_INPUT if a key in `append` is
+/// NULL or repeated.
+proto::CommitRecord MergeRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
+                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids);
 
 }  // namespace splitplan

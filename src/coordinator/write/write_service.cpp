@@ -112,19 +112,7 @@ public:
     Status Commit(ServerContext* context, const proto::CommitRequest* request,
                   proto::CommitResponse* response) override {
         return HandleCall([&] {
-            const WriteIdentity write{.lease_id = request->lease().lease_id(),
-                                      .batch_id = request->batch_id(),
-                                      .content_digest = request->content_digest()};
-            // An ended lease is no error here: the request can repeat a commit that succeeded.
-            CheckLeaseOwner(write.lease_id, AuthorizeTableWrite(*context, request->table().name()));
-            if (const auto& table = request->table(); table.table_id() == 0) {
-                ValidateSchema(table);
-                ValidateColumnTypes({table.columns().begin(), table.columns().end()});
-            }
-            const TableChange change{
-                .table = request->table(),
-                .added_segments = {request->added_segments().begin(), request->added_segments().end()},
-                .replace_ranges = {request->replace_ranges().begin(), request->replace_ranges().end()}};
+            const auto [write, change] = ValidateCommit(*context, *request);
             *response = MakeCommitResponse(request->replace_where().empty()
                                                ? committer_.CommitChange(write, change)
                                                : ReplaceRows(committer_, RewriteClient(workers_, channels_, context),
@@ -132,18 +120,36 @@ public:
         });
     }
 
+    Status Merge(ServerContext* context, const proto::MergeRequest* request, proto::CommitResponse* response) override {
+        return HandleCall([&] {
+            const auto [write, change] = ValidateCommit(*context, request->commit());
+            *response = MakeCommitResponse(MergeRows(committer_, RewriteClient(workers_, channels_, context), write,
+                                                     change, request->key_column_ids()));
+        });
+    }
+
     Status AddColumn(ServerContext* context, const proto::AddColumnRequest* request,
                      proto::CommitResponse* response) override {
         return HandleCall([&] {
-            *response = CommitSchemaChange(
-                *context, *request, {.operation = TableOperation::kAddColumn, .added_column = request->column()});
+            *response = CommitTableChange(*context, *request,
+                                          {.operation = TableOperation::kAddColumn, .added_column = request->column()});
         });
     }
 
     Status DropTable(ServerContext* context, const proto::DropTableRequest* request,
                      proto::CommitResponse* response) override {
         return HandleCall(
-            [&] { *response = CommitSchemaChange(*context, *request, {.operation = TableOperation::kDropTable}); });
+            [&] { *response = CommitTableChange(*context, *request, {.operation = TableOperation::kDropTable}); });
+    }
+
+    Status RollBackTable(ServerContext* context, const proto::RollBackTableRequest* request,
+                         proto::CommitResponse* response) override {
+        return HandleCall([&] {
+            AuthorizeTableWrite(*context, request->table_name());
+            *response = CommitTableChange(*context, *request,
+                                          {.operation = TableOperation::kRollback,
+                                           .restored_snapshot = database_.PinSnapshot(request->snapshot_id())});
+        });
     }
 
     Status Compact(ServerContext* context, const proto::CompactRequest* request,
@@ -233,8 +239,24 @@ private:
         }
     }
 
+    std::pair<WriteIdentity, TableChange> ValidateCommit(const ServerContext& context,
+                                                         const proto::CommitRequest& request) {
+        // An ended lease is no error here: the request can repeat a commit that succeeded.
+        CheckLeaseOwner(request.lease().lease_id(), AuthorizeTableWrite(context, request.table().name()));
+        if (const auto& table = request.table(); table.table_id() == 0) {
+            ValidateSchema(table);
+            ValidateColumnTypes({table.columns().begin(), table.columns().end()});
+        }
+        return {{.lease_id = request.lease().lease_id(),
+                 .batch_id = request.batch_id(),
+                 .content_digest = request.content_digest()},
+                {.table = request.table(),
+                 .added_segments = {request.added_segments().begin(), request.added_segments().end()},
+                 .replace_ranges = {request.replace_ranges().begin(), request.replace_ranges().end()}}};
+    }
+
     template <typename Request>
-    proto::CommitResponse CommitSchemaChange(const ServerContext& context, const Request& request, TableChange change) {
+    proto::CommitResponse CommitTableChange(const ServerContext& context, const Request& request, TableChange change) {
         AuthorizeTableWrite(context, request.table_name());
         if (change.operation == TableOperation::kAddColumn) {
             ValidateColumnTypes({change.added_column});

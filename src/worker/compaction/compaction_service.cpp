@@ -28,8 +28,10 @@ constexpr uint64_t kMinSortMemoryBytes = 512 << 20;
 
 uint64_t CountInputBytes(const proto::RewriteSegmentsRequest& request) {
     uint64_t byte_count = 0;
-    for (const auto& segment : request.segments()) {
-        byte_count += segment.byte_count();
+    for (const auto* segments : {&request.segments(), &request.key_segments()}) {
+        for (const auto& segment : *segments) {
+            byte_count += segment.byte_count();
+        }
     }
     return byte_count;
 }

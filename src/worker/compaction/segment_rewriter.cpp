@@ -40,16 +40,17 @@ void DownloadSegment(ObjectStore& object_store, const proto::Segment& segment, c
     }
 }
 
-/// Returns the path of each segment of `request`.
-std::vector<std::string> DownloadSegments(ObjectStore& object_store, const proto::RewriteSegmentsRequest& request,
+/// Returns the path of each of `segments`.
+std::vector<std::string> DownloadSegments(ObjectStore& object_store,
+                                          const google::protobuf::RepeatedPtrField<proto::Segment>& segments,
                                           const std::filesystem::path& directory, const std::stop_token& stop_token) {
-    std::vector<std::string> paths(request.segments_size());
+    std::vector<std::string> paths(segments.size());
     RunParallelLoop(paths.size(), kMaxConcurrentDownloads, [&](size_t index) {
         if (stop_token.stop_requested()) {
             throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
         }
         paths[index] = directory / GenerateRandomId();
-        DownloadSegment(object_store, request.segments(static_cast<int>(index)), paths[index]);
+        DownloadSegment(object_store, segments[static_cast<int>(index)], paths[index]);
     });
     return paths;
 }
@@ -66,6 +67,50 @@ std::string BuildSegmentQuery(IngestSession& session, const proto::TableSchema& 
     }
     return std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)", JoinSqlList(columns),
                        QuoteSqlPaths(files.paths));
+}
+
+/// Creates the table merge_keys, and returns the predicate that is true for a row whose key it holds.
+std::string LoadMergeKeys(IngestSession& session, const proto::TableSchema& table,
+                          const google::protobuf::RepeatedField<uint32_t>& key_column_ids, const SegmentFiles& files) {
+    std::vector<std::string> names;
+    for (const uint32_t column_id : key_column_ids) {
+        const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
+        if (column == table.columns().end()) {
+            throw Error(ErrorCode::kInvalidArgument, "table '{}' has no column_id={}", table.name(), column_id);
+        }
+        names.push_back(QuoteSqlIdentifier(column->name()));
+    }
+    const std::string key = names.size() == 1 ? names.front() : std::format("row({})", JoinSqlList(names));
+    session.RunQuery(std::format("CREATE TABLE merge_keys AS SELECT {} FROM ({})", JoinSqlList(names),
+                                 BuildSegmentQuery(session, table, files)));
+    const std::string has_null = JoinSqlList(names, " IS NULL OR ") + " IS NULL";
+    const auto invalid_key = session.RunQuery(std::format(
+        "SELECT CAST({0} AS VARCHAR), {1}, count(*) FROM merge_keys GROUP BY {2} HAVING count(*) > 1 OR {1} LIMIT 1",
+        key, has_null, JoinSqlList(names)));
+    if (invalid_key->RowCount() > 0) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "{} input row(s) have {:.200} in the --merge-on columns {}, so nothing was committed; {}",
+                    invalid_key->GetValue(2, 0).ToString(), invalid_key->GetValue(0, 0).ToString(), JoinSqlList(names),
+                    invalid_key->GetValue(1, 0).GetValue<bool>() ? "a key cannot be NULL"
+                                                                 : "a key cannot be a duplicate of another");
+    }
+    return std::format("({0} IN (SELECT {0} FROM merge_keys))", key);
+}
+
+/// Returns the predicate that is true for the rows to delete, or nullopt for a compaction.
+std::optional<std::string> PrepareDeletion(IngestSession& session, ObjectStore& object_store,
+                                           const proto::RewriteSegmentsRequest& request,
+                                           const std::stop_token& stop_token) {
+    if (!request.key_segments().empty()) {
+        const auto& directory = session.GetResources().directory;
+        return LoadMergeKeys(session, request.table(), request.key_column_ids(),
+                             {.first_segment = &request.key_segments(0),
+                              .paths = DownloadSegments(object_store, request.key_segments(), directory, stop_token)});
+    }
+    if (!request.delete_predicate().empty()) {
+        return AnalyzeRowExpression(session, request.table(), request.delete_predicate(), "replace_where").sql;
+    }
+    return std::nullopt;
 }
 
 uint64_t CountMatchingRows(IngestSession& session, const std::string& query, const std::string& predicate) {
@@ -115,14 +160,18 @@ proto::RewriteSegmentsResponse RewriteSegments(ObjectStore& object_store, const 
     IngestSession session(resources);
     session.RestrictFileAccess();
     const proto::TableSchema& table = request.table();
-    const bool is_deletion = !request.delete_predicate().empty();
-    const std::string predicate =
-        is_deletion ? AnalyzeRowExpression(session, table, request.delete_predicate(), "replace_where").sql : "false";
+    const auto delete_predicate = PrepareDeletion(session, object_store, request, stop_token);
+    const bool is_deletion = delete_predicate.has_value();
+    const std::string predicate = delete_predicate.value_or("false");
 
     proto::RewriteSegmentsResponse response;
+    for (const auto& segment : request.key_segments()) {
+        response.set_key_count(response.key_count() + segment.row_count());
+    }
     std::map<std::string, std::vector<SegmentFiles>> partitions;
     uint64_t expected_row_count = 0;
-    const std::vector<std::string> paths = DownloadSegments(object_store, request, resources.directory, stop_token);
+    const std::vector<std::string> paths =
+        DownloadSegments(object_store, request.segments(), resources.directory, stop_token);
     for (size_t index = 0; const auto& segment : request.segments()) {
         const std::string& path = paths[index++];
         const uint64_t deleted_row_count =
