@@ -56,3 +56,11 @@ A model wrote about 60 variants of a library's loan list, and loaded each as a n
 | `21/02/2024` needed an option although it has one reading | Detected; a column of ISO dates costs no query |
 
 A title stays an error: `name`, followed by `Smith, John`, could as well be a header and a value. `20240221` stays an integer.
+
+## Falling back to the reader of `load`
+
+A join failed on files that `load` reads. Passing `load`'s options to `read_csv` is not enough, because `load` also rewrites line
+endings and has a date format for each column. The query therefore runs `load`'s own input query into a clean temporary CSV file and reads that.
+Using it for every file would change results that DuckDB gives today, so three failures trigger it: an error of the sniffer, a binder
+error for which there is a hint, and a cast of a text column to a date. We expected the first two to suffice, but DuckDB binds
+`DATE = VARCHAR` with an implicit cast and fails only at the first row.

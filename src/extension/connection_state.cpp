@@ -108,10 +108,9 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
         error.Type() == duckdb::ExceptionType::CATALOG || error.Type() == duckdb::ExceptionType::IO ||
         error.Type() == duckdb::ExceptionType::AUTOLOAD || error.Type() == duckdb::ExceptionType::PERMISSION;
     if (is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
-        !VerifyCachedSchemas(context, has_failed_lookup)) {
+        !VerifyCachedSchemas(context, has_failed_lookup) || HandleCsvBinderError(context, error)) {
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
-    RethrowWithCsvHints(context, error);
     return duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 

@@ -27,15 +27,16 @@ CASES = {
     "spaces": (CLEAN.replace("\n1,", "\n 1 ,"), ""),
     "dotted_dates": (replace_dates("01.02.2024", "04.03.2024"), ""),
     "padded_title": ("Report,,,\n,,,\n" + CLEAN, "skip = 2"),
-    "line_of_spaces": (CLEAN.replace("\n2,", "\n  \n2,"), "null_padding = true, delim = ',', nullstr = ['', '  ']"),
+    "line_of_spaces": (CLEAN.replace("\n2,", "\n  \n2,"), ""),
     "short_row": (CLEAN + "9,2024-01-01\n", "null_padding = true, delim = ','"),
     "decimal_commas": (CLEAN.replace(",", ";").replace(".", ","), "decimal_separator = ','"),
     "month_first": (replace_dates("02/01/2024", "03/04/2024"), "dateformat = '%m/%d/%Y'"),
     "two_digit_year": (replace_dates("01/02/24", "04/03/24"), "dateformat = '%d/%m/%y'"),
-    "month_names": (replace_dates("1 Feb 2024", "4 Mar 2024"), "dateformat = '%d %b %Y'"),
+    "month_names": (replace_dates("1 Feb 2024", "4 Mar 2024"), ""),
+    "mixed_line_endings": (CLEAN.replace("\n", "\r\n", 1), ""),
     "null_text": (CLEAN + "9,2024-01-01,NA,c\n", "nullstr = 'NA'"),
     "latin_1": (CLEAN.encode("latin-1"), "encoding = 'latin-1'"),
-    "utf_16": (CLEAN.encode("utf-16"), "encoding = 'utf-16'"),
+    "utf_16": (CLEAN.encode("utf-16"), ""),
 }
 
 
@@ -73,3 +74,23 @@ def test_ambiguous_timestamps_are_refused(client, tmp_path):
     path.write_text(replace_dates("02/01/2024 10:00:00", "03/04/2024 11:00:00"))
     with pytest.raises(duckdb.Error, match=r"INVALID_INPUT.*timestampformat"):
         client.execute(f"SELECT day FROM wh.prices JOIN '{path}' USING (id)")
+
+
+@pytest.mark.parametrize("source", ["'{0}'", "(WITH plan AS (SELECT id, day FROM '{0}') FROM plan)"])
+def test_join_on_month_names_follows_edits(client, tmp_path, source):
+    path = tmp_path / "input.csv"
+    sql = f"""SELECT p.day FROM wh.prices JOIN {source.format(path)} p ON DATE '2024-02-01' + prices.id::INT = p.day"""
+    path.write_text(replace_dates("2 Feb 2024", "14 Mar 2024"))
+    client.execute(f"PREPARE matching_days AS {sql}")
+    for day in (3, 4):
+        path.write_text(replace_dates(f"{day} Feb 2024", "14 Mar 2024"))
+        for statement in (sql, "EXECUTE matching_days"):
+            assert client.execute(statement).fetchall() == [(date(2024, 2, day),)]
+
+
+def test_month_names_stay_text_if_duckdb_accepts_query(client, tmp_path):
+    path = tmp_path / "input.csv"
+    path.write_text(replace_dates("2 Feb 2024", "14 Mar 2024"))
+    client.execute(SQL.format(f"'{path}'")).fetchall()
+    sql = f"SELECT day, TRY_CAST(day AS DATE) FROM wh.prices JOIN '{path}' USING (id) WHERE id = 1"
+    assert client.execute(sql).fetchall() == [("2 Feb 2024", None)]

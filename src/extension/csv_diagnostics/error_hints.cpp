@@ -3,6 +3,7 @@
 #include <duckdb/main/client_context_state.hpp>
 
 #include "extension/csv_diagnostics/csv_call.hpp"
+#include "extension/csv_fallback/csv_fallback.hpp"
 #include "ingest/ingest_session.hpp"
 #include "ingest/text_notation.hpp"
 
@@ -101,18 +102,25 @@ void RecordCsvCall(duckdb::ClientContext& context, const duckdb::TableFunctionBi
     }
 }
 
-void RethrowWithCsvHints(duckdb::ClientContext& context, const duckdb::ErrorData& error) {
+bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorData& error) {
     const auto calls = std::exchange(RecordedCalls::Get(context).options_by_pattern, {});
     if (error.Type() != duckdb::ExceptionType::BINDER) {
-        return;
+        return false;
     }
     std::string hints;
+    bool has_fallback = false;
     for (const auto& [pattern, options] : calls) {
-        hints += DescribeFile(context, pattern, options);
+        const std::string hint = DescribeFile(context, pattern, options);
+        if (!hint.empty() && CsvFallback::Get(context).TryEnable(context, pattern, options)) {
+            has_fallback = true;
+        } else {
+            hints += hint;
+        }
     }
-    if (!hints.empty()) {
+    if (!has_fallback && !hints.empty()) {
         throw duckdb::Exception(error.Type(), error.RawMessage() + hints, error.ExtraInfo());
     }
+    return has_fallback;
 }
 
 }  // namespace splitplan

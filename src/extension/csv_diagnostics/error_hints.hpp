@@ -9,7 +9,8 @@ namespace splitplan {
 /// Records a call of the CSV reader until its statement ends. It does no I/O.
 void RecordCsvCall(duckdb::ClientContext& context, const duckdb::TableFunctionBindInput& input);
 
-/// If `error` is a binder error and a recorded file needs a reader option, throws `error` with hints that name it.
-void RethrowWithCsvHints(duckdb::ClientContext& context, const duckdb::ErrorData& error);
+/// Acts if `error` is a binder error and a recorded file needs a reader option. Returns true if the statement should be
+/// bound again with a CsvFallback. If no such file has one, throws `error` with hints that name the options.
+bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorData& error);
 
 }  // namespace splitplan

@@ -9,6 +9,8 @@
 #include "base/digest.hpp"
 #include "bridge/column_bounds.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
+#include "extension/csv_fallback/csv_fallback.hpp"
+#include "extension/csv_fallback/date_casts.hpp"
 #include "extension/file_cache/csv_binding.hpp"
 #include "planner/staging/predicate_ranges.hpp"
 
@@ -100,13 +102,9 @@ duckdb::TableFunction MakeCachingFunction(const duckdb::TableFunction& reader) {
     return function;
 }
 
-/// `input.table_function` is the binder's copy, from which it builds the LogicalGet.
-duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb::TableFunctionBindInput& input,
-                                                 duckdb::vector<duckdb::LogicalType>& types,
-                                                 duckdb::vector<std::string>& names) {
-    input.table_function = input.info->Cast<OriginalReader>().function;
-    input.info = input.table_function.function_info.get();
-    RecordCsvCall(context, input);
+duckdb::unique_ptr<duckdb::FunctionData> BindOriginalFile(ClientContext& context, duckdb::TableFunctionBindInput& input,
+                                                          duckdb::vector<duckdb::LogicalType>& types,
+                                                          duckdb::vector<std::string>& names) {
     auto data = TryBindCacheableCsv(context, input);
     if (!data) {
         return input.table_function.bind(context, input, types, names);
@@ -117,10 +115,35 @@ duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb:
     return data;
 }
 
+/// `input.table_function` is the binder's copy, from which it builds the LogicalGet.
+duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb::TableFunctionBindInput& input,
+                                                 duckdb::vector<duckdb::LogicalType>& types,
+                                                 duckdb::vector<std::string>& names) {
+    input.table_function = input.info->Cast<OriginalReader>().function;
+    input.info = input.table_function.function_info.get();
+    CsvFallback& fallback = CsvFallback::Get(context);
+    if (!fallback.TryRedirect(input)) {
+        RecordCsvCall(context, input);
+        try {
+            return BindOriginalFile(context, input, types, names);
+        } catch (const std::exception& exception) {
+            if (duckdb::ErrorData(exception).Type() != duckdb::ExceptionType::INVALID_INPUT ||
+                !fallback.TryEnable(context, input.inputs[0].ToString(), input.named_parameters)) {
+                throw;
+            }
+        }
+        fallback.TryRedirect(input);
+        types.clear();
+        names.clear();
+    }
+    return input.table_function.bind(context, input, types, names);
+}
+
 }  // namespace
 
 void RegisterFileCache(duckdb::DatabaseInstance& database) {
     RegisterFileCacheSettings(database.config);
+    RegisterDateCastInspection(database);
     duckdb::ExtensionLoader loader(database, "splitplan");
     for (const char* name : {"read_csv", "read_csv_auto"}) {
         for (duckdb::TableFunction& function : loader.GetTableFunction(name).functions.functions) {
