@@ -20,7 +20,7 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
 	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
 
-.PHONY: build test test-sanitizers lint demo bench package install environment
+.PHONY: build test test-sanitizers lint demo bench wheel package install environment
 
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
@@ -46,12 +46,15 @@ demo: build
 bench: build $(PEER_STAMP)
 	env PYTHONPATH=tests python -m bench.single_query $(BENCH_ARGUMENTS)
 
-package install: TARGETS = splitplan lib/splitplan.duckdb_extension
+wheel package install: TARGETS = splitplan lib/splitplan.duckdb_extension
 
-package: build
+wheel: build
+	rm -rf build/package
 	scripts/package.sh build/package/splitplan
-	tar -czf build/package/splitplan-$$(build/bin/splitplan --version)-linux-x86_64.tar.gz -C build/package splitplan
 	scripts/package_wheel.sh build/package/splitplan build/package
+
+package: wheel
+	tar -czf build/package/splitplan-$$(build/bin/splitplan --version)-linux-x86_64.tar.gz -C build/package splitplan
 
 # The bundled libraries stay in a private directory, where they cannot shadow the system's.
 install: build

@@ -63,15 +63,13 @@ def test_package_is_relocatable(tmp_path):
 
 @pytest.fixture(scope="module")
 def wheel_prefix(tmp_path_factory):
-    """A Python environment with the wheel. pyarrow needs another gRPC version than the build environment has."""
+    """A Python environment into which pip has installed the checkout. pyarrow needs another gRPC version than the build environment has."""
     directory = tmp_path_factory.mktemp("wheel")
     run_program = partial(subprocess.run, cwd=directory, check=True)
-    run_program([REPOSITORY_ROOT / "scripts" / "package.sh", "package"])
-    run_program([REPOSITORY_ROOT / "scripts" / "package_wheel.sh", "package", "."])
     prefix = directory / "environment"
     conda_path = next(filter(None, map(shutil.which, ("micromamba", "mamba", "conda"))))
     run_program([conda_path, "create", "--yes", "--quiet", "--prefix", prefix, "-c", "conda-forge", *PYTHON_PACKAGES])
-    run_program([prefix / "bin" / "python", "-m", "pip", "install", "--no-index", *directory.glob("*.whl")])
+    run_program([prefix / "bin" / "python", "-m", "pip", "install", "--no-index", REPOSITORY_ROOT])
     return prefix
 
 
