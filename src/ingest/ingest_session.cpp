@@ -9,6 +9,7 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
 #include "base/file.hpp"
+#include "ingest/in_list_hashing.hpp"
 #include "planner/plan_preparation.hpp"
 
 namespace splitplan {
@@ -25,6 +26,7 @@ public:
 
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
     PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
+    HashLongInLists(input.context, *plan);
 }
 
 void PrepareOptimizedPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {

@@ -1,21 +1,23 @@
 #include "ingest/row_expression.hpp"
 
 #include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_binder/check_binder.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_dummy_scan.hpp>
 
-#include "bridge/column_bounds.hpp"
 #include "ingest/table_definition.hpp"
-
 #include "planner/placement/subexpressions.hpp"
+#include "planner/plan_builder.hpp"
+#include "planner/plan_preparation.hpp"
+#include "planner/pruning/predicate_ranges.hpp"
+#include "planner/pruning/preimage.hpp"
 
 namespace splitplan {
 namespace {
-
-using duckdb::ExpressionClass;
-using duckdb::ExpressionType;
 
 duckdb::unique_ptr<duckdb::ParsedExpression> ParseOneExpression(const std::string& text) {
     auto expressions = duckdb::Parser::ParseExpressionList(text);
@@ -25,39 +27,36 @@ duckdb::unique_ptr<duckdb::ParsedExpression> ParseOneExpression(const std::strin
     return std::move(expressions[0]);
 }
 
-void CollectRanges(duckdb::ClientContext& context, const proto::TableSchema& table, const duckdb::Expression& predicate,
-                   std::vector<proto::ColumnRange>& ranges) {
-    // Adds the range that lesser <= greater implies if one side is a column and the other a constant.
-    const auto add_range = [&](const duckdb::Expression& lesser, const duckdb::Expression& greater) {
-        const bool is_lower_bound = lesser.IsFoldable();
-        const auto& constant = is_lower_bound ? lesser : greater;
-        const auto& column = is_lower_bound ? greater : lesser;
-        duckdb::Value minimum;
-        duckdb::Value maximum;
-        if (column.GetExpressionClass() == ExpressionClass::BOUND_REF && constant.IsFoldable() &&
-            duckdb::ExpressionExecutor::TryEvaluateScalar(context, constant, is_lower_bound ? minimum : maximum)) {
-            const auto column_index = static_cast<int>(column.Cast<duckdb::BoundReferenceExpression>().index);
-            ranges.push_back(
-                MakePredicateRange(table.columns(column_index).column_id(), column.return_type, minimum, maximum));
+void FoldConstants(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::Expression>& expression) {
+    duckdb::Value value;
+    if (expression->IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(context, *expression, value)) {
+        expression = duckdb::make_uniq<duckdb::BoundConstantExpression>(std::move(value));
+        return;
+    }
+    duckdb::ExpressionIterator::EnumerateChildren(
+        *expression, [&](duckdb::unique_ptr<duckdb::Expression>& child) { FoldConstants(context, child); });
+}
+
+std::vector<proto::ColumnRange> FindColumnRanges(duckdb::Binder& binder, const proto::TableSchema& table,
+                                                 ExpressionPointer predicate) {
+    // The ranges must hold for the predicate as the workers evaluate it.
+    duckdb::ClientContext& context = binder.context;
+    duckdb::Optimizer optimizer(binder, context);
+    OperatorPointer plan =
+        MakeProjection(1, MakeExpressionList(std::move(predicate)), duckdb::make_uniq<duckdb::LogicalDummyScan>(0));
+    PreparePlan(PlanPhase::kBound, {.client = context, .optimizer = &optimizer}, plan);
+    FoldConstants(context, plan->expressions[0]);
+    std::vector<proto::ColumnRange> ranges;
+    for (auto [operand, values] : pruning::ExtractRanges(*plan->expressions[0])) {
+        for (; const auto call = pruning::MatchMonotonicCall(*operand); operand = call->argument) {
+            values = pruning::FindPreimage(context, *call, values);
         }
-    };
-    const ExpressionType type = predicate.GetExpressionType();
-    if (type == ExpressionType::CONJUNCTION_AND) {
-        for (const auto& child : predicate.Cast<duckdb::BoundConjunctionExpression>().children) {
-            CollectRanges(context, table, *child, ranges);
-        }
-    } else if (predicate.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON) {  // BETWEEN is bound as two.
-        const auto& comparison = predicate.Cast<duckdb::BoundComparisonExpression>();
-        const bool is_equality = type == ExpressionType::COMPARE_EQUAL;
-        if (is_equality || type == ExpressionType::COMPARE_LESSTHAN ||
-            type == ExpressionType::COMPARE_LESSTHANOREQUALTO) {
-            add_range(*comparison.left, *comparison.right);
-        }
-        if (is_equality || type == ExpressionType::COMPARE_GREATERTHAN ||
-            type == ExpressionType::COMPARE_GREATERTHANOREQUALTO) {
-            add_range(*comparison.right, *comparison.left);
+        const auto* column = dynamic_cast<const duckdb::BoundReferenceExpression*>(operand);
+        if (column != nullptr && !values.ContainsAllValues()) {
+            ranges.push_back(values.EncodeRange(table.columns(static_cast<int>(column->index)).column_id()));
         }
     }
+    return ranges;
 }
 
 }  // namespace
@@ -80,14 +79,14 @@ RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSch
         duckdb::physical_index_set_t bound_columns;
         duckdb::CheckBinder check_binder(*binder, *connection.context, table.name(), columns, bound_columns);
         check_binder.target_type = duckdb::LogicalTypeId::INVALID;
-        const auto bound_expression = check_binder.Bind(parsed_expression);
+        auto bound_expression = check_binder.Bind(parsed_expression);
         // IsConsistent does not examine the bodies of lambda functions.
         ForEachSubexpression(*bound_expression, [](const duckdb::Expression& node) {
             if (!node.IsConsistent()) {
                 throw duckdb::BinderException("its value changes between evaluations; use a constant instead");
             }
         });
-        CollectRanges(*connection.context, table, *bound_expression, result.ranges);
+        result.ranges = FindColumnRanges(*binder, table, std::move(bound_expression));
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kInvalidArgument, "{}='{}' is not an expression over one row of table '{}': {}",
                     parameter_name, expression, table.name(), duckdb::ErrorData(exception).RawMessage());

@@ -7,6 +7,7 @@
 #include "base/digest.hpp"
 #include "base/thread.hpp"
 #include "bridge/column_bounds.hpp"
+#include "bridge/distinct_sketch.hpp"
 #include "ingest/parquet_file.hpp"
 #include "ingest/row_group_reader.hpp"
 #include "ingest/table_definition.hpp"
@@ -16,11 +17,26 @@ namespace {
 
 constexpr size_t kMaxConcurrentUploads = 4;
 
+using SketchList = std::vector<duckdb::HyperLogLog>;  ///< By column index.
+
 struct EncodedRowGroup {
     duckdb::unique_ptr<duckdb::PreparedBatchData> pages;
     duckdb::Value partition_value;
     uint64_t row_count = 0;
+    SketchList sketches;
 };
+
+SketchList SketchColumns(const RowGroupRows& rows, const duckdb::vector<duckdb::LogicalType>& types) {
+    SketchList sketches(types.size());
+    for (const auto& chunk : rows.chunks) {
+        for (size_t index = 0; index < types.size(); ++index) {
+            if (!types[index].IsNested()) {
+                AddToSketch(sketches[index], chunk->data[index], chunk->size());
+            }
+        }
+    }
+    return sketches;
+}
 
 IngestResources ChooseEncodingResources(IngestResources resources) {
     resources.memory_limit_bytes = std::numeric_limits<int64_t>::max();
@@ -52,8 +68,9 @@ public:
         encodings_.push_back(StartAsyncTask([this, rows = std::move(rows)]() mutable {
             // DuckDB's dictionary would merge -0.0 with 0.0, and -NaN with NaN.
             ParquetEncoder& encoder = rows.has_negative_zero_or_nan ? plain_encoder_ : encoder_;
-            return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value,
-                                   rows.row_count};
+            SketchList sketches = SketchColumns(rows, encoder.GetTypes());
+            return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value, rows.row_count,
+                                   std::move(sketches)};
         }));
         DrainEncodings(session_.GetResources().thread_count - 1);
     }
@@ -92,6 +109,10 @@ private:
             segment_.set_partition_value(table_.partition_by().empty() ? "" : partition_value_.ToString());
         }
         file_->AppendRowGroup(*row_group.pages);
+        sketches_.resize(row_group.sketches.size());
+        for (size_t index = 0; index < sketches_.size(); ++index) {
+            sketches_[index].Merge(row_group.sketches[index]);
+        }
         segment_.add_row_group_row_counts(row_group.row_count);
         segment_.set_row_count(segment_.row_count() + row_group.row_count);
         if (segment_.row_count() >= limits_.segment_row_count || file_->IsLargerThan(limits_.segment_bytes)) {
@@ -106,31 +127,37 @@ private:
         file_->WriteFooter();
         file_.reset();
         DrainUploads(std::min<size_t>(kMaxConcurrentUploads, session_.GetResources().thread_count) - 1);
-        uploads_.push_back(StartAsyncTask(&SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {})));
+        uploads_.push_back(StartAsyncTask(&SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {}),
+                                          std::exchange(sketches_, {})));
     }
 
-    proto::Segment StoreSegment(const std::filesystem::path& path, proto::Segment segment) {
-        DescribeColumns(path, segment);
+    proto::Segment StoreSegment(const std::filesystem::path& path, proto::Segment segment, const SketchList& sketches) {
+        DescribeColumns(path, sketches, segment);
         segment.MergeFrom(store_file_(path));
         std::filesystem::remove(path);
         return segment;
     }
 
     /// Takes the ranges from the decoded file, because Parquet's own statistics omit NaN and truncate strings.
-    void DescribeColumns(const std::filesystem::path& path, proto::Segment& segment) {
+    void DescribeColumns(const std::filesystem::path& path, const SketchList& sketches, proto::Segment& segment) {
         std::vector<std::string> aggregates;
         for (const auto& type : encoder_.GetTypes()) {
-            aggregates.push_back(type.IsNested() ? "min(NULL), max(NULL)"
-                                                 : std::format("min(#{0}), max(#{0})", aggregates.size() + 1));
+            aggregates.push_back(type.IsNested()
+                                     ? "min(NULL), max(NULL), count(NULL)"
+                                     : std::format("min(#{0}), max(#{0}), count(#{0})", aggregates.size() + 1));
         }
         const auto bounds = session_.RunQuery(std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)",
                                                           JoinSqlList(aggregates), QuoteSqlPath(path)));
         for (size_t index = 0; const auto& column : table_.columns()) {
             const auto& type = encoder_.GetTypes()[index];
             segment.add_column_ids(column.column_id());
-            *segment.add_column_ranges() =
-                MakeColumnRange(column.column_id(), bounds->GetValue(2 * index, 0).DefaultCastAs(type),
-                                bounds->GetValue((2 * index) + 1, 0).DefaultCastAs(type));
+            proto::ColumnRange& range = *segment.add_column_ranges();
+            range = MakeColumnRange(column.column_id(), bounds->GetValue(3 * index, 0).DefaultCastAs(type),
+                                    bounds->GetValue((3 * index) + 1, 0).DefaultCastAs(type));
+            if (!type.IsNested()) {
+                range.set_null_count(segment.row_count() - bounds->GetValue((3 * index) + 2, 0).GetValue<uint64_t>());
+                range.set_distinct_sketch(EncodeSketch(sketches[index]));
+            }
             ++index;
         }
     }
@@ -147,6 +174,7 @@ private:
     std::filesystem::path path_;
     std::unique_ptr<ParquetFile> file_;
     proto::Segment segment_;
+    SketchList sketches_;
     std::vector<proto::Segment> stored_segments_;
 
     // Declared last, so that their destructors wait for the tasks before other members are destroyed.

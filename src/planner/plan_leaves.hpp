@@ -4,6 +4,7 @@
 
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
+#include <cmath>
 #include <map>
 #include <optional>
 #include <set>
@@ -30,6 +31,12 @@ protected:
     void ResolveTypes() override { types = column_types; }
 };
 
+/// Statistics of one column in the segments that a scan reads. An unknown count is infinite.
+struct ColumnCounts {
+    double range_size = INFINITY;      ///< The number of integers between its bounds.
+    double distinct_count = INFINITY;  ///< From sketches.
+};
+
 /// Reads every row of a remote table. Predicates remain in a LogicalFilter above it.
 class LogicalRemoteScan final : public LogicalLeaf {
 public:
@@ -42,8 +49,8 @@ public:
     /// Derived by the stage planner, which copies them to the StageScan. Not serialized.
     std::vector<proto::ColumnRange> ranges;
     std::vector<proto::KeyFilter> key_filters;
-    /// The stage planner's cache of distinct counts by column id. Not serialized.
-    std::map<uint32_t, double> distinct_counts;
+    /// The stage planner's cache by column id. Not serialized.
+    std::map<uint32_t, ColumnCounts> column_counts;
 
     [[nodiscard]] std::string GetName() const override { return "REMOTE_SCAN"; }
     void Serialize(duckdb::Serializer& serializer) const override;

@@ -12,6 +12,7 @@
 #include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/struct_updates.hpp"
 #include "planner/joins/one_sided_predicates.hpp"
+#include "planner/pruning/list_membership.hpp"
 
 namespace splitplan {
 namespace {
@@ -22,6 +23,7 @@ struct Pass {
 };
 
 constexpr auto kPasses = std::to_array<Pass>({
+    {.phase = PlanPhase::kBound, .run = RewriteListMembership},
     {.phase = PlanPhase::kBound, .run = RewriteAsofPredicates},
     {.phase = PlanPhase::kBound, .run = RewriteStructUpdates},
     {.phase = PlanPhase::kBound, .run = PreserveUtcCasts},

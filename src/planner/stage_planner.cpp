@@ -2,21 +2,56 @@
 
 #include <duckdb/common/error_data.hpp>
 
+#include <array>
+
 #include "base/error.hpp"
+#include "planner/pruning/metadata_answers.hpp"
+#include "planner/pruning/scan_ranges.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/plan_normalization.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
 namespace splitplan {
+namespace {
+
+using staging::StageBuilder;
+
+void DeriveScanRanges(StageBuilder& builder, OperatorPointer& plan) {
+    constexpr size_t kMaxSeparateRowCount = 256;
+    const StagePlannerOptions& options = builder.GetOptions();
+    pruning::RangeSources sources{
+        .inputs = {.read_rows = options.read_upload, .max_separate_row_count = kMaxSeparateRowCount}};
+    if (options.find_column_range) {
+        sources.find_column_range = [&](const LogicalRemoteScan& scan, uint32_t column_id) {
+            return options.find_column_range(staging::DescribeScan(scan), column_id);
+        };
+    }
+    pruning::DeriveColumnRanges(builder.GetContext(), *plan, sources);
+}
+
+void CountLeafRows(StageBuilder& builder, OperatorPointer& plan) { builder.SetLeafRowCounts(*plan); }
+
+void DeriveScanKeyFilters(StageBuilder& /*builder*/, OperatorPointer& plan) { staging::DeriveKeyFilters(*plan); }
+
+/// The passes that precede the distribution of operators, in order.
+constexpr auto kPasses = std::to_array<void (*)(StageBuilder&, OperatorPointer&)>({
+    staging::NormalizePlan,
+    pruning::AnswerAggregatesFromMetadata,
+    pruning::RestrictTopNScans,
+    DeriveScanRanges,
+    CountLeafRows,
+    DeriveScanKeyFilters,
+});
+
+}  // namespace
 
 proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::LogicalOperator> plan,
                             const StagePlannerOptions& options) {
     try {
-        staging::StageBuilder builder(context, options, *plan);
-        staging::NormalizePlan(builder, plan);
-        staging::DeriveColumnRanges(*plan);
-        builder.SetLeafRowCounts(*plan);
-        staging::DeriveKeyFilters(*plan);
+        StageBuilder builder(context, options, *plan);
+        for (const auto run_pass : kPasses) {
+            run_pass(builder, plan);
+        }
         const auto result_columns = plan->GetColumnBindings();
         return builder.FinishPlan(staging::DistributeOperator(builder, std::move(plan), result_columns));
     } catch (const duckdb::Exception& exception) {

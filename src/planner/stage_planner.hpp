@@ -8,16 +8,24 @@
 #include <optional>
 #include <vector>
 
+#include "planner/pruning/input_ranges.hpp"
 #include "proto/plan.pb.h"
 
 namespace splitplan {
 
 struct StagePlannerOptions {
     std::vector<proto::Upload> uploads;
+    /// Optional. See KnownInputs::read_rows.
+    decltype(pruning::KnownInputs::read_rows) read_upload;
     /// Returns the row count of the segments that match `scan.ranges`. It is called for every scan, so it is also where
     /// the caller checks grants and schemas; its exceptions propagate.
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
-    /// Optional. Returns an upper bound on the distinct values of a column in the segments that match `scan.ranges`.
+    /// Optional. Visits those segments.
+    std::function<void(const proto::StageScan& scan, const std::function<void(const proto::Segment&)>& visit)>
+        visit_segments;
+    /// Optional. Returns the number of integers between the bounds of a column in those segments.
+    std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> count_range_values;
+    /// Optional. Estimates the distinct values of a column in those segments from their sketches.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> estimate_distinct_count;
     /// Optional. Returns a range that contains every non-NULL value of a column in those segments.
     std::function<proto::ColumnRange(const proto::StageScan& scan, uint32_t column_id)> find_column_range;

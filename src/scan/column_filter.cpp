@@ -67,6 +67,60 @@ private:
     uint64_t maximum_code_ = 0;
 };
 
+class RangeSetFilter final : public ColumnFilter {
+public:
+    RangeSetFilter(std::vector<ValueRange> ranges, bool tests_rows)
+        : ranges_(std::move(ranges)), tests_rows_(tests_rows) {}
+
+    [[nodiscard]] FilterOutcome TestBounds(const ColumnBounds& bounds) const override {
+        const auto ranges = FindOverlappingRanges(bounds.range);
+        if (ranges.empty()) {
+            return FilterOutcome::kNoRows;
+        }
+        const bool covers_range =
+            ranges[0].minimum <= bounds.range.minimum && bounds.range.maximum <= ranges[0].maximum;
+        return covers_range || !tests_rows_ ? FilterOutcome::kAllRows : FilterOutcome::kSomeRows;
+    }
+
+    FilterOutcome BindColumn(const EncodedColumn& column) override {
+        if (column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
+            return FilterOutcome::kNotApplicable;
+        }
+        if (const FilterOutcome outcome = TestBounds(GetBounds(column)); outcome != FilterOutcome::kSomeRows) {
+            return outcome;
+        }
+        bound_ranges_ = FindOverlappingRanges(column.GetFrame().GetRange());
+        const FilterOutcome outcome =
+            envelope_.emplace(bound_ranges_.front().minimum, bound_ranges_.back().maximum).BindColumn(column);
+        return outcome == FilterOutcome::kAllRows && column.HasRunIndex() ? FilterOutcome::kSomeRows : outcome;
+    }
+
+    /// Passes the gaps between the ranges too.
+    size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
+        return envelope_->SelectRows(column, selection, indexes);
+    }
+
+    bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
+        for (const ValueRange range : bound_ranges_) {
+            if (RangeFilter filter(range.minimum, range.maximum); filter.BindColumn(column) != FilterOutcome::kNoRows) {
+                filter.TryFindRuns(column, runs);
+            }
+        }
+        return true;
+    }
+
+private:
+    [[nodiscard]] std::span<const ValueRange> FindOverlappingRanges(ValueRange values) const {
+        const auto first = std::ranges::lower_bound(ranges_, values.minimum, {}, &ValueRange::maximum);
+        return {first, std::ranges::upper_bound(first, ranges_.end(), values.maximum, {}, &ValueRange::minimum)};
+    }
+
+    std::vector<ValueRange> ranges_;
+    bool tests_rows_;
+    std::span<const ValueRange> bound_ranges_;  ///< Those that overlap the bound column.
+    std::optional<RangeFilter> envelope_;
+};
+
 class IntegerKeyFilter final : public ColumnFilter {
 public:
     explicit IntegerKeyFilter(const KeyIndex& index) : index_(index) {}
@@ -280,6 +334,10 @@ private:
 
 std::unique_ptr<ColumnFilter> CreateRangeFilter(int64_t minimum, int64_t maximum) {
     return std::make_unique<RangeFilter>(minimum, maximum);
+}
+
+std::unique_ptr<ColumnFilter> CreateRangeSetFilter(std::vector<ValueRange> ranges, bool tests_rows) {
+    return std::make_unique<RangeSetFilter>(std::move(ranges), tests_rows);
 }
 
 std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index) {

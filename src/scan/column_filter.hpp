@@ -41,6 +41,9 @@ public:
 /// Passes the values from `minimum` to `maximum`. Requires an integer-ordered column.
 std::unique_ptr<ColumnFilter> CreateRangeFilter(int64_t minimum, int64_t maximum);
 
+/// Passes at least the values in the ascending `ranges`. Unless `tests_rows`, it only skips whole row groups.
+std::unique_ptr<ColumnFilter> CreateRangeSetFilter(std::vector<ValueRange> ranges, bool tests_rows);
+
 /// Passes the keys of `index`, which has one column. The filtered column has the same type, or both are integers.
 std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index);
 

@@ -27,6 +27,27 @@ void WidenBound(proto::Bound& bound, const proto::Bound& other, std::partial_ord
     }
 }
 
+/// The union of two sketches has the greater of each pair of registers.
+void MergeSketch(std::string& sketch, const std::string& other) {
+    if (sketch.size() != other.size()) {
+        sketch.clear();
+    }
+    std::ranges::transform(sketch, other, sketch.begin(), [](char left, char right) { return std::max(left, right); });
+}
+
+/// Returns true if one gap of `filter` contains all values of `range`.
+bool LiesInGap(const proto::ColumnRange& range, const proto::ColumnRange& filter) {
+    if (!range.minimum().has_integer() || !range.maximum().has_integer()) {
+        return false;
+    }
+    for (int index = 0; index + 1 < filter.gaps_size(); index += 2) {
+        if (filter.gaps(index) <= range.minimum().integer() && range.maximum().integer() <= filter.gaps(index + 1)) {
+            return true;
+        }
+    }
+    return false;
+}
+
 }  // namespace
 
 const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_id) {
@@ -43,7 +64,7 @@ bool OverlapsRanges(const ColumnRanges& statistics, std::span<const proto::Colum
     return std::ranges::none_of(filters, [&](const proto::ColumnRange& filter) {
         const auto& range = GetRange(statistics, filter.column_id());
         return std::is_lt(CompareBounds(range.maximum(), filter.minimum())) ||
-               std::is_gt(CompareBounds(range.minimum(), filter.maximum()));
+               std::is_gt(CompareBounds(range.minimum(), filter.maximum())) || LiesInGap(range, filter);
     });
 }
 
@@ -52,6 +73,8 @@ void WidenRanges(ColumnRanges& ranges, const ColumnRanges& other) {
         const auto& other_range = GetRange(other, range.column_id());
         WidenBound(*range.mutable_minimum(), other_range.minimum(), std::partial_ordering::less);
         WidenBound(*range.mutable_maximum(), other_range.maximum(), std::partial_ordering::greater);
+        range.clear_null_count();
+        MergeSketch(*range.mutable_distinct_sketch(), other_range.distinct_sketch());
     }
 }
 

@@ -15,7 +15,7 @@ const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_i
 /// Returns false only if no row within `statistics` can lie within all of `filters`.
 bool OverlapsRanges(const ColumnRanges& statistics, std::span<const proto::ColumnRange> filters);
 
-/// Widens `ranges` so that they also contain `other`.
+/// Widens `ranges` so that they also contain `other`, merges their sketches and clears their NULL counts.
 void WidenRanges(ColumnRanges& ranges, const ColumnRanges& other);
 
 }  // namespace splitplan

@@ -20,6 +20,9 @@ public:
     [[nodiscard]] SegmentList FindSegments(uint64_t table_id,
                                            const std::vector<proto::ColumnRange>& ranges) const override;
     [[nodiscard]] uint64_t GetSegmentCount(uint64_t table_id) const override;
+    [[nodiscard]] const ColumnRanges& GetColumnRanges(uint64_t table_id) const override {
+        return GetTable(table_id).root().column_ranges();
+    }
 
     [[nodiscard]] uint64_t GetId() const { return record_.snapshot().snapshot_id(); }
     [[nodiscard]] const proto::CommitRecord& GetRecord() const { return record_; }

@@ -6,6 +6,7 @@
 
 #include "proto/query.pb.h"
 #include "proto/table.pb.h"
+#include "storage/column_ranges.hpp"
 #include "storage/segment_list.hpp"
 
 namespace splitplan {
@@ -21,6 +22,8 @@ public:
     [[nodiscard]] virtual SegmentList FindSegments(uint64_t table_id,
                                                    const std::vector<proto::ColumnRange>& ranges) const = 0;
     [[nodiscard]] virtual uint64_t GetSegmentCount(uint64_t table_id) const = 0;
+    /// Returns the union of the statistics of the table's segments.
+    [[nodiscard]] virtual const ColumnRanges& GetColumnRanges(uint64_t table_id) const = 0;
 };
 
 }  // namespace splitplan

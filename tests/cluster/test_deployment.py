@@ -143,7 +143,7 @@ def test_session_survives_the_loss_of_either_coordinator(deployment):
     with deployment.hosts[0].connect_client() as client:
         for host in deployment.hosts[3:5]:
             host.kill_process(f"coordinator-{host.name}")
-            assert client.execute("SELECT max(n) FROM wh.numbers").fetchone() == (ROW_COUNT - 1,)
+            assert client.execute("SELECT max(abs(n)) FROM wh.numbers").fetchone() == (ROW_COUNT - 1,)
             host.start_processes()
 
 
@@ -153,7 +153,7 @@ def test_sessions_leave_a_paused_coordinator(deployment):
     process.suspend()
     try:
         for client in clients:
-            assert client.execute("SELECT max(n) FROM wh.numbers").fetchone() == (ROW_COUNT - 1,)
+            assert client.execute("SELECT max(abs(n)) FROM wh.numbers").fetchone() == (ROW_COUNT - 1,)
     finally:
         process.resume()
 

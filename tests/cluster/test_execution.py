@@ -122,9 +122,9 @@ def test_overload_is_refused_and_interrupts_free_the_slots(cluster, client, monk
         with start_query(cluster, ENDLESS_QUERY), start_query(cluster, ENDLESS_QUERY):
             wait_until(lambda: len(list_queries(client, "state = 'running'")) == MAX_RUNNING_QUERIES)
             with pytest.raises(duckdb.Error, match=r"OVERLOADED \(retryable\)"):
-                connection.execute("SELECT max(id) FROM wh.events").fetchall()
+                connection.execute("SELECT max(abs(id)) FROM wh.events").fetchall()
         wait_until(lambda: not list_queries(client))
-        assert connection.execute("SELECT max(id) FROM wh.events").fetchall() == [(ROW_COUNT - 1,)]
+        assert connection.execute("SELECT max(abs(id)) FROM wh.events").fetchall() == [(ROW_COUNT - 1,)]
 
 
 def test_limit_skips_most_of_the_scan(client):

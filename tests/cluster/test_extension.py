@@ -135,7 +135,7 @@ def test_pin_is_renewed_until_commit(tmp_path):
             cluster.run_command("table", "drop", "pinned")
             wait_for_client_lease_renewals(cluster)
             cluster.run_command("gc", "--retention", 0)
-            assert connection.execute("SELECT max(name) FROM wh.pinned").fetchall() == [("row-99",)]
+            assert connection.execute("SELECT max(lower(name)) FROM wh.pinned").fetchall() == [("row-99",)]
             connection.execute("COMMIT")
 
             def is_snapshot_collected():
@@ -150,7 +150,7 @@ def test_transaction_pins_snapshot_of_at_clause(tmp_path, is_prepared):
     with run_cluster(tmp_path, "--workers", 1) as cluster, cluster.connect_client() as connection:
         snapshot_id = cluster.load_query("pinned", ROWS_SQL, "--create")["snapshot_id"]
         cluster.run_command("table", "drop", "pinned")
-        sql = statement = f"SELECT max(name) FROM wh.pinned AT (VERSION => {snapshot_id})"
+        sql = statement = f"SELECT max(lower(name)) FROM wh.pinned AT (VERSION => {snapshot_id})"
         if is_prepared:
             connection.execute(f"PREPARE past_name AS {sql}")
             statement = "EXECUTE past_name"

@@ -134,4 +134,4 @@ def test_shuffle_above_the_disk_limit_is_refused(tmp_path):
         cluster.load_query("events", "SELECT id, hash(id) AS payload FROM range(3_000_000) source(id)", "--create")
         with pytest.raises(duckdb.Error, match=r"LIMIT_EXCEEDED.*exchange_disk_bytes"):
             client.execute("SELECT id % 1000, median(payload) FROM wh.events GROUP BY ALL").fetchall()
-        assert client.execute("SELECT max(id) FROM wh.events").fetchall() == [(2_999_999,)]
+        assert client.execute("SELECT max(abs(id)) FROM wh.events").fetchall() == [(2_999_999,)]

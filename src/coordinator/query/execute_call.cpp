@@ -50,8 +50,8 @@ public:
                                                    principal_.user, batching_interval);
         profiler_.StartPhase(Phase::kPlanning);
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
-        PlannedQuery planned =
-            environment_.planner.PlanQuery(start_, scans, environment_.worker_pool.ListRegisteredWorkers()->size());
+        PlannedQuery planned = environment_.planner.PlanQuery(start_, uploads, scans,
+                                                              environment_.worker_pool.ListRegisteredWorkers()->size());
         redacted_plan_ = std::move(planned.redacted_plan);
         AnnouncePin(selected.pin);
         OpenResult(planned, selected);

@@ -9,6 +9,7 @@
 #include <duckdb/main/database.hpp>
 
 #include "coordinator/query/scan_resolver.hpp"
+#include "coordinator/query/upload_service.hpp"
 #include "icu/icu_library.hpp"
 #include "planner/plan_redaction.hpp"
 #include "planner/stage_planner.hpp"
@@ -29,7 +30,8 @@ public:
     explicit QueryPlanner(StagePlannerOptions options);
 
     /// Throws INVALID_PLAN, or the errors of `scans`.
-    PlannedQuery PlanQuery(const proto::StartQuery& start, ScanResolver& scans, uint32_t worker_count);
+    PlannedQuery PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
+                           uint32_t worker_count);
 
 private:
     std::shared_ptr<duckdb::DuckDB> GetValidInstance(IcuLibrary icu_library);

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "coordinator/query/running_task_usage.hpp"
+#include "coordinator/query/scan_statistics.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
 #include "rpc/status.hpp"
 
@@ -22,7 +23,7 @@ grpc::Status QueryService::DescribeDatabase(grpc::ServerContext* context, const 
         }
         for (const proto::TableDescription& table : snapshot->ListTables()) {
             if (principal.HasTableGrant(table.schema().name())) {
-                *response->add_tables() = table;
+                *response->add_tables() = AddDistinctCounts(*snapshot, table);
             }
         }
     });

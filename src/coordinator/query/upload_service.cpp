@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "bridge/batch_codec.hpp"
 #include "bridge/batch_stream.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
@@ -65,7 +66,7 @@ grpc::Status UploadService::FetchBatches(grpc::ServerContext* context, const pro
 }
 
 QueryUploads::QueryUploads(UploadService& service, std::string user, const proto::StartQuery& start)
-    : service_(service), user_(std::move(user)) {
+    : service_(service), start_(start), user_(std::move(user)) {
     CheckDeclaredSizes(start, service_.limits_.max_upload_bytes);
     for (const proto::Upload& upload : start.uploads()) {
         const bool is_included = std::ranges::count(start.included_digests(), upload.digest()) > 0;
@@ -94,6 +95,20 @@ void QueryUploads::AppendChunk(proto::UploadChunk chunk) {
         receiver->second.AppendBatch(std::move(batch));
     }
     StoreCompleteUploads();
+}
+
+bool QueryUploads::TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const {
+    const auto upload = std::ranges::find(start_.uploads(), input_id, &proto::Upload::input_id);
+    if (upload == start_.uploads().end() || upload->row_count() > rows.GetCapacity() || upload->batch_count() > 1) {
+        return false;
+    }
+    const auto batches = service_.store_.FindUpload(user_, upload->digest());
+    if (batches == nullptr || batches->GetBatchCount() != 1) {
+        return batches != nullptr && batches->GetBatchCount() == 0;
+    }
+    const std::string batch = batches->ReadBatch(0);
+    BatchDecoder(rows.GetTypes(), batch).ReadChunk(rows);
+    return rows.size() == upload->row_count();
 }
 
 void QueryUploads::StoreCompleteUploads() {

@@ -1,6 +1,8 @@
 // Holds the uploads that clients sent to this coordinator and serves them to workers.
 #pragma once
 
+#include <duckdb/common/types/data_chunk.hpp>
+
 #include <filesystem>
 
 #include "bridge/batch_buffer.hpp"
@@ -40,11 +42,14 @@ public:
     [[nodiscard]] bool IsComplete() const { return receivers_.empty(); }
     /// Throws INVALID_BATCH, or OVERLOADED if the uploads of running queries fill the store.
     void AppendChunk(proto::UploadChunk chunk);
+    /// Decodes the complete upload `input_id` into the initialized `rows`. Returns false if it needs several chunks.
+    bool TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const;
 
 private:
     void StoreCompleteUploads();
 
     UploadService& service_;
+    const proto::StartQuery& start_;
     std::string user_;
     proto::MissingUploads missing_uploads_;
     std::map<std::string, UploadReceiver> receivers_;  ///< By digest.

@@ -7,12 +7,11 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include "base/digest.hpp"
-#include "bridge/column_bounds.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
 #include "extension/csv_fallback/csv_fallback.hpp"
 #include "extension/csv_fallback/date_casts.hpp"
 #include "extension/file_cache/csv_binding.hpp"
-#include "planner/staging/predicate_ranges.hpp"
+#include "planner/pruning/predicate_ranges.hpp"
 
 namespace splitplan {
 namespace {
@@ -67,14 +66,13 @@ void PushDownTypes(ClientContext& context, duckdb::optional_ptr<duckdb::Function
 void CollectRanges(ClientContext& context, duckdb::LogicalGet& get, duckdb::FunctionData* data,
                    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& filters) {
     for (const auto& filter : filters) {
-        for (const auto& range : staging::ExtractRanges(*filter)) {
+        for (const auto& range : pruning::ExtractRanges(*filter)) {
             if (range.operand->GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) {
                 continue;
             }
             const auto& binding = range.operand->Cast<duckdb::BoundColumnRefExpression>().binding;
             if (const auto& column = get.GetColumnIds()[binding.column_index]; !column.IsVirtualColumn()) {
-                data->Cast<CsvBindData>().ranges.push_back(MakePredicateRange(
-                    column.GetPrimaryIndex(), range.operand->return_type, range.minimum, range.maximum));
+                data->Cast<CsvBindData>().ranges.push_back(range.values.EncodeRange(column.GetPrimaryIndex()));
             }
         }
     }

@@ -81,7 +81,7 @@ std::optional<LeafColumn> FindKeySource(duckdb::LogicalOperator& plan, duckdb::C
 
 bool CopiesTableColumns(duckdb::LogicalOperator& plan) {
     if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan)) {
-        return scan->key_filters.empty();
+        return scan->key_filters.empty() && scan->ranges.empty();
     }
     bool copies_columns = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION;
     VisitExpressions(plan, [&](duckdb::Expression& expression) {

@@ -6,10 +6,10 @@
 #include <set>
 #include <tuple>
 
+#include "planner/pruning/predicate_ranges.hpp"
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/join_properties.hpp"
 #include "planner/staging/partition_keys.hpp"
-#include "planner/staging/predicate_ranges.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -18,19 +18,23 @@ using duckdb::ColumnBinding;
 using duckdb::LogicalOperator;
 using enum duckdb::LogicalOperatorType;
 
+/// Bounds the time that inverting the calls takes.
+constexpr size_t kMaxCallCount = 8;
+
 struct Constraint {
     bool accepts_null = false;
-    /// Two casts between DATE and TIMESTAMP do not equal one cast between the outer types, so only one is crossed.
-    bool has_temporal_cast = false;
+    std::vector<pruning::MonotonicCall> calls;
 };
 
-bool IsDateOrTimestamp(const duckdb::LogicalType& type) {
-    return type.id() == duckdb::LogicalTypeId::DATE || type.id() == duckdb::LogicalTypeId::TIMESTAMP;
+/// Returns true if `expression` is NULL only if its operand is.
+bool IsStrictCast(const duckdb::Expression& expression) {
+    const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression);
+    return cast != nullptr && !cast->try_cast;
 }
 
 bool RejectsNull(LogicalOperator& filter, ColumnBinding binding) {
     return std::ranges::any_of(filter.expressions, [&](const auto& predicate) {
-        return std::ranges::any_of(ExtractRanges(*predicate),
+        return std::ranges::any_of(pruning::ExtractRanges(*predicate),
                                    [&](const auto& range) { return GetEqualColumn(*range.operand) == binding; });
     });
 }
@@ -40,13 +44,10 @@ public:
     void PushToExpression(LogicalOperator& node, const duckdb::Expression& key, Constraint constraint) {
         if (const auto binding = GetEqualColumn(key)) {
             PushToColumn(node, *binding, constraint);
-        } else if (key.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST && !constraint.has_temporal_cast &&
-                   !key.Cast<duckdb::BoundCastExpression>().try_cast) {
-            const auto& operand = *key.Cast<duckdb::BoundCastExpression>().child;
-            constraint.has_temporal_cast = true;
-            if (IsDateOrTimestamp(key.return_type) && IsDateOrTimestamp(operand.return_type)) {
-                PushToExpression(node, operand, constraint);
-            }
+        } else if (const auto call = pruning::MatchMonotonicCall(key);
+                   call && constraint.calls.size() < kMaxCallCount && (!constraint.accepts_null || IsStrictCast(key))) {
+            constraint.calls.push_back(*call);
+            PushToExpression(node, *call->argument, std::move(constraint));
         }
     }
 
@@ -93,17 +94,17 @@ private:
         }
     }
 
-    void PushToLeaf(LogicalOperator& leaf, ColumnBinding binding, Constraint constraint) {
+    void PushToLeaf(LogicalOperator& leaf, ColumnBinding binding, const Constraint& constraint) {
         auto* scan = dynamic_cast<LogicalRemoteScan*>(&leaf);
         const auto index = FindBinding(leaf.GetColumnBindings(), binding);
         if (scan != nullptr && index && !constraint.accepts_null &&
             scan->column_ids[*index] != LogicalRemoteScan::kPlaceholderColumnId) {
-            columns.push_back({.scan = scan, .column_index = *index});
+            columns.push_back({.scan = scan, .column_index = *index, .calls = constraint.calls});
         }
     }
 
     /// Removing all rows of a group or window partition does not affect the others.
-    void PushToPartitionKey(LogicalOperator& node, ColumnBinding binding, Constraint constraint) {
+    void PushToPartitionKey(LogicalOperator& node, ColumnBinding binding, const Constraint& constraint) {
         const auto* definition = FindDefinition(node, binding);
         for (const auto* key : GetPartitionKeys(node)) {
             if (key->get() == definition || GetReferencedBinding(**key) == binding) {

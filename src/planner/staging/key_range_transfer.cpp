@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "planner/pruning/scan_ranges.hpp"
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/constraint_pushdown.hpp"
 #include "planner/staging/join_properties.hpp"
@@ -62,7 +63,8 @@ void FilterScan(OperatorPointer& plan, const ConstrainedColumn& column, IntegerR
     filter->children.push_back(std::move(plan));
     plan = std::move(filter);
     plan->ResolveOperatorTypes();
-    DeriveColumnRanges(*plan);
+    pruning::RestrictColumn(*column.scan, column.scan->column_ids[column.column_index],
+                            pruning::ValueSet({{.begin = range.minimum, .end = pruning::GetSuccessor(range.maximum)}}));
 }
 
 void TransferKeyRange(const StageBuilder& builder, duckdb::LogicalOperator& join, duckdb::JoinCondition& condition,
@@ -80,8 +82,9 @@ void TransferKeyRange(const StageBuilder& builder, duckdb::LogicalOperator& join
     OperatorPointer& target = join.children[target_side];
     for (const auto& column : FindConstrainedColumns(*target, *GetOperand(condition, target_side), false)) {
         const auto values = FindIntegerRange(builder, *column.scan, column.column_index);
-        if (!values || !HaveComparableBounds(scan->column_types[source->column_index],
-                                             column.scan->column_types[column.column_index])) {
+        if (!values || !column.calls.empty() ||
+            !HaveComparableBounds(scan->column_types[source->column_index],
+                                  column.scan->column_types[column.column_index])) {
             continue;
         }
         // Clamping makes the bounds representable in the column's type.

@@ -1,10 +1,10 @@
 #include "planner/staging/scan_constraints.hpp"
 
-#include "bridge/column_bounds.hpp"
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
 #include "planner/staging/column_lineage.hpp"
 #include "planner/staging/constraint_pushdown.hpp"
 #include "planner/staging/join_properties.hpp"
-#include "planner/staging/predicate_ranges.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -14,20 +14,14 @@ struct ScanKeyFilter {
     proto::KeyFilter filter;
 };
 
-void AddRange(const ConstrainedColumn& column, const OperandRange& range) {
-    auto bounds = MakePredicateRange(column.scan->column_ids[column.column_index],
-                                     column.scan->column_types[column.column_index], range.minimum, range.maximum);
-    if (bounds.has_minimum() || bounds.has_maximum()) {
-        column.scan->ranges.push_back(std::move(bounds));
+/// Returns true if the key is the column itself, or one cast of it that no time zone affects. See proto::KeyFilter.
+bool CanFilterByKeys(const ConstrainedColumn& column) {
+    if (column.calls.size() != 1) {
+        return column.calls.empty();
     }
-}
-
-void AddPredicateRanges(duckdb::LogicalOperator& input, const duckdb::Expression& predicate) {
-    for (const auto& range : ExtractRanges(predicate)) {
-        for (const auto& column : FindConstrainedColumns(input, *range.operand, false)) {
-            AddRange(column, range);
-        }
-    }
+    const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(column.calls[0].expression);
+    return cast != nullptr && !cast->try_cast && !column.calls[0].time_zone &&
+           (cast->child->return_type.IsIntegral() || cast->return_type.IsTemporal());
 }
 
 std::vector<ScanKeyFilter> FindKeyFilters(duckdb::LogicalOperator& join, size_t target_side,
@@ -45,8 +39,10 @@ std::vector<ScanKeyFilter> FindKeyFilters(duckdb::LogicalOperator& join, size_t 
         const bool accepts_null = condition->comparison != duckdb::ExpressionType::COMPARE_EQUAL;
         for (const auto& column :
              FindConstrainedColumns(*join.children[target_side], *GetOperand(*condition, target_side), accepts_null)) {
-            filter.set_column_id(column.scan->column_ids[column.column_index]);
-            filters.push_back({.scan = column.scan, .filter = filter});
+            if (CanFilterByKeys(column)) {
+                filter.set_column_id(column.scan->column_ids[column.column_index]);
+                filters.push_back({.scan = column.scan, .filter = filter});
+            }
         }
     }
     return filters;
@@ -60,16 +56,6 @@ void EraseKeyFilter(LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
 }
 
 }  // namespace
-
-void DeriveColumnRanges(duckdb::LogicalOperator& plan) {
-    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
-            for (const auto& predicate : node.expressions) {
-                AddPredicateRanges(*node.children[0], *predicate);
-            }
-        }
-    });
-}
 
 void DeriveKeyFilters(duckdb::LogicalOperator& plan) {
     VisitOperators(plan, [](duckdb::LogicalOperator& node) {

@@ -1,4 +1,4 @@
-// Attaches column ranges and key filters to a plan's remote scans. The plan retains its filters and joins.
+// Attaches key filters to a plan's remote scans. The plan retains its joins.
 #pragma once
 
 #include "planner/plan_builder.hpp"
@@ -7,9 +7,6 @@
 namespace splitplan::staging {
 
 using KeyFilterPredicate = std::function<bool(LogicalRemoteScan& scan, const proto::KeyFilter& filter)>;
-
-/// Adds the ranges that the filters of `plan` imply.
-void DeriveColumnRanges(duckdb::LogicalOperator& plan);
 
 /// Adds the key filters that the joins of `plan` imply, wherever a key's values come from a complete input.
 void DeriveKeyFilters(duckdb::LogicalOperator& plan);

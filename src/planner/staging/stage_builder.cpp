@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <set>
 
 #include "base/error.hpp"
@@ -98,12 +97,17 @@ void StageBuilder::RegisterUpload(const LogicalInput& leaf) {
     description.set_column_types(types);
 }
 
-double StageBuilder::EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t column_id) const {
-    const auto [entry, is_new] = scan.distinct_counts.try_emplace(column_id, std::numeric_limits<double>::infinity());
-    if (is_new && options_.estimate_distinct_count) {
-        if (const auto count = options_.estimate_distinct_count(DescribeScan(scan), column_id)) {
-            entry->second = std::max(1.0, static_cast<double>(*count));
-        }
+ColumnCounts StageBuilder::GetColumnCounts(LogicalRemoteScan& scan, uint32_t column_id) const {
+    const auto [entry, is_new] = scan.column_counts.try_emplace(column_id);
+    if (is_new) {
+        const proto::StageScan description = DescribeScan(scan);
+        const auto query_count = [&](const auto& count_values, double& result) {
+            if (const auto count = count_values ? count_values(description, column_id) : std::nullopt) {
+                result = std::max(1.0, static_cast<double>(*count));
+            }
+        };
+        query_count(options_.count_range_values, entry->second.range_size);
+        query_count(options_.estimate_distinct_count, entry->second.distinct_count);
     }
     return entry->second;
 }

@@ -23,8 +23,7 @@ public:
     [[nodiscard]] duckdb::ClientContext& GetContext() const { return context_; }
     [[nodiscard]] const StagePlannerOptions& GetOptions() const { return options_; }
     [[nodiscard]] uint64_t GetInputRowCount(uint32_t input_id) const { return inputs_.at(input_id).row_count; }
-    /// Returns infinity if the count is unknown.
-    [[nodiscard]] double EstimateDistinctCount(LogicalRemoteScan& scan, uint32_t column_id) const;
+    [[nodiscard]] ColumnCounts GetColumnCounts(LogicalRemoteScan& scan, uint32_t column_id) const;
     [[nodiscard]] double EstimateDistinctCount(uint32_t input_id, size_t column_index) const;
     duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
 

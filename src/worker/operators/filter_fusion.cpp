@@ -151,22 +151,13 @@ std::optional<Slot> FindOnlySlot(const Expression& expression) {
     return slots.size() == 1 ? std::optional(*slots.begin()) : std::nullopt;
 }
 
-const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
-    const auto slot = FindOnlySlot(*predicate);
-    if (!slot || !pipeline.IsScannedColumn(*slot)) {
-        return nullptr;
+void TestBooleans(duckdb::DataChunk& booleans, uint32_t* results) {
+    duckdb::Vector& values = booleans.data[0];
+    for (size_t index = 0; index < booleans.size(); ++index) {
+        const bool is_true =
+            !duckdb::FlatVector::IsNull(values, index) && duckdb::FlatVector::GetData<bool>(values)[index];
+        results[index] = is_true ? 0 : kNoMatch;
     }
-    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
-        predicate, [](auto& reference, auto& /*owner*/) { reference.index = 0; });
-    const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
-    const auto test_values = [executor](duckdb::DataChunk& values, uint32_t* results) {
-        VectorArray<uint32_t> indexes;
-        std::fill_n(results, values.size(), kNoMatch);
-        for (const uint32_t index : std::span(indexes.data(), executor->SelectRows(values, indexes.data()))) {
-            results[index] = 0;
-        }
-    };
-    return &pipeline.GetSelector().AddFilter(*slot, CreateDictionaryFilter(test_values));
 }
 
 /// Returns the filter's outcome for the current row group, or nullptr if `predicate` has no encoded form.
@@ -175,12 +166,13 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
         return nullptr;
     }
     if (const auto range = MatchRange(predicate); range && pipeline.IsScannedColumn(range->slot)) {
-        return &pipeline.GetSelector().AddFilter(range->slot, CreateRangeFilter(range->minimum, range->maximum));
+        return &pipeline.GetSelector().AddRangeFilter(range->slot,
+                                                      {.minimum = range->minimum, .maximum = range->maximum});
     }
     if (const auto keys = MatchKeyCondition(pipeline, predicate); keys && pipeline.IsScannedColumn(keys->slot)) {
         return pipeline.GetSelector().AddKeyFilter(keys->slot, *keys->index);
     }
-    return TryAddDictionaryFilter(pipeline, predicate.Copy());
+    return TryAddDictionaryFilter(pipeline, predicate.Copy(), TestBooleans);
 }
 
 void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
@@ -190,29 +182,6 @@ void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predica
         const bool is_applied = outcome != nullptr && *outcome != FilterOutcome::kNotApplicable;
         return is_applied ? batch.GetRowCount() : select_rows(indexes);
     });
-}
-
-/// Returns a filter that passes at least the timestamps on `dates`.
-std::unique_ptr<ColumnFilter> CreateTimestampFilter(ValueRange dates) {
-    constexpr int64_t kMicrosecondsPerDay = duckdb::Interval::MICROS_PER_DAY;
-    constexpr int64_t kMaxDay = INT64_MAX / kMicrosecondsPerDay;
-
-    const auto is_in_range = [](int64_t day) { return std::abs(day) < kMaxDay; };
-    return CreateRangeFilter(is_in_range(dates.minimum) ? dates.minimum * kMicrosecondsPerDay : INT64_MIN,
-                             is_in_range(dates.maximum) ? ((dates.maximum + 1) * kMicrosecondsPerDay) - 1 : INT64_MAX);
-}
-
-void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input, uint32_t key_column) {
-    const duckdb::LogicalType& column_type = pipeline.GetBatch().GetType(slot);
-    const duckdb::LogicalType& key_type = input.GetTypes()[key_column];
-    const auto is_integer = [](const duckdb::LogicalType& type) { return type.IsIntegral() && IsIntegerOrdered(type); };
-    if ((column_type == key_type && KeyIndex::SupportsType(key_type)) ||
-        (is_integer(column_type) && is_integer(key_type))) {
-        pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {key_column}));
-    } else if (column_type.id() == duckdb::LogicalTypeId::TIMESTAMP && key_type.id() == duckdb::LogicalTypeId::DATE) {
-        pipeline.GetSelector().AddFilter(slot,
-                                         CreateTimestampFilter(input.GetColumn(key_column)->GetFrame().GetRange()));
-    }
 }
 
 }  // namespace
@@ -236,15 +205,23 @@ ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::un
     };
 }
 
-void FuseKeyFilters(ScanPipeline& pipeline) {
-    const ScanTask& task = pipeline.GetTask();
-    for (const proto::KeyFilter& filter : task.scan.key_filters()) {
-        const auto input = task.inputs.find(filter.input_id());
-        const auto slot = pipeline.FindScannedColumn(filter.column_id());
-        if (task.options.use_key_filters && input != task.inputs.end() && slot) {
-            FuseKeyFilter(pipeline, *slot, *input->second, filter.input_column_index());
-        }
+const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> expression,
+                                            const ValuePredicate& test_results) {
+    const auto slot = FindOnlySlot(*expression);
+    if (!slot || !pipeline.IsScannedColumn(*slot)) {
+        return nullptr;
     }
+    duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
+        expression, [](auto& reference, auto& /*owner*/) { reference.index = 0; });
+    const auto evaluator = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(expression));
+    const auto test_values = [evaluator, test_results](duckdb::DataChunk& values, uint32_t* results) {
+        duckdb::DataChunk computed;
+        evaluator->executor.ExecuteExpression(values, computed.data.emplace_back(evaluator->expression->return_type));
+        computed.SetCardinality(values);
+        computed.Flatten();
+        test_results(computed, results);
+    };
+    return &pipeline.GetSelector().AddFilter(*slot, CreateDictionaryFilter(test_values));
 }
 
 void FusePredicates(ScanPipeline& pipeline, const duckdb::vector<duckdb::unique_ptr<Expression>>& predicates) {

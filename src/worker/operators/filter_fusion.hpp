@@ -1,12 +1,14 @@
-// Fuses predicates and key filters into a scan.
+// Fuses predicates into a scan.
 #pragma once
 
 #include "worker/operators/scan_pipeline.hpp"
 
 namespace splitplan {
 
-/// Applies the key filters of the task's StageScan whose inputs are in memory.
-void FuseKeyFilters(ScanPipeline& pipeline);
+/// If `expression` reads one scanned column, adds a filter that passes its results for that column's dictionary to
+/// `test_results`. Returns the filter's outcome for the current row group, or nullptr.
+const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<duckdb::Expression> expression,
+                                            const ValuePredicate& test_results);
 
 /// `predicate` refers to slots.
 ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<duckdb::Expression> predicate);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "planner/determinism.hpp"
+#include "worker/operators/constraint_fusion.hpp"
 #include "worker/operators/filter_fusion.hpp"
 #include "worker/operators/indexed_join_step.hpp"
 #include "worker/operators/lookup_join.hpp"
@@ -138,10 +139,12 @@ void PushKeysIntoScan(ScanPipeline& pipeline, JoinType join_type, const std::vec
                       const JoinKeys& keys, const InputRelation& input) {
     for (size_t index = 0; index < key_slots.size(); ++index) {
         const Slot slot = pipeline.GetBatch().GetUncastSlot(key_slots[index]);
+        const bool discards_unmatched_rows = join_type == JoinType::INNER || join_type == JoinType::SEMI;
         if (!pipeline.IsScannedColumn(slot)) {
-            continue;
-        }
-        if (join_type == JoinType::INNER || join_type == JoinType::SEMI) {
+            if (discards_unmatched_rows) {
+                FuseComputedKeyFilter(pipeline, *keys.probe_expressions[index], input, keys.build_columns[index]);
+            }
+        } else if (discards_unmatched_rows) {
             pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {keys.build_columns[index]}));
         } else if (key_slots.size() == 1) {
             pipeline.GetSelector().RequestKeyIds(slot, pipeline.GetKeyIndex(input, keys.build_columns));

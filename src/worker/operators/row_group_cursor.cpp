@@ -1,5 +1,6 @@
 #include "worker/operators/row_group_cursor.hpp"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -52,9 +53,44 @@ void RowGroupCursor::RequestBounds(size_t column_index) {
     uses_statistics_ |= column.needs_bounds;
 }
 
+void RowGroupCursor::OrderRowGroups(size_t column_index, RankBound find_lowest_rank,
+                                    std::function<int64_t()> get_max_rank) {
+    if (HasColumnBounds(columns_[column_index].type) && candidates_.size() > 1) {
+        ordering_ = {.column_index = column_index,
+                     .find_lowest_rank = std::move(find_lowest_rank),
+                     .get_max_rank = std::move(get_max_rank)};
+    }
+}
+
+void RowGroupCursor::RequestStatistics(RowGroup& row_group) {
+    if (!row_group.statistics.valid()) {
+        row_group.statistics = task_.column_cache.RequestColumn(
+            *row_group.segment,
+            {.row_group_index = row_group.row_group_index, .column_id = kStatisticsColumnId, .type = kStatisticsType},
+            task_.get_load_priority);
+    }
+}
+
+std::optional<ColumnBounds> RowGroupCursor::AwaitBounds(const RowGroup& row_group, const Column& column) {
+    const auto& file_column_ids = row_group.segment->column_ids();
+    const size_t index = std::ranges::find(file_column_ids, column.column_id) - file_column_ids.begin();
+    return ReadColumnBounds(*AwaitColumn(row_group.statistics), index, column.type);
+}
+
+void RowGroupCursor::SortCandidates(const Ordering& ordering) {
+    std::ranges::for_each(candidates_, std::bind_front(&RowGroupCursor::RequestStatistics, this));
+    for (RowGroup& candidate : candidates_) {
+        candidate.lowest_rank = ordering.find_lowest_rank(AwaitBounds(candidate, columns_[ordering.column_index]));
+    }
+    std::ranges::stable_sort(candidates_, {}, &RowGroup::lowest_rank);
+}
+
 std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
+    if (ordering_ && !std::exchange(ordering_->is_applied, true)) {
+        SortCandidates(*ordering_);
+    }
     SelectRowGroups();
-    if (row_groups_.size() == 1) {
+    if (row_groups_.size() == 1 || (ordering_ && row_groups_[1].lowest_rank > ordering_->get_max_rank())) {
         return std::nullopt;
     }
     row_groups_.pop_front();
@@ -65,12 +101,8 @@ std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
 void RowGroupCursor::SelectRowGroups() {
     while (!candidates_.empty() && row_groups_.size() <= kMaxRequestedRowGroupCount) {
         for (RowGroup& candidate : std::views::take(candidates_, kMaxRequestedRowGroupCount)) {
-            if (uses_statistics_ && !candidate.statistics.valid()) {
-                candidate.statistics = task_.column_cache.RequestColumn(*candidate.segment,
-                                                                        {.row_group_index = candidate.row_group_index,
-                                                                         .column_id = kStatisticsColumnId,
-                                                                         .type = kStatisticsType},
-                                                                        task_.get_load_priority);
+            if (uses_statistics_) {
+                RequestStatistics(candidate);
             }
         }
         if (ApplyStatistics(candidates_.front())) {
@@ -81,12 +113,10 @@ void RowGroupCursor::SelectRowGroups() {
 }
 
 bool RowGroupCursor::ApplyStatistics(RowGroup& row_group) {
-    const auto& file_column_ids = row_group.segment->column_ids();
     for (const Column& column : columns_) {
         std::optional<ColumnBounds>& bounds = row_group.bounds.emplace_back();
         if (column.needs_bounds) {
-            const size_t index = std::ranges::find(file_column_ids, column.column_id) - file_column_ids.begin();
-            bounds = ReadColumnBounds(*AwaitColumn(row_group.statistics), index, column.type);
+            bounds = AwaitBounds(row_group, column);
         }
         bool needs_filtering = false;
         for (const ColumnFilter* filter : column.filters) {

@@ -23,6 +23,10 @@ public:
     void AddFilter(size_t column_index, const ColumnFilter& filter);
     /// Makes GetBounds available for the column, and defers its loads until its values are first read.
     void RequestBounds(size_t column_index);
+    /// Returns a lower bound on the ranks of the rows of a row group from the bounds of one column.
+    using RankBound = std::function<int64_t(const std::optional<ColumnBounds>& bounds)>;
+    /// Visits the row groups in ascending order of `find_lowest_rank`, until that exceeds `get_max_rank()`.
+    void OrderRowGroups(size_t column_index, RankBound find_lowest_rank, std::function<int64_t()> get_max_rank);
     /// Releases the current row group. Returns the row count of the next one, or nullopt after the last.
     std::optional<uint32_t> AdvanceRowGroup();
     /// Returns true if the statistics show that all rows of the current row group pass the column's filters.
@@ -49,6 +53,7 @@ private:
         const proto::Segment* segment = nullptr;
         uint32_t row_group_index = 0;
         uint32_t row_count = 0;
+        int64_t lowest_rank = INT64_MIN;
         ColumnCache::ColumnFuture statistics;
         // By column index.
         std::vector<std::optional<ColumnBounds>> bounds;
@@ -56,6 +61,16 @@ private:
         std::vector<ColumnCache::ColumnFuture> columns;
     };
 
+    struct Ordering {
+        size_t column_index = 0;
+        RankBound find_lowest_rank;
+        std::function<int64_t()> get_max_rank;
+        bool is_applied = false;
+    };
+
+    void RequestStatistics(RowGroup& row_group);
+    std::optional<ColumnBounds> AwaitBounds(const RowGroup& row_group, const Column& column);
+    void SortCandidates(const Ordering& ordering);
     /// Moves row groups from `candidates_` to `row_groups_`, unless they are pruned.
     void SelectRowGroups();
     /// Sets `needs_filtering`. Returns false if no row can pass the filters.
@@ -68,6 +83,7 @@ private:
     std::vector<Column> columns_;
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
     std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.
+    std::optional<Ordering> ordering_;
     bool uses_statistics_ = false;
     bool has_read_unfiltered_column_ = false;
 };

@@ -22,6 +22,31 @@ const FilterOutcome& RowSelector::AddFilter(Slot slot, std::unique_ptr<ColumnFil
     return filters_.back().outcome;
 }
 
+const FilterOutcome& RowSelector::AddRangeFilter(Slot slot, ValueRange range) {
+    const FilterOutcome& outcome = AddFilter(slot, CreateRangeFilter(range.minimum, range.maximum));
+    filters_.back().range = range;
+    return outcome;
+}
+
+void RowSelector::AddOptionalRanges(Slot slot, std::vector<ValueRange> ranges) {
+    ValueRange passing;
+    bool has_key_filter = false;
+    for (const Filter& filter : filters_) {
+        if (filter.slot == slot) {
+            passing.minimum = std::max(passing.minimum, filter.range.minimum);
+            passing.maximum = std::min(passing.maximum, filter.range.maximum);
+            has_key_filter |= filter.predicate->GetKeyIndex() != nullptr;
+        }
+    }
+    const auto contains_passing = [&](ValueRange range) {
+        return range.minimum <= passing.minimum && passing.maximum <= range.maximum;
+    };
+    // A key filter does not imply every range, but it is usually their source.
+    if (std::ranges::none_of(ranges, contains_passing)) {
+        AddFilter(slot, CreateRangeSetFilter(std::move(ranges), /*tests_rows=*/!has_key_filter));
+    }
+}
+
 const FilterOutcome* RowSelector::AddKeyFilter(Slot slot, const KeyIndex& index) {
     if (!task_.options.use_key_filters) {
         return nullptr;

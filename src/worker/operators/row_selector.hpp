@@ -20,6 +20,9 @@ public:
 
     /// `slot` must be a scanned column. The result holds the filter's outcome for the current row group.
     const FilterOutcome& AddFilter(Slot slot, std::unique_ptr<ColumnFilter> filter);
+    const FilterOutcome& AddRangeFilter(Slot slot, ValueRange range);
+    /// Removes most rows outside the ascending `ranges`, unless the filters that `slot` has do so already.
+    void AddOptionalRanges(Slot slot, std::vector<ValueRange> ranges);
     /// Like AddFilter, but adds each filter once. Returns nullptr if key filters are disabled.
     const FilterOutcome* AddKeyFilter(Slot slot, const KeyIndex& index);
     /// Removes no rows, but lets FindKeyIds use the run index of `slot` if no filter uses a run index.
@@ -39,6 +42,7 @@ private:
         Slot slot = 0;
         std::unique_ptr<ColumnFilter> predicate;
         FilterOutcome outcome = FilterOutcome::kNotApplicable;
+        ValueRange range;  ///< Contains the values that pass.
         double tested_row_count = 1;
         double passed_row_count = 0;
 

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/aggregate_fusion.hpp"
+#include "worker/operators/constraint_fusion.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 #include "worker/operators/filter_fusion.hpp"
 #include "worker/operators/join_fusion.hpp"
@@ -117,7 +118,9 @@ PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask&
     if (path.empty()) {
         return plan;
     }
-    const auto pipeline = std::make_shared<ScanPipeline>(context, task, dynamic_cast<LogicalRemoteScan&>(**path[0]));
+    auto& scan = dynamic_cast<LogicalRemoteScan&>(**path[0]);
+    DeriveTaskRanges(context, *plan, scan, task);
+    const auto pipeline = std::make_shared<ScanPipeline>(context, task, scan);
     TaskProfiler::DescribeFusion(nullptr, [&] {
         FuseKeyFilters(*pipeline);
         return !task.scan.key_filters().empty();
@@ -127,6 +130,7 @@ PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask&
     while (parent_index < path.size() && TaskProfiler::DescribeFusion(path[parent_index]->get(), fuse_parent)) {
         ++parent_index;
     }
+    FuseColumnRanges(*pipeline, scan);
     PlanPointer& fused_plan = *path[parent_index - 1];
     Bindings bindings = fused_plan->GetColumnBindings();
     if (parent_index < path.size()) {

@@ -24,7 +24,15 @@ public:
           is_double_(batch.GetType(slot).id() == duckdb::LogicalTypeId::DOUBLE),
           lowest_ranks_({}, std::vector<int64_t>(row_limit, INT64_MAX)) {}
 
-    size_t operator()(uint32_t* indexes) {
+    [[nodiscard]] int64_t GetThreshold() const { return lowest_ranks_.top(); }
+
+    [[nodiscard]] int64_t FindLowestRank(const std::optional<ColumnBounds>& bounds) const {
+        return bounds ? std::min({ComputeRank(bounds->range.minimum), ComputeRank(bounds->range.maximum),
+                                  bounds->can_have_nulls ? null_rank_ : INT64_MAX})
+                      : INT64_MIN;
+    }
+
+    size_t SelectRows(uint32_t* indexes) {
         const IntegerVector& keys = batch_.GetIntegers(slot_);
         size_t row_count = 0;
         int64_t threshold = lowest_ranks_.top();
@@ -68,8 +76,14 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
     const duckdb::Expression& key = *top_n.orders[0].expression;
     if (!IsVolatile(key) &&
         (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE)) {
-        pipeline.AddPredicate(ThresholdPredicate(pipeline.GetBatch(), pipeline.AddExpression(key), top_n.orders[0],
-                                                 top_n.limit + top_n.offset));
+        const Slot slot = pipeline.AddExpression(key);
+        const auto predicate = std::make_shared<ThresholdPredicate>(pipeline.GetBatch(), slot, top_n.orders[0],
+                                                                    top_n.limit + top_n.offset);
+        pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectRows, predicate));
+        if (pipeline.IsScannedColumn(slot)) {
+            pipeline.GetCursor().OrderRowGroups(slot, std::bind_front(&ThresholdPredicate::FindLowestRank, predicate),
+                                                std::bind_front(&ThresholdPredicate::GetThreshold, predicate));
+        }
     }
 }
 

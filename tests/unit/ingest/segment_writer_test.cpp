@@ -101,19 +101,23 @@ TEST_F(SegmentWriterTest, RowExpressionMustDependOnOneRow) {
     }
 }
 
-TEST_F(SegmentWriterTest, RowExpressionImpliesRangesOnlyThroughConjunctions) {
+TEST_F(SegmentWriterTest, RowExpressionImpliesRanges) {
     DefineTable("SELECT 1 AS a, 2 AS b");
     const auto format_ranges = [&](const std::string& predicate) {
         std::string text;
         for (const auto& range : AnalyzeRowExpression(session, table, predicate, "replace_where").ranges) {
-            text += range.has_minimum() ? std::format("{}>={};", range.column_id(), range.minimum().integer())
-                                        : std::format("{}<={};", range.column_id(), range.maximum().integer());
+            const auto format_bound = [](const proto::Bound& bound) {
+                return bound.has_integer() ? std::to_string(bound.integer()) : "";
+            };
+            text += std::format("{}:{}..{};", range.column_id(), format_bound(range.minimum()),
+                                format_bound(range.maximum()));
         }
         return text;
     };
-    EXPECT_EQ(format_ranges("b = 5 AND 3 < a"), "2<=5;2>=5;1>=3;");
-    EXPECT_EQ(format_ranges("a BETWEEN 1 AND 2 + 2"), "1>=1;1<=4;");
-    EXPECT_EQ(format_ranges("(a = 1 OR b = 2) AND a < b AND a <> 3 AND -a > 0"), "");
+    EXPECT_EQ(format_ranges("b = 5 AND 3 < a"), "2:5..5;1:4..;");
+    EXPECT_EQ(format_ranges("a BETWEEN 1 AND 2 + 2"), "1:1..4;");
+    EXPECT_EQ(format_ranges("a // 10 IN (7, 2)"), "1:20..79;");
+    EXPECT_EQ(format_ranges("(a = 1 OR b = 2) AND a < b AND a <> 3 AND a % 2 > 0"), "");
 }
 
 }  // namespace

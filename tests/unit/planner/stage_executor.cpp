@@ -52,13 +52,22 @@ bool IsLess(const proto::Bound& left, const proto::Bound& right) {
            (left.has_integer() ? left.integer() < right.integer() : left.text() < right.text());
 }
 
+bool LiesInGap(const proto::Bound& point, const proto::ColumnRange& range) {
+    for (int index = 0; point.has_integer() && index < range.gaps_size(); index += 2) {
+        if (range.gaps(index) <= point.integer() && point.integer() <= range.gaps(index + 1)) {
+            return true;
+        }
+    }
+    return false;
+}
+
 RowList ScanTable(const proto::StageScan& scan, RowList rows, const InputRows& inputs) {
     for (const auto& range : scan.ranges()) {
         std::erase_if(rows, [&](const Row& row) {
             const auto& value = row[range.column_id() - 1];
             const auto point = MakeColumnRange(range.column_id(), value, value);
             return value.IsNull() || IsLess(point.maximum(), range.minimum()) ||
-                   IsLess(range.maximum(), point.minimum());
+                   IsLess(range.maximum(), point.minimum()) || LiesInGap(point.minimum(), range);
         });
     }
     for (const auto& filter : scan.key_filters()) {

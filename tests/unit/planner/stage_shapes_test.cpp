@@ -61,7 +61,7 @@ TEST_F(StageShapesTest, RangesLeaveOnlyMatchingRows) {
 
 TEST_F(StageShapesTest, FewTimeBucketsAreGathered) {
     options.count_scan_rows = [](const auto&) { return 1'000'000'000; };
-    options.estimate_distinct_count = [](const auto&, uint32_t) { return 1000 * duckdb::Interval::MICROS_PER_DAY; };
+    options.count_range_values = [](const auto&, uint32_t) { return 1000 * duckdb::Interval::MICROS_PER_DAY; };
     const auto describe_grouping = [&](const char* key) {
         return DescribeStages(std::format("SELECT {}, sum(v) FROM facts GROUP BY ALL", key));
     };
@@ -158,7 +158,7 @@ TEST_F(StageShapesTest, SideWithASelectiveRangeIsBroadcast) {
 TEST_F(StageShapesTest, DistinctKeysOfALargeCteAreBroadcast) {
     is_optimizer_enabled = false;
     options.max_gather_rows = 100;
-    options.estimate_distinct_count = [](const proto::StageScan&, uint32_t /*column_id*/) { return 50; };
+    options.count_range_values = [](const proto::StageScan&, uint32_t /*column_id*/) { return 50; };
     const std::string sql =
         "WITH t AS MATERIALIZED (SELECT a.k, b.v FROM facts a JOIN dimensions b USING (k) WHERE a.k < 3) "
         "SELECT c.id, (SELECT max(v) FROM t) FROM events c JOIN (SELECT k FROM t GROUP BY k) USING (k)";

@@ -127,6 +127,19 @@ StagingFixture::StagingFixture()
     CreateTable("local_wide", 200, 60);
     CreateTable("local_empty", 0, 1);
     options.worker_count = kTaskCount;
+    options.read_upload = [this](const LogicalInput& input, duckdb::DataChunk& chunk) {
+        const auto upload = data_.uploads.find(std::to_string(input.input_id));
+        if (upload == data_.uploads.end() || upload->second.size() > chunk.GetCapacity()) {
+            return false;
+        }
+        for (const auto& row : upload->second) {
+            for (size_t index = 0; index < row.size() && index < chunk.ColumnCount(); ++index) {
+                chunk.SetValue(index, chunk.size(), row[index]);
+            }
+            chunk.SetCardinality(chunk.size() + 1);
+        }
+        return true;
+    };
     options.count_scan_rows = [this](const proto::StageScan& scan) { return data_.tables[scan.table().name()].size(); };
 }
 

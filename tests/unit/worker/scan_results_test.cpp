@@ -289,7 +289,7 @@ TEST_P(ScanResultsTest, FailsOnlyForRowsThatReachAnExpression) {
     ExpectQueryFailure("SELECT sum(g - g::UTINYINT * g) FROM facts");
     ExpectQueryFailure("SELECT label::INTEGER, count(*) FROM facts GROUP BY 1");
     ExpectQueryFailure("SELECT count(*) FROM facts WHERE label::INTEGER > 1");
-    ExpectQueryFailure("SELECT (id // 90)::TINYINT FROM facts ORDER BY id LIMIT 1");
+    ExpectQueryFailure("SELECT (id // 90)::TINYINT FROM facts ORDER BY abs(id) LIMIT 1");
     ExpectCorrectResult("SELECT count(*) FROM facts WHERE extreme * v > id AND ratio = 1000");
     ExpectCorrectResult("SELECT count(*) FROM facts WHERE length(label) = 2 AND label::INTEGER > 1");
 }

@@ -1,0 +1,186 @@
+#include "planner/pruning/metadata_answers.hpp"
+
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_dummy_scan.hpp>
+#include <duckdb/planner/operator/logical_top_n.hpp>
+
+#include <algorithm>
+#include <cmath>
+
+#include "bridge/column_bounds.hpp"
+#include "planner/pruning/monotonic_calls.hpp"
+#include "planner/pruning/scan_ranges.hpp"
+#include "planner/staging/column_lineage.hpp"
+#include "planner/staging/scan_constraints.hpp"
+
+namespace splitplan::pruning {
+namespace {
+
+using duckdb::LogicalOperator;
+using duckdb::LogicalTypeId;
+using duckdb::Value;
+using enum duckdb::LogicalOperatorType;
+
+/// One column of one segment. An infinite bound is unknown.
+struct ColumnSummary {
+    uint64_t row_count = 0;
+    std::optional<uint64_t> null_count;
+    Point minimum = NegativeInfinity();
+    Point maximum = PositiveInfinity();
+};
+
+/// Returns the scan of which `plan` outputs every row, or null.
+LogicalRemoteScan* FindUnfilteredScan(LogicalOperator& plan) {
+    return plan.type == LOGICAL_PROJECTION ? FindUnfilteredScan(*plan.children[0])
+                                           : dynamic_cast<LogicalRemoteScan*>(&plan);
+}
+
+/// Returns the id of the column of `scan` that `expression`, over the output of `plan`, equals.
+std::optional<uint32_t> FindColumnId(LogicalOperator& plan, const LogicalRemoteScan& scan,
+                                     const duckdb::Expression& expression) {
+    const auto binding = GetReferencedBinding(expression);
+    const auto column = binding ? staging::FindLeafColumn(plan, *binding) : std::nullopt;
+    const bool is_stored = column && scan.column_types[column->column_index] == expression.return_type &&
+                           scan.column_ids[column->column_index] != LogicalRemoteScan::kPlaceholderColumnId;
+    return is_stored ? std::optional(scan.column_ids[column->column_index]) : std::nullopt;
+}
+
+std::vector<ColumnSummary> SummarizeColumn(const StagePlannerOptions& options, const LogicalRemoteScan& scan,
+                                           uint32_t column_id) {
+    std::vector<ColumnSummary> summaries;
+    options.visit_segments(staging::DescribeScan(scan), [&](const proto::Segment& segment) {
+        ColumnSummary& summary = summaries.emplace_back(segment.row_count());
+        const auto range = std::ranges::find(segment.column_ranges(), column_id, &proto::ColumnRange::column_id);
+        if (std::ranges::count(segment.column_ids(), column_id) == 0) {
+            summary.null_count = segment.row_count();
+        } else if (range != segment.column_ranges().end()) {
+            summary.null_count = range->has_null_count() ? std::optional(range->null_count()) : std::nullopt;
+            summary.minimum = DecodeBound(range->minimum()).value_or(summary.minimum);
+            summary.maximum = DecodeBound(range->maximum()).value_or(summary.maximum);
+        }
+    });
+    return summaries;
+}
+
+/// Returns the stored value that the segment bound `point` stands for, if it identifies one.
+std::optional<Value> DecodeExactBound(const Point& point, const duckdb::LogicalType& type) {
+    if (const auto* text = std::get_if<std::string>(&point)) {
+        return type == duckdb::LogicalType::VARCHAR && text->size() < kMaxTextBoundBytes ? std::optional(Value(*text))
+                                                                                         : std::nullopt;
+    }
+    const auto* integer = std::get_if<int64_t>(&point);
+    // A bound does not hold the sign of a zero or a NaN.
+    if (integer == nullptr || (type.IsFloating() && (*integer == 0 || *integer == INT64_MAX)) ||
+        (!type.IsNumeric() && GetUnitsPerDay(type) == 0 && type.id() != LogicalTypeId::BOOLEAN)) {
+        return std::nullopt;
+    }
+    return MapFromInteger(*integer, type);
+}
+
+std::optional<Value> AnswerAggregate(const StagePlannerOptions& options, LogicalOperator& input,
+                                     const LogicalRemoteScan& scan, const duckdb::BoundAggregateExpression& call) {
+    const std::string& name = call.function.name;
+    if (call.filter || call.IsDistinct() || call.children.size() > 1) {
+        return std::nullopt;
+    }
+    if (name == "count_star") {
+        return Value::BIGINT(static_cast<int64_t>(options.count_scan_rows(staging::DescribeScan(scan))));
+    }
+    const auto column_id = call.children.empty() ? std::nullopt : FindColumnId(input, scan, *call.children[0]);
+    if (!column_id || (name != "count" && name != "min" && name != "max")) {
+        return std::nullopt;
+    }
+    auto summaries = SummarizeColumn(options, scan, *column_id);
+    std::erase_if(summaries, [](const ColumnSummary& summary) { return summary.null_count == summary.row_count; });
+    if (name == "count") {
+        int64_t value_count = 0;
+        for (const ColumnSummary& summary : summaries) {
+            if (!summary.null_count) {
+                return std::nullopt;
+            }
+            value_count += static_cast<int64_t>(summary.row_count - *summary.null_count);
+        }
+        return Value::BIGINT(value_count);
+    }
+    if (summaries.empty()) {
+        return Value(call.return_type);
+    }
+    return DecodeExactBound(name == "min" ? std::ranges::min_element(summaries, {}, &ColumnSummary::minimum)->minimum
+                                          : std::ranges::max_element(summaries, {}, &ColumnSummary::maximum)->maximum,
+                            call.return_type);
+}
+
+/// Returns the values that contain the first `row_limit` rows in `order`, if those are known to have no NULL.
+ValueSet FindLeadingValues(const std::vector<ColumnSummary>& summaries, const duckdb::BoundOrderByNode& order,
+                           uint64_t row_limit) {
+    const bool is_descending = order.type == duckdb::OrderType::DESCENDING;
+    // Each entry counts further rows that are not sorted after its point.
+    std::vector<std::pair<Point, uint64_t>> entries;
+    for (const ColumnSummary& summary : summaries) {
+        if (order.null_order != duckdb::OrderByNullType::NULLS_LAST && summary.null_count != 0) {
+            return {};
+        }
+        const Point& first = is_descending ? summary.maximum : summary.minimum;
+        const uint64_t first_count = std::holds_alternative<int64_t>(first) ? 1 : 0;  // A string can be truncated.
+        const uint64_t value_count = summary.row_count - summary.null_count.value_or(summary.row_count);
+        entries.emplace_back(first, first_count);
+        entries.emplace_back(is_descending ? summary.minimum : summary.maximum,
+                             value_count - std::min(value_count, first_count));
+    }
+    std::ranges::sort(entries);
+    if (is_descending) {
+        std::ranges::reverse(entries);
+    }
+    uint64_t row_count = 0;
+    for (const auto& [point, count] : entries) {
+        row_count += count;
+        const bool is_finite = std::holds_alternative<int64_t>(point) || std::holds_alternative<std::string>(point);
+        if (row_count >= row_limit && is_finite) {
+            return ValueSet({is_descending ? Interval{.begin = point} : Interval{.end = GetSuccessor(point)}});
+        }
+    }
+    return {};
+}
+
+}  // namespace
+
+void AnswerAggregatesFromMetadata(staging::StageBuilder& builder, OperatorPointer& plan) {
+    for (auto& child : plan->children) {
+        AnswerAggregatesFromMetadata(builder, child);
+    }
+    const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(plan.get());
+    const auto* scan = aggregate != nullptr ? FindUnfilteredScan(*plan->children[0]) : nullptr;
+    if (scan == nullptr || !builder.GetOptions().visit_segments || !aggregate->groups.empty() ||
+        aggregate->grouping_sets.size() > 1 || !aggregate->grouping_functions.empty() || plan->expressions.empty()) {
+        return;
+    }
+    ExpressionList answers;
+    for (const auto& expression : plan->expressions) {
+        const auto answer = AnswerAggregate(builder.GetOptions(), *plan->children[0], *scan,
+                                            expression->Cast<duckdb::BoundAggregateExpression>());
+        if (!answer) {
+            return;
+        }
+        answers.push_back(MakeConstant(*answer));
+    }
+    plan = MakeProjection(aggregate->aggregate_index, std::move(answers),
+                          duckdb::make_uniq<duckdb::LogicalDummyScan>(builder.AllocateTableIndex()));
+    plan->ResolveOperatorTypes();
+}
+
+void RestrictTopNScans(staging::StageBuilder& builder, OperatorPointer& plan) {
+    VisitOperators(*plan, [&](LogicalOperator& node) {
+        const auto* top_n = dynamic_cast<duckdb::LogicalTopN*>(&node);
+        auto* scan = top_n != nullptr ? FindUnfilteredScan(*node.children[0]) : nullptr;
+        if (scan == nullptr || !builder.GetOptions().visit_segments || top_n->orders.empty()) {
+            return;
+        }
+        const duckdb::BoundOrderByNode& order = top_n->orders[0];
+        if (const auto column_id = FindColumnId(*node.children[0], *scan, *order.expression)) {
+            const auto summaries = SummarizeColumn(builder.GetOptions(), *scan, *column_id);
+            RestrictColumn(*scan, *column_id, FindLeadingValues(summaries, order, top_n->limit + top_n->offset));
+        }
+    });
+}
+
+}  // namespace splitplan::pruning
