@@ -11,8 +11,8 @@
 
 namespace splitplan {
 
-/// The version of the tasks and batches that nodes exchange. Clients do not depend on it. Release 0.1.0 has version 0.
-inline constexpr uint32_t kExchangeVersion = 1;
+/// The version of the tasks and batches that nodes exchange. Clients do not depend on it.
+inline constexpr uint32_t kExchangeVersion = 2;
 
 /// Throws VERSION_MISMATCH unless `exchange_version`, that of the node `node_name`, is kExchangeVersion.
 void CheckExchangeVersion(std::string_view node_name, uint32_t exchange_version);

@@ -137,6 +137,22 @@ void Database::ReleaseClientPin(const proto::Pin& pin, const std::string& user) 
     }
 }
 
+std::optional<proto::SnapshotReference> Database::FindSnapshotAtTime(int64_t time_microseconds,
+                                                                     uint64_t max_snapshot_id) {
+    std::optional<proto::SnapshotReference> snapshot;
+    catalog_.ScanHistory(catalog_.ReadHorizon(), [&](const proto::CommitRecord& record) {
+        const uint64_t snapshot_id = record.snapshot().snapshot_id();
+        // A restored catalog gives the empty database the time of the restore.
+        if (snapshot_id > max_snapshot_id ||
+            (snapshot_id > 0 && record.commit_time_microseconds() > time_microseconds)) {
+            return false;
+        }
+        snapshot = record.snapshot();
+        return true;
+    });
+    return snapshot;
+}
+
 std::vector<proto::SnapshotDescription> Database::ListSnapshots() {
     const SnapshotPointer head = PinPublishedHead();
     std::vector<proto::SnapshotDescription> snapshots;

@@ -57,6 +57,9 @@ public:
     /// Does nothing if `pin` has expired or does not belong to `user`.
     void ReleaseClientPin(const proto::Pin& pin, const std::string& user);
 
+    /// Returns the snapshot before the first commit that is later than `time_microseconds`, but at most
+    /// `max_snapshot_id`. Returns nullopt if that snapshot is not retained.
+    std::optional<proto::SnapshotReference> FindSnapshotAtTime(int64_t time_microseconds, uint64_t max_snapshot_id);
     /// Returns the retained snapshots in ascending order.
     std::vector<proto::SnapshotDescription> ListSnapshots();
 

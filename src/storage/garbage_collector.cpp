@@ -22,18 +22,11 @@ bool IsOlderThan(const proto::CommitRecord& record, std::chrono::seconds age) {
     return age == 0s || absl::Now() - absl::FromUnixMicros(record.commit_time_microseconds()) >= absl::FromChrono(age);
 }
 
-/// Returns the snapshot that was the head `retention` ago, or the horizon if that is later.
+/// Returns the snapshot that was the head `retention` ago, or 0 if the horizon has passed it.
 uint64_t FindOldestRetainedSnapshot(Database& database, std::chrono::seconds retention) {
-    const uint64_t head_id = database.PinHead()->GetId();
-    uint64_t snapshot_id = database.GetCatalog().ReadHorizon();
-    database.GetCatalog().ScanHistory(snapshot_id + 1, [&](const proto::CommitRecord& record) {
-        if (record.snapshot().snapshot_id() > head_id || !IsOlderThan(record, retention)) {
-            return false;
-        }
-        snapshot_id = record.snapshot().snapshot_id();
-        return true;
-    });
-    return snapshot_id;
+    const absl::Time time = retention == 0s ? absl::InfiniteFuture() : absl::Now() - absl::FromChrono(retention);
+    const auto snapshot = database.FindSnapshotAtTime(absl::ToUnixMicros(time), database.PinHead()->GetId());
+    return snapshot ? snapshot->snapshot_id() : 0;
 }
 
 void AdvanceHorizon(Database& database, const CollectionOptions& options) {

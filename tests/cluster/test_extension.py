@@ -50,7 +50,7 @@ def test_stock_shell_attaches_through_the_environment(cluster, table):
         ("SET splitplan_upload_policy = 'none'", "INVALID_ARGUMENT"),
         ("SET splitplan_max_download_bytes = NULL", "INVALID_ARGUMENT"),
         ("FROM wh.{table} AT (VERSION => -1)", "INVALID_ARGUMENT"),
-        ("FROM wh.{table} AT (TIMESTAMP => now())", "INVALID_ARGUMENT"),
+        ("FROM wh.{table} AT (TIMESTAMP => 'soon')", "INVALID_ARGUMENT"),
         ("FROM wh.{table} AT (VERSION => 1000000)", "SNAPSHOT_NOT_FOUND"),
         ("FROM splitplan_scan()", "UNSUPPORTED"),
         ("PRAGMA disable_optimizer; FROM wh.{table}", "UNSUPPORTED"),
@@ -173,6 +173,21 @@ def test_prepared_statement_pins_each_execution(cluster, table, client):
     cluster.load_query(table, ROWS_SQL)
     cluster.run_command("table", "add-column", table, "extra", "INTEGER")
     assert client.execute("EXECUTE row_count").fetchall() == [(200,)]
+
+
+def test_time_travel_by_timestamp(cluster, table, client):
+    snapshot_id = cluster.load_query(table, ROWS_SQL)["snapshot_id"]
+    client.execute("SET TimeZone = 'Asia/Tokyo'")
+    sql = f"SELECT committed_at::TIMESTAMP FROM splitplan_snapshots('wh') WHERE snapshot_id = {snapshot_id}"
+    ((local_time,),) = client.execute(sql).fetchall()
+    client.execute(f"PREPARE current_count AS SELECT count(*) FROM wh.{table} AT (TIMESTAMP => now())")
+    cluster.load_query(table, ROWS_SQL)
+    assert count_rows(client, table, f"AT (TIMESTAMP => '{local_time}')") == 200
+    assert count_rows(client, table, f"AT (TIMESTAMP => TIMESTAMP '{local_time}' - INTERVAL 1 MICROSECOND)") == 100
+    assert client.execute("EXECUTE current_count").fetchall() == [(300,)]
+    assert count_rows(client.execute("BEGIN"), table) == 300
+    cluster.load_query(table, ROWS_SQL)
+    assert count_rows(client, table, "AT (TIMESTAMP => DATE '2999-01-01')") == 300
 
 
 def test_time_travel_to_listed_snapshots(cluster, table, client):

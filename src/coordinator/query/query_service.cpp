@@ -60,6 +60,22 @@ grpc::Status QueryService::ListSnapshots(grpc::ServerContext* context, const pro
     });
 }
 
+grpc::Status QueryService::FindSnapshot(grpc::ServerContext* context, const proto::FindSnapshotRequest* request,
+                                        proto::SnapshotReference* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        Database& database = environment_.database;
+        const auto latest = SelectSnapshot(database, request->snapshot(), request->session(), principal.user).snapshot;
+        const auto snapshot =
+            database.FindSnapshotAtTime(request->time_microseconds(), latest->GetReference().snapshot_id());
+        if (!snapshot) {
+            throw Error(ErrorCode::kSnapshotNotFound,
+                        "AT (TIMESTAMP => ...) is before the oldest retained snapshot; splitplan_snapshots() lists the "
+                        "commit times");
+        }
+        *response = *snapshot;
+    });
+}
+
 grpc::Status QueryService::Execute(grpc::ServerContext* context, ExecuteStream* stream) {
     return HandleUserCall(
         *context, [&](const Principal& principal) { ServeExecuteCall(environment_, principal, *context, *stream); });

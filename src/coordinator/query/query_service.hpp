@@ -18,6 +18,8 @@ public:
                             proto::UpdatePinsResponse* response) override;
     grpc::Status ListSnapshots(grpc::ServerContext* context, const proto::ListSnapshotsRequest* request,
                                proto::ListSnapshotsResponse* response) override;
+    grpc::Status FindSnapshot(grpc::ServerContext* context, const proto::FindSnapshotRequest* request,
+                              proto::SnapshotReference* response) override;
     grpc::Status Execute(grpc::ServerContext* context, ExecuteStream* stream) override;
     grpc::Status ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* request,
                              proto::ListQueriesResponse* response) override;

@@ -12,17 +12,22 @@ namespace {
 using duckdb::CatalogTransaction;
 using OptionalEntry = duckdb::optional_ptr<duckdb::CatalogEntry>;
 
-std::optional<uint64_t> ParseAtClause(const duckdb::BoundAtClause* clause) {
+std::optional<uint64_t> ResolveAtClause(duckdb::ClientContext& context, RemoteTransaction& transaction,
+                                        const duckdb::BoundAtClause* clause) {
     if (clause == nullptr) {
         return std::nullopt;
     }
     duckdb::Value value = clause->GetValue();
+    if (duckdb::StringUtil::CIEquals(clause->Unit(), "TIMESTAMP") && !value.IsNull() &&
+        value.TryCastAs(context, duckdb::LogicalType::TIMESTAMP_TZ)) {
+        return transaction.FindSnapshotId(context, duckdb::TimestampTZValue::Get(value).value);
+    }
     if (!duckdb::StringUtil::CIEquals(clause->Unit(), "VERSION") || value.IsNull() || !value.type().IsIntegral() ||
         !value.DefaultTryCastAs(duckdb::LogicalType::BIGINT) || value.GetValue<int64_t>() < 0) {
-        throw Error(
-            ErrorCode::kInvalidArgument,
-            "AT ({} => {}) does not name a snapshot; use AT (VERSION => n) with a snapshot_id from splitplan_snapshots",
-            clause->Unit(), clause->GetValue().ToString());
+        throw Error(ErrorCode::kInvalidArgument,
+                    "AT ({} => {}) does not name a snapshot; use AT (TIMESTAMP => time), or AT (VERSION => n) with a "
+                    "snapshot_id from splitplan_snapshots",
+                    clause->Unit(), clause->GetValue().ToString());
     }
     return value.GetValue<uint64_t>();
 }
@@ -36,8 +41,9 @@ public:
             return nullptr;
         }
         auto& context = transaction.GetContext();
-        return RemoteTransaction::Get(context, catalog)
-            .FindTable(context, lookup.GetEntryName(), ParseAtClause(lookup.GetAtClause().get()));
+        auto& remote_transaction = RemoteTransaction::Get(context, catalog);
+        return remote_transaction.FindTable(context, lookup.GetEntryName(),
+                                            ResolveAtClause(context, remote_transaction, lookup.GetAtClause().get()));
     }
 
     void Scan(duckdb::ClientContext& context, duckdb::CatalogType type,

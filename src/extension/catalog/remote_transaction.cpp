@@ -76,6 +76,21 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
     return GetCurrentSchema(context).FindTable(name);
 }
 
+uint64_t RemoteTransaction::FindSnapshotId(duckdb::ClientContext& context, int64_t time_microseconds) {
+    const std::scoped_lock lock(mutex_);
+    if (!snapshot_ids_by_time_.contains(time_microseconds)) {
+        RemoteSession& session = *catalog_.GetSession();
+        proto::FindSnapshotRequest request;
+        *request.mutable_session() = session.DescribeClient();
+        *request.mutable_snapshot() = GetSnapshotSelector(context);
+        request.set_time_microseconds(time_microseconds);
+        const auto snapshot = session.Call(&proto::QueryService::Stub::FindSnapshot, request, context.interrupted);
+        snapshot_ids_by_time_[time_microseconds] = snapshot.snapshot_id();
+        ++round_trip_count_;
+    }
+    return snapshot_ids_by_time_.at(time_microseconds);
+}
+
 void RemoteTransaction::PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan) {
     if (const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&remote_plan); scan && scan->at_snapshot_id) {
         PinPastSnapshot(context, *scan->at_snapshot_id);

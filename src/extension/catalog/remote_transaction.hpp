@@ -24,6 +24,8 @@ public:
     /// Returns nullptr if there is no such table. The entry is valid until the transaction ends.
     duckdb::TableCatalogEntry* FindTable(duckdb::ClientContext& context, const std::string& name,
                                          std::optional<uint64_t> at_snapshot_id);
+    /// Returns the snapshot that was the head at `time_microseconds`, and the same one for every call with that time.
+    uint64_t FindSnapshotId(duckdb::ClientContext& context, int64_t time_microseconds);
     /// Pins the snapshots of the AT clauses of `remote_plan`, which an earlier transaction can have bound.
     void PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan);
     /// Returns schemas that were read from the cluster after the transaction began.
@@ -37,7 +39,7 @@ public:
     /// Pins the head until the transaction ends, unless the transaction already has a pin.
     void RetainPin(duckdb::ClientContext& context);
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
-    /// Returns the number of DescribeDatabase calls since the last call.
+    /// Returns the number of calls to the cluster since the last call.
     uint64_t TakeRoundTripCount();
 
 private:
@@ -56,6 +58,7 @@ private:
     bool has_assumed_file_name_ = false;
     std::shared_ptr<const DatabaseSchema> current_schema_;
     std::map<uint64_t, std::shared_ptr<const DatabaseSchema>> schemas_by_snapshot_id_;
+    std::map<int64_t, uint64_t> snapshot_ids_by_time_;
     uint64_t round_trip_count_ = 0;
 };
 
