@@ -8,6 +8,7 @@
 
 #include "planner/aggregate_decomposition.hpp"
 #include "planner/determinism.hpp"
+#include "planner/staging/aggregate_pushdown.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/partial_aggregate_merger.hpp"
@@ -227,6 +228,14 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
 }  // namespace
 
 Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
+    if (auto plan = TryPushAggregateBelowJoin(builder, node->Cast<LogicalAggregate>())) {
+        const auto columns = plan->GetColumnBindings();
+        auto rows = DistributeOperator(builder, std::move(plan), columns);
+        auto references = rows.MakeReferences();
+        return SelectColumns(ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows),
+                                             std::move(references), node->GetColumnBindings()),
+                             required);
+    }
     const double group_count = EstimateRowCount(builder, *node);
     auto& aggregate = node->Cast<LogicalAggregate>();
     const auto summary_size = EstimateSummarySize(builder, aggregate);

@@ -42,9 +42,22 @@ struct SideEstimate {
     bool fits_broadcast = false;
     bool is_distributed = false;
     bool copies_table = false;
+    bool is_scan_pipeline = false;
+    bool keeps_unmatched_rows = false;
 };
 
-SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
+/// Returns true if the rows of `plan` can come from a scan without an exchange, so that a join can be fused into it.
+bool IsScanPipeline(LogicalOperator& plan) {
+    const bool is_streaming = plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION ||
+                              plan.type == duckdb::LogicalOperatorType::LOGICAL_FILTER ||
+                              plan.type == duckdb::LogicalOperatorType::LOGICAL_UNION || IsJoin(plan);
+    return dynamic_cast<LogicalRemoteScan*>(&plan) != nullptr ||
+           (is_streaming &&
+            std::ranges::any_of(plan.children, [](const auto& child) { return IsScanPipeline(*child); }));
+}
+
+SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& join, size_t side_index) {
+    LogicalOperator& side = *join.children[side_index];
     side.ResolveOperatorTypes();
     const double row_count = EstimateRowCount(builder, side);
     const auto max_bytes = static_cast<double>(builder.GetOptions().max_broadcast_bytes);
@@ -52,7 +65,9 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& side) {
             .width_cost = EstimateWidthCost(side.types),
             .fits_broadcast = row_count * EstimateRowBytes(side.types) <= max_bytes,
             .is_distributed = IsDistributed(side),
-            .copies_table = CopiesTableColumns(side)};
+            .copies_table = CopiesTableColumns(side),
+            .is_scan_pipeline = IsScanPipeline(side),
+            .keeps_unmatched_rows = PreservesUnmatchedRows(GetJoinType(join), side_index)};
 }
 
 /// Returns the selectivity of the range predicates within the segments of the only scan of `side`, or 1. It assumes
@@ -90,13 +105,24 @@ double EstimateIndexCost(const StageBuilder& builder, LogicalOperator& join, siz
     return GetIndexCost(join, std::min(1.0, EstimateGroupCount(builder, *join.children[side], byte_keys) / row_count));
 }
 
-/// `index_cost` is that of one row on all workers.
-double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost) {
+/// `index_cost` is that of one row on one of `recipient_count` workers.
+double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost,
+                             double recipient_count) {
     const double gather_cost = side.is_distributed ? side.row_count * (kGatherCost + side.width_cost) : 0;
     if (!other_side.is_distributed) {
         return gather_cost + ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
     }
-    return (side.copies_table ? side.row_count * kSharedGatherCost : gather_cost) + (side.row_count * index_cost);
+    double cost = side.copies_table ? side.row_count * kSharedGatherCost : gather_cost;
+    // Outside a scan, each task builds a hash table of its own.
+    cost += other_side.is_scan_pipeline
+                ? side.row_count * index_cost * recipient_count
+                : ((side.row_count * recipient_count) + other_side.row_count) * kProbeInOneTaskCost;
+    if (side.keeps_unmatched_rows) {
+        // The tasks report their distinct matching keys to one task, which joins them to the broadcast rows.
+        const double key_count = std::min(other_side.row_count, side.row_count * recipient_count);
+        cost += (key_count * (kDeduplicationCost + kGatherCost)) + (side.row_count * kProbeInOneTaskCost);
+    }
+    return cost;
 }
 
 /// A broadcast reaches only the workers that have a task of `plan`, which in a large cluster can be a minority.
@@ -113,8 +139,7 @@ double EstimateRecipientCount(const StagePlannerOptions& options, LogicalOperato
 /// Returns nullopt if both sides should be shuffled.
 std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOperator& join) {
     const auto& options = builder.GetOptions();
-    std::array sides = {EstimateSide(builder, *join.children[kLeftSide]),
-                        EstimateSide(builder, *join.children[kRightSide])};
+    std::array sides = {EstimateSide(builder, join, kLeftSide), EstimateSide(builder, join, kRightSide)};
     const size_t smaller_side = sides[kLeftSide].row_count < sides[kRightSide].row_count ? kLeftSide : kRightSide;
     const auto is_small = [&](size_t side) {
         return sides[side].fits_broadcast && sides[side].row_count <= static_cast<double>(options.max_gather_rows);
@@ -137,8 +162,8 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     std::optional<size_t> cheapest_side;
     for (const size_t side : {kRightSide, kLeftSide}) {
         const double cost = EstimateBroadcastCost(sides[side], sides[1 - side],
-                                                  EstimateIndexCost(builder, join, side, sides[side].row_count) *
-                                                      EstimateRecipientCount(options, *join.children[1 - side]));
+                                                  EstimateIndexCost(builder, join, side, sides[side].row_count),
+                                                  EstimateRecipientCount(options, *join.children[1 - side]));
         if (sides[side].fits_broadcast && cost < lowest_cost) {
             cheapest_side = side;
             lowest_cost = cost;
