@@ -61,3 +61,4 @@ foreach(module base rpc object_store catalog storage dispatch bridge scan planne
 endforeach()
 
 add_subdirectory(bench/metadata)
+add_subdirectory(bench/simulator)

@@ -53,7 +53,7 @@ The cache warmer no longer clears its counts when the membership changes; that g
 ## Cache misses on 905 workers
 
 Three minutes after a cold start, a third of the short queries still had a cache miss (`many-machines.md`).
-`bench/placement/simulation.cpp` runs the product's placement, backlog estimates and cache warmer in virtual time, with 24
+At `ad3ebeb`, `bench/placement/simulation.cpp` ([since replaced](scheduler-core.md)) runs the product's placement, backlog estimates and cache warmer in virtual time, with 24
 coordinators and 150 queries in flight:
 
 ```sh

@@ -20,6 +20,6 @@ of four alternating rounds, at a load average near 100. Results were equal.
 No task of q02 was ever stolen, because all of them start at once. With equal workers, stealing raised the coordinator's
 CPU for q10 from 57 to 74 ms, as it makes one call per task.
 
-**Choice: hedging.** The target is the p99 of short queries, which stealing cannot help. Stealing remains behind
-`SPLITPLAN_WORK_STEALING`. These runs precede the weighting of scan shares by backlog, and neither that nor traffic at
+**Choice: hedging.** The target is the p99 of short queries, which stealing cannot help. Stealing remained behind
+`SPLITPLAN_WORK_STEALING` until [the scheduler was rebuilt](scheduler-core.md); `ad3ebeb` has it and the experiment. These runs precede the weighting of scan shares by backlog, and neither that nor traffic at
 peak was compared with stealing.

@@ -12,6 +12,7 @@
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/write/manifest_service.hpp"
 #include "coordinator/write/write_service.hpp"
+#include "dispatch/worker_client.hpp"
 #include "rpc/server.hpp"
 
 namespace splitplan {
@@ -45,9 +46,12 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);
     QueryLimits limits = ReadQueryLimits(config.coordinator());
-    limits.core_count = core_count;
-    WorkerPool worker_pool([&] { return worker_directory.ListNodes(); }, channels, kDefaultProbeTimeout,
-                           limits.planner_options.max_fan_out);
+    limits.admission.core_count = core_count;
+    WorkerPool worker_pool(
+        {.get_membership = [&] { return worker_directory.ListNodes(); },
+         .create_client = [&](const std::string& address) { return std::make_shared<WorkerClient>(channels, address); },
+         .max_fan_out = limits.planner_options.max_fan_out},
+        SchedulerClock::now());
     MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {
         return std::ranges::any_of(*worker_directory.ListNodes(), [&](const NodeDescription& worker) {
             return worker.name == node.name() && worker.address == node.address();
@@ -60,6 +64,7 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                  .limits = limits,
                                  .tokens = tokens,
                                  .database = database,
+                                 .channels = channels,
                                  .worker_pool = worker_pool,
                                  .uploads = upload_service,
                                  .result_storage = {spill_directory, kResultMemoryBytes}};

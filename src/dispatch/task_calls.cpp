@@ -24,8 +24,8 @@ Error ConvertCallStatus(const grpc::Status& status, const std::string& worker_na
 struct TaskCalls::Call {
     enum class Operation : uint8_t { kStart, kRead, kFinish };
 
-    std::shared_ptr<WorkerClient> callee;
-    SchedulerClock::time_point start_time = SchedulerClock::now();
+    std::shared_ptr<WorkerStatus> callee;
+    SchedulerTime start_time = SchedulerClock::now();
     uint32_t stage_id = 0;
     bool was_connected = false;
     std::map<uint32_t, uint32_t> unfinished_task_indexes;  ///< By attempt_id.
@@ -49,18 +49,18 @@ TaskCalls::~TaskCalls() {
     }
 }
 
-void TaskCalls::StartCall(const std::shared_ptr<WorkerClient>& callee, const proto::RunTasksRequest& request) {
+void TaskCalls::StartCall(const std::shared_ptr<WorkerStatus>& callee, const proto::RunTasksRequest& request) {
     auto owned_call = std::make_unique<Call>();
     Call* call = owned_call.get();
     calls_.emplace(call, std::move(owned_call));
     call->callee = callee;
     call->stage_id = request.stage().stage_id();
-    call->was_connected = callee->IsConnected();
+    call->was_connected = callee->GetClient().IsConnected();
     for (const proto::Task& task : request.tasks()) {
         call->unfinished_task_indexes.emplace(task.attempt_id(), task.task_index());
         calls_by_attempt_id_.emplace(task.attempt_id(), call);
     }
-    auto& stub = callee->GetStub();
+    auto& stub = callee->GetClient().GetStub();
     call->reader = request.tasks(0).worker_address().empty()
                        ? stub.AsyncRunTasks(&call->context, request, &completion_queue_, call)
                        : stub.AsyncRelayTasks(&call->context, request, &completion_queue_, call);
@@ -78,7 +78,7 @@ void TaskCalls::AbandonAttempt(uint32_t attempt_id) {
     }
 }
 
-std::vector<TaskOutcome> TaskCalls::WaitForOutcomes(SchedulerClock::duration timeout) {
+std::vector<TaskOutcome> TaskCalls::WaitForOutcomes(SchedulerDuration timeout) {
     const gpr_timespec deadline = gpr_time_add(
         gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(std::chrono::nanoseconds(timeout).count(), GPR_TIMESPAN));
     std::vector<TaskOutcome> outcomes;
@@ -113,7 +113,8 @@ void TaskCalls::AcceptResult(Call& call, std::vector<TaskOutcome>& outcomes) {
     const auto finish_attempt = [&](uint32_t attempt_id) {
         return call.unfinished_task_indexes.erase(attempt_id) > 0 && calls_by_attempt_id_.erase(attempt_id) > 0;
     };
-    call.callee->RecordResponse(SchedulerClock::now() - call.start_time);
+    const auto now = SchedulerClock::now();
+    call.callee->RecordResponse(now - call.start_time, now);
     bool is_expected =
         call.result.worker_state() == proto::TaskResult::STALLED || finish_attempt(call.result.attempt_id());
     for (const proto::AttemptReference& attempt : call.result.merged_attempts()) {
@@ -132,20 +133,13 @@ void TaskCalls::FailUnfinishedTasks(Call& call, std::vector<TaskOutcome>& outcom
         result.set_attempt_id(attempt_id);
         result.set_error(ConvertCallStatus(call.status, call.callee->GetDescription().name).what());
         if (call.status.error_code() == grpc::StatusCode::UNAVAILABLE && !Error::Parse(call.status.error_message())) {
-            call.callee->MarkUnresponsive();
+            call.callee->MarkUnresponsive(SchedulerClock::now());
             result.set_worker_state(call.was_connected ? proto::TaskResult::DISCONNECTED
                                                        : proto::TaskResult::UNREACHABLE);
         }
         outcomes.push_back(
             {.stage_id = call.stage_id, .callee = call.callee, .result = std::move(result), .is_call_failure = true});
     }
-}
-
-SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed, bool uses_relays) {
-    constexpr int kAgePerCheckInterval = 4;
-    return std::clamp<SchedulerClock::duration>(elapsed / kAgePerCheckInterval,
-                                                std::chrono::milliseconds(uses_relays ? 100 : 25),
-                                                std::chrono::milliseconds(250));
 }
 
 bool TaskResultWriter::WriteResults(const std::vector<proto::TaskResult>& results, bool is_last) {

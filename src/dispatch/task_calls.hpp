@@ -5,17 +5,10 @@
 
 #include <unordered_map>
 
+#include "dispatch/task_outcome.hpp"
 #include "dispatch/worker_client.hpp"
 
 namespace splitplan {
-
-/// How one attempt of a task ended, or that it is stalled.
-struct TaskOutcome {
-    uint32_t stage_id = 0;
-    std::shared_ptr<WorkerClient> callee;
-    proto::TaskResult result;
-    bool is_call_failure = false;  ///< `result` describes `callee`, which can be a relay, and not the task's worker.
-};
 
 /// Yields one final TaskOutcome that covers each attempt that is started and not abandoned. Not thread-safe.
 class TaskCalls {
@@ -27,11 +20,11 @@ public:
     ~TaskCalls();
 
     /// Calls RelayTasks if the tasks have a `worker_address`. Each `attempt_id` must be unique among the unfinished.
-    void StartCall(const std::shared_ptr<WorkerClient>& callee, const proto::RunTasksRequest& request);
+    void StartCall(const std::shared_ptr<WorkerStatus>& callee, const proto::RunTasksRequest& request);
     /// Discards the outcome of `attempt_id`, and cancels its call if the call has no other unfinished task.
     void AbandonAttempt(uint32_t attempt_id);
     /// Waits up to `timeout` for an outcome, and returns all that are available.
-    std::vector<TaskOutcome> WaitForOutcomes(SchedulerClock::duration timeout);
+    std::vector<TaskOutcome> WaitForOutcomes(SchedulerDuration timeout);
     [[nodiscard]] bool HasUnfinishedAttempts() const { return !calls_by_attempt_id_.empty(); }
 
 private:
@@ -46,10 +39,6 @@ private:
     std::unordered_map<Call*, std::unique_ptr<Call>> calls_;
     std::unordered_map<uint32_t, Call*> calls_by_attempt_id_;
 };
-
-/// Returns how long a caller that has waited for `elapsed` can wait before it next checks for stalls and cancellation.
-/// The interval grows because waking the queued queries of a saturated cluster otherwise takes much of the CPU.
-SchedulerClock::duration GetCheckInterval(SchedulerClock::duration elapsed, bool uses_relays);
 
 /// The server's end of a RunTasks or RelayTasks call. Not thread-safe.
 class TaskResultWriter {

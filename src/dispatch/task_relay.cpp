@@ -31,7 +31,7 @@ public:
 
     void RelayTasks(const grpc::ServerContext& context, TaskResultWriter writer) {
         ForwardTasks();
-        auto next_check_time = start_time_ + GetCheckInterval({}, /*uses_relays=*/true);
+        auto next_check_time = start_time_ + relay_.timeouts_->GetCheckInterval({});
         while (calls_.HasUnfinishedAttempts()) {
             for (TaskOutcome& outcome : calls_.WaitForOutcomes(next_check_time - SchedulerClock::now())) {
                 HandleResult(std::move(outcome.result));
@@ -42,7 +42,7 @@ public:
                 if (context.IsCancelled()) {
                     return;
                 }
-                next_check_time = now + GetCheckInterval(now - start_time_, /*uses_relays=*/true);
+                next_check_time = now + relay_.timeouts_->GetCheckInterval(now - start_time_);
                 ReportStalledTasks(now);
             }
             if (!merge_inputs_.empty() && (awaited_tasks_.empty() || now >= merge_deadline_)) {
@@ -57,7 +57,7 @@ public:
 private:
     struct AwaitedTask {
         uint32_t task_index = 0;
-        std::shared_ptr<WorkerClient> worker;
+        std::shared_ptr<WorkerStatus> worker;
     };
 
     /// Afterwards `request_` is the prototype of the merge requests.
@@ -67,7 +67,7 @@ private:
         if (should_merge_) {
             request_.clear_max_inline_bytes();
         }
-        std::map<std::shared_ptr<WorkerClient>, google::protobuf::RepeatedPtrField<proto::Task>> tasks_by_worker;
+        std::map<std::shared_ptr<WorkerStatus>, google::protobuf::RepeatedPtrField<proto::Task>> tasks_by_worker;
         std::set<std::string> worker_addresses;
         for (proto::Task& task : *request_.mutable_tasks()) {
             worker_addresses.insert(task.worker_address());
@@ -107,10 +107,13 @@ private:
                                    [](const proto::TaskResult& result) { return result.error().empty(); });
     }
 
-    void ReportStalledTasks(SchedulerClock::time_point now) {
+    void ReportStalledTasks(SchedulerTime now) {
         std::erase_if(awaited_tasks_, [&](const auto& entry) {
             const auto& [attempt_id, task] = entry;
-            if (!task.worker->IsCallStalled(start_time_, now)) {
+            if (task.worker->IsCallSlow(start_time_, now)) {
+                ProbeWorker(task.worker);
+            }
+            if (task.worker->IsResponsive(now)) {
                 return false;
             }
             proto::TaskResult& notification = unsent_results_.emplace_back();
@@ -186,20 +189,22 @@ private:
     TaskRelay& relay_;
     proto::RunTasksRequest request_;
     uint64_t max_inline_bytes_ = request_.max_inline_bytes();  ///< Per task, in results for the coordinator.
-    SchedulerClock::time_point start_time_ = SchedulerClock::now();
+    SchedulerTime start_time_ = SchedulerClock::now();
     bool is_streamed_ = request_.is_client_output() || request_.stage().has_row_limit();
     bool should_merge_ = false;
     std::map<uint32_t, AwaitedTask> awaited_tasks_;  ///< Neither finished nor stalled, by attempt_id.
     ResultMap merge_inputs_;
     uint64_t merge_input_bytes_ = 0;
-    SchedulerClock::time_point merge_deadline_;
+    SchedulerTime merge_deadline_;
     std::map<uint32_t, ResultMap> running_merges_;  ///< Their inputs, by attempt_id.
     std::vector<proto::TaskResult> unsent_results_;
     TaskCalls calls_;
 };
 
 TaskRelay::TaskRelay(ChannelPool& channels, std::string local_address, std::chrono::milliseconds probe_timeout)
-    : channels_(channels), local_address_(std::move(local_address)), probe_timeout_(probe_timeout) {}
+    : channels_(channels),
+      local_address_(std::move(local_address)),
+      timeouts_(std::make_shared<ProbeTimeouts>(probe_timeout)) {}
 
 void TaskRelay::RelayTasks(proto::RunTasksRequest request, const grpc::ServerContext& context,
                            grpc::ServerWriter<proto::TaskResult>& writer) {
@@ -210,30 +215,31 @@ void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request, cons
     proto::ReleaseQueriesRequest forwarded_request;
     *forwarded_request.mutable_query_ids() = request.query_ids();
     for (const std::string& address : request.forward_addresses()) {
-        GetPeer(address)->ReleaseQueries(forwarded_request);
+        GetPeer(address)->GetClient().ReleaseQueries(forwarded_request);
     }
     if (!request.probed_address().empty()) {
         const auto peer = GetPeer(request.probed_address());
-        peer->StartProbe(SchedulerClock::now());  // Updates this relay's own estimate.
+        ProbeWorker(peer);  // Updates this relay's own estimate.
         proto::ReleaseQueriesResponse response;
-        CheckStatus(
-            peer->GetStub().ReleaseQueries(grpc::ClientContext::FromServerContext(context).get(), {}, &response),
-            request.probed_address());
+        CheckStatus(peer->GetClient().GetStub().ReleaseQueries(grpc::ClientContext::FromServerContext(context).get(),
+                                                               {}, &response),
+                    request.probed_address());
     }
 }
 
 void TaskRelay::ForwardWarmCache(proto::WarmCacheRequest request) {
     const auto peer = GetPeer(request.forward_address());
     request.clear_forward_address();
-    peer->WarmCache(std::move(request));
+    peer->GetClient().WarmCache(std::move(request));
 }
 
-std::shared_ptr<WorkerClient> TaskRelay::GetPeer(const std::string& address) {
-    const std::scoped_lock lock(mutex_);
+std::shared_ptr<WorkerStatus> TaskRelay::GetPeer(const std::string& address) {
+    const MutexLock lock(mutex_);
     auto& peer = peers_[address];
     if (!peer) {
-        peer = std::make_shared<WorkerClient>(NodeDescription{.name = address, .address = address}, channels_,
-                                              probe_timeout_);
+        peer =
+            std::make_shared<WorkerStatus>(NodeDescription{.name = address, .address = address}, timeouts_,
+                                           SchedulerClock::now(), std::make_shared<WorkerClient>(channels_, address));
     }
     return peer;
 }

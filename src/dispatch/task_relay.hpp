@@ -26,13 +26,13 @@ public:
 private:
     class Call;
 
-    std::shared_ptr<WorkerClient> GetPeer(const std::string& address);
+    std::shared_ptr<WorkerStatus> GetPeer(const std::string& address);
 
     ChannelPool& channels_;
     std::string local_address_;
-    std::chrono::milliseconds probe_timeout_;
-    std::mutex mutex_;
-    std::unordered_map<std::string, std::shared_ptr<WorkerClient>> peers_;
+    std::shared_ptr<const ProbeTimeouts> timeouts_;
+    Mutex mutex_;
+    std::unordered_map<std::string, std::shared_ptr<WorkerStatus>> peers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace splitplan

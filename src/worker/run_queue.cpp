@@ -8,12 +8,15 @@
 namespace splitplan {
 namespace {
 
-/// Finished queries form the reference for this long, which also spans the gaps between a query's stages.
+/// Spans the gaps between a query's stages.
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
-constexpr std::chrono::milliseconds kReferenceUpdateInterval{250};
+constexpr std::chrono::milliseconds kUpdateInterval{250};
+/// The reference is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
+/// while large queries wait, which delays them further.
+constexpr double kReferenceQueryCount = 512;
 /// Preempting a query that has less service than this costs more than it saves.
-constexpr std::chrono::nanoseconds kMinReferenceService = std::chrono::milliseconds(5);
+constexpr std::chrono::duration<double> kMinReferenceService = std::chrono::milliseconds(5);
 
 // The delay factor is a function of the attained service, in multiples of the reference. It is proportional up to
 // kMinTypicalService, then 1, rises linearly from kMaxTypicalService to twice that, and is proportional again above
@@ -44,13 +47,14 @@ RunQueue::RunQueue(const SchedulerOptions& options) : options_(options), referen
 
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
-    UpdateReferenceService(now);
+    UpdateAllGroups(now);
     const auto [position, is_new] = groups_.try_emplace({user, group_id});
     Group& group = position->second;
     if (is_new) {
         group.start_time = now - profile.age;
+        reference_service_ = std::max(reference_service_ * (1 - (1 / kReferenceQueryCount)), kMinReferenceService);
     }
-    group.attained_service = std::max<std::chrono::nanoseconds>(group.attained_service, profile.attained_service);
+    RaiseService(group, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
         group.user = active_group_counts_.try_emplace(user).first;
         ++group.user->second;
@@ -61,7 +65,7 @@ RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& g
 }
 
 ScheduledTask* RunQueue::PopTask(TimePoint now, bool can_start_task) {
-    UpdateReferenceService(now);
+    UpdateAllGroups(now);
     Group* group = SelectGroup(now, can_start_task);
     while (group != nullptr && UpdateGroup(*group)) {
         group = SelectGroup(now, can_start_task);
@@ -99,7 +103,7 @@ void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
     } else if (background_debt_.count() > 0) {
         background_debt_ -= std::min<std::chrono::duration<double>>(service, background_debt_);
     }
-    group.attained_service += service / options_.slot_count;
+    RaiseService(group, group.attained_service + (service / options_.slot_count));
     UpdateGroup(group);
 }
 
@@ -133,8 +137,7 @@ std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_t
 }
 
 double RunQueue::ComputeDelayFactor(const Group& group) const {
-    const double service =
-        std::chrono::duration<double>(std::max(group.attained_service, options_.time_slice)) / reference_service_;
+    const double service = std::max(group.attained_service, options_.time_slice) / reference_service_;
     const double largeness = std::clamp((service / kMaxTypicalService) - 1, 0.0, 1.0);
     // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
     return std::min(1.0, service / kMinTypicalService) * std::lerp(1.0, options_.large_query_delay_factor, largeness) *
@@ -177,7 +180,7 @@ RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
 
 bool RunQueue::UpdateGroup(Group& group) {
     started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
-    group.size_class = ClassifyService(std::chrono::duration<double>(group.attained_service) / reference_service_);
+    group.size_class = ClassifyService(group.attained_service / reference_service_);
     started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
 
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
@@ -218,29 +221,28 @@ RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const
     return selected_group;
 }
 
+void RunQueue::RaiseService(Group& group, std::chrono::nanoseconds service) {
+    // Without this bound, one query of several minutes would make every other query typical.
+    const auto counted_service =
+        std::min<std::chrono::duration<double>>(service, kMaxLargeService * reference_service_);
+    if (counted_service > group.attained_service) {
+        reference_service_ += (counted_service - group.attained_service) / kReferenceQueryCount;
+    }
+    group.attained_service = std::max(group.attained_service, service);
+}
+
 void RunQueue::AddBackgroundDebt(std::chrono::nanoseconds service) {
     background_debt_ += service * ((1 / options_.background_share) - 1);
 }
 
-void RunQueue::UpdateReferenceService(TimePoint now) {
+void RunQueue::UpdateAllGroups(TimePoint now) {
     if (now < next_update_time_) {
         return;
     }
-    next_update_time_ = now + kReferenceUpdateInterval;
+    next_update_time_ = now + kUpdateInterval;
     std::erase_if(groups_, [&](const auto& entry) {
         return entry.second.unfinished_task_count == 0 && now - entry.second.last_finish_time >= kIdleGroupTtl;
     });
-    std::vector<std::chrono::nanoseconds> services;
-    for (const Group& group : std::views::values(groups_)) {
-        if (group.unfinished_task_count == 0) {
-            services.push_back(group.attained_service);
-        }
-    }
-    if (!services.empty()) {
-        const auto percentile = services.begin() + (std::ssize(services) * 9 / 10);
-        std::ranges::nth_element(services, percentile);
-        reference_service_ = std::max(*percentile, kMinReferenceService);
-    }
     for (Group& group : std::views::values(groups_)) {
         if (group.unfinished_task_count > 0) {
             UpdateGroup(group);

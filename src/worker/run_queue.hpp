@@ -34,7 +34,7 @@ struct QueryProfile {
 };
 
 /// Orders waiting tasks by the priority of their group, the tasks of one query. The priority is the query's age divided
-/// by a delay factor, which grows with the service that it has attained, relative to the recently finished queries. So
+/// by a delay factor, which grows with the service that it has attained, relative to the mean of the recent queries. So
 /// queries of similar size run in arrival order, and a small query overtakes a large one for a bounded time. Performs
 /// no I/O and reads no clock. Selecting a task takes logarithmic amortized time in the number of groups.
 /// Not thread-safe.
@@ -106,20 +106,22 @@ private:
     /// Moves `group` to its current class, or dequeues it if it has no waiting task. Returns false if nothing changed.
     bool UpdateGroup(Group& group);
     [[nodiscard]] Group* SelectGroup(TimePoint now, bool can_start_task) const;
+    /// Does nothing if the group has already attained `service`.
+    void RaiseService(Group& group, std::chrono::nanoseconds service);
     void AddBackgroundDebt(std::chrono::nanoseconds service);
     /// Does nothing before `next_update_time_`.
-    void UpdateReferenceService(TimePoint now);
+    void UpdateAllGroups(TimePoint now);
 
     SchedulerOptions options_;
     /// Includes recently finished groups, so that a query keeps its attained service from one call to the next.
     std::map<std::pair<std::string, std::string>, Group> groups_;
-    /// A group's class can be stale until the group is selected or the reference service is updated.
+    /// A group's class can be stale until the group is selected or UpdateAllGroups runs.
     GroupsByClass waiting_groups_;
     std::map<std::string, uint32_t> active_group_counts_;  ///< Groups with unfinished tasks, by user.
     std::array<uint32_t, 3> started_task_counts_{};        ///< By SizeClass.
     /// The service that other groups must attain before background groups have priority again.
     std::chrono::duration<double> background_debt_{0};
-    std::chrono::nanoseconds reference_service_;  ///< The 90th percentile of the recently finished groups.
+    std::chrono::duration<double> reference_service_;  ///< The mean service per query, as a moving average.
     TimePoint next_update_time_;
 };
 

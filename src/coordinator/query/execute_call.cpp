@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.hpp"
+#include "coordinator/execution/query_executor.hpp"
 #include "coordinator/query/query_profiler.hpp"
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
-#include "coordinator/scheduler/stage_scheduler.hpp"
 
 namespace splitplan {
 namespace {
@@ -39,7 +39,7 @@ public:
         // A slow upload holds neither an admission slot nor a pin.
         ReceiveUploads(uploads);
         profiler_.StartPhase(Phase::kAdmission);
-        registration_.WaitForAdmission(environment_.worker_pool.ListRegisteredWorkers()->size());
+        registration_.WaitForAdmission();
 
         profiler_.StartPhase(Phase::kPin);
         registration_.UpdateDescription(
@@ -60,9 +60,10 @@ public:
         environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
 
         profiler_.StartExecution(query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
-        StageScheduler scheduler(query, environment_.worker_pool, environment_.result_storage, *this);
+        QueryExecutor executor(query, environment_.worker_pool, environment_.channels, environment_.result_storage,
+                               *this);
         try {
-            SendSummary(scheduler.RunQuery());
+            SendSummary(executor.RunQuery());
         } catch (const Error& error) {
             if (has_created_pin_ && registration_.IsCancelled()) {
                 // A client that has stopped reading would go on renewing the pin.
@@ -280,7 +281,7 @@ private:
     std::unique_ptr<ResultStream> result_;
     bool has_created_pin_ = false;  ///< In RetainPin.
     uint32_t progress_percent_ = 0;
-    SchedulerClock::time_point progress_time_ = SchedulerClock::now();
+    SchedulerTime progress_time_ = SchedulerClock::now();
     uint64_t scanned_segment_count_ = 0;
     uint64_t pruned_segment_count_ = 0;
 };

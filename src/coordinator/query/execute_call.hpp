@@ -3,13 +3,13 @@
 
 #include "base/periodic_task.hpp"
 #include "coordinator/admin/token_registry.hpp"
+#include "coordinator/cache/cache_warmer.hpp"
+#include "coordinator/cache/commit_prefetcher.hpp"
+#include "coordinator/cache/result_cache_merger.hpp"
 #include "coordinator/history/query_history.hpp"
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
-#include "coordinator/scheduler/cache_warmer.hpp"
-#include "coordinator/scheduler/commit_prefetcher.hpp"
-#include "coordinator/scheduler/result_cache_merger.hpp"
 #include "proto/query.grpc.pb.h"
 #include "rpc/event_delay_monitor.hpp"
 
@@ -21,11 +21,13 @@ struct QueryEnvironment {
     QueryLimits limits;
     TokenRegistry& tokens;
     Database& database;
+    ChannelPool& channels;
     WorkerPool& worker_pool;
     UploadService& uploads;
     BatchStorage result_storage;
-    QueryRegistry registry{limits};
-    EventDelayMonitor delay_monitor{[this](auto delay) { registry.RecordEventDelay(delay); }};
+    QueryRegistry registry{limits.admission};
+    EventDelayMonitor delay_monitor{
+        [this](auto delay) { registry.RecordQueueDelay(worker_pool.UpdateQueueDelay(delay, SchedulerClock::now())); }};
     PeriodicTask timeout_check{"statement timeout check", std::chrono::milliseconds(100),
                                [this] { registry.CancelExpiredQueries(); }};
     QueryHistory history{database, limits.query_history_bytes};

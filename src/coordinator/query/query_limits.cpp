@@ -4,15 +4,6 @@
 
 namespace splitplan {
 
-size_t QueryLimits::GetMaxRecentQueryCount(size_t worker_count) const {
-    constexpr size_t kFanOutPerCore = 10'000;
-    constexpr size_t kMinQueryCount = 12;
-    if (worker_count <= planner_options.max_fan_out) {
-        return max_running_queries;
-    }
-    return std::max(kMinQueryCount, kFanOutPerCore * core_count / worker_count);
-}
-
 QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     constexpr uint32_t kMaxRowCostFactor = 1'000'000;
     const auto override_limit = []<typename Value>(auto& limit, Value value) {
@@ -27,8 +18,8 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.upload_disk_bytes, config.upload_disk_bytes());
     override_limit(limits.upload_ttl, std::chrono::seconds(config.upload_ttl_seconds()));
     override_limit(limits.result_cache_bytes, config.result_cache_bytes());
-    override_limit(limits.max_running_queries, config.max_running_queries());
-    override_limit(limits.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
+    override_limit(limits.admission.max_running_queries, config.max_running_queries());
+    override_limit(limits.admission.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
     override_limit(limits.statement_timeout, std::chrono::seconds(config.statement_timeout_seconds()));
     override_limit(limits.query_history_bytes, config.query_history_bytes());
     override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));

@@ -11,10 +11,6 @@ namespace {
 
 constexpr size_t kMaxQueryIdLength = 64;
 constexpr size_t kMaxCancellationCount = 64;
-/// No event signals that a running query has reached `max_recent_query_age`.
-constexpr std::chrono::seconds kAdmissionPollInterval{1};
-constexpr std::chrono::milliseconds kSaturatedEventDelay{50};
-constexpr size_t kConcurrencyStepPerCore = 4;
 
 bool CanAccessQuery(const proto::QueryRegistryRequest& request, const proto::QueryDescription& query) {
     return request.is_admin() || request.user() == query.user();
@@ -50,43 +46,33 @@ QueryRegistry::Registration::Registration(QueryRegistry& registry, proto::QueryD
 
 QueryRegistry::Registration::~Registration() {
     const std::scoped_lock lock(registry_.mutex_);
-    if (entry_->is_admitted) {
-        --registry_.running_count_;
-        registry_.end_times_.push_back(std::chrono::steady_clock::now());
-        registry_.recent_entries_.remove(&*entry_);
-        registry_.shortest_run_time_ = std::min(std::chrono::steady_clock::now() - entry_->admission_time,
-                                                (registry_.shortest_run_time_ * 9 / 8) + std::chrono::milliseconds(1));
-        --registry_.running_counts_by_user_[entry_->description.user()];
-    } else {
-        registry_.waiting_entries_.remove(&*entry_);
+    if (entry_->ticket) {
+        registry_.admission_.RemoveQuery(*entry_->ticket, SchedulerClock::now());
     }
     registry_.entries_.erase(entry_);
-    registry_.AdmitWaitingQueries();
 }
 
-void QueryRegistry::Registration::WaitForAdmission(size_t worker_count) {
-    const QueryLimits& limits = registry_.limits_;
+void QueryRegistry::Registration::WaitForAdmission() {
+    const AdmissionOptions& options = registry_.options_;
+    AdmissionController& admission = registry_.admission_;
     std::unique_lock lock(registry_.mutex_);
-    if (registry_.waiting_entries_.size() < limits.max_running_queries) {
+    const auto start_query = [this] {
+        entry_->is_admitted = true;
+        entry_->state_changed.notify_one();
+    };
+    entry_->ticket = admission.AddQuery(entry_->description.user(), start_query, SchedulerClock::now());
+    if (entry_->ticket) {
         entry_->description.set_state("queued");
-        registry_.waiting_entries_.push_back(&*entry_);
-        registry_.max_recent_count_ = limits.GetMaxRecentQueryCount(worker_count);
-        const auto is_wait_over = [&] { return entry_->is_admitted || entry_->is_cancelled; };
-        auto now = std::chrono::steady_clock::now();
-        const auto deadline = now + limits.queue_timeout;
-        while (!is_wait_over() && now < deadline) {
-            registry_.AdmitWaitingQueries();
-            entry_->state_changed.wait_until(lock, std::min(deadline, now + kAdmissionPollInterval), is_wait_over);
-            now = std::chrono::steady_clock::now();
-        }
+        entry_->state_changed.wait_for(lock, options.queue_timeout,
+                                       [&] { return entry_->is_admitted || entry_->is_cancelled; });
     }
     ThrowIfCancelled();
     if (!entry_->is_admitted) {
         throw Error(ErrorCode::kOverloaded,
                     "{} queries are running and {} are waiting on a coordinator with max_running_queries={} and "
                     "core_count={}; run the query again later",
-                    registry_.running_count_, registry_.waiting_entries_.size(), limits.max_running_queries,
-                    limits.core_count);
+                    admission.CountRunningQueries(), admission.CountWaitingQueries(), options.max_running_queries,
+                    options.core_count);
     }
 }
 
@@ -161,44 +147,12 @@ void QueryRegistry::Entry::CancelQuery() {
 
 std::chrono::nanoseconds QueryRegistry::GetShortestRunTime() {
     const std::scoped_lock lock(mutex_);
-    return shortest_run_time_;
+    return admission_.GetShortestRunTime();
 }
 
-void QueryRegistry::RecordEventDelay(std::chrono::nanoseconds delay) {
+void QueryRegistry::RecordQueueDelay(SchedulerDuration queue_delay) {
     const std::scoped_lock lock(mutex_);
-    max_event_delay_ = std::max(delay, max_event_delay_ * 7 / 8);
-    end_times_.erase(end_times_.begin(), std::ranges::lower_bound(
-                                             end_times_, std::chrono::steady_clock::now() - limits_.throughput_window));
-    sustained_concurrency_ =
-        std::max<size_t>(end_times_.size(), max_event_delay_ < kSaturatedEventDelay ? running_count_ : 0);
-    AdmitWaitingQueries();
-}
-
-void QueryRegistry::AdmitWaitingQueries() {
-    const uint32_t max_user_count = limits_.max_running_queries - (limits_.max_running_queries / 4);
-    const auto now = std::chrono::steady_clock::now();
-    while (!recent_entries_.empty() && now - recent_entries_.front()->admission_time >= limits_.max_recent_query_age) {
-        recent_entries_.pop_front();
-    }
-    const size_t concurrency_limit = sustained_concurrency_ + (kConcurrencyStepPerCore * limits_.core_count);
-    // One recent query is always allowed, so that long queries and idle readers cannot stop all others.
-    while (!waiting_entries_.empty() && running_count_ < limits_.max_running_queries &&
-           recent_entries_.size() < (running_count_ < concurrency_limit ? max_recent_count_ : 1)) {
-        const auto next = std::ranges::min_element(waiting_entries_, {}, [&](const Entry* entry) {
-            return running_counts_by_user_[entry->description.user()];
-        });
-        Entry& entry = **next;
-        if (running_counts_by_user_[entry.description.user()] >= max_user_count) {
-            return;
-        }
-        waiting_entries_.erase(next);
-        ++running_count_;
-        ++running_counts_by_user_[entry.description.user()];
-        entry.is_admitted = true;
-        entry.admission_time = now;
-        recent_entries_.push_back(&entry);
-        entry.state_changed.notify_one();
-    }
+    admission_.RecordQueueDelay(queue_delay, SchedulerClock::now());
 }
 
 }  // namespace splitplan

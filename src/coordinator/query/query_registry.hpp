@@ -6,10 +6,9 @@
 #include <deque>
 #include <functional>
 #include <list>
-#include <map>
 #include <mutex>
 
-#include "coordinator/query/query_limits.hpp"
+#include "coordinator/scheduler/admission_controller.hpp"
 #include "proto/query.pb.h"
 
 namespace splitplan {
@@ -28,15 +27,13 @@ struct StatementTimeout {
     }
 };
 
-/// At most `max_running_queries` run and as many wait. A free slot goes to the oldest waiting query of the user with
-/// the fewest running queries, and one user holds at most three quarters of the slots. Queries also wait while
-/// QueryLimits::GetMaxRecentQueryCount recent ones run, and at the limit that RecordEventDelay sets. Thread-safe.
+/// Blocks each query until the AdmissionController starts it. Thread-safe.
 class QueryRegistry {
     struct Entry {
         proto::QueryDescription description;
         std::function<void()> interrupt_query;
         std::condition_variable state_changed;
-        std::chrono::steady_clock::time_point admission_time;
+        std::optional<AdmissionController::Ticket> ticket;
         StatementTimeout timeout;
         bool is_admitted = false;
         bool is_cancelled = false;
@@ -56,7 +53,7 @@ public:
         ~Registration();
 
         /// Throws OVERLOADED or CANCELLED.
-        void WaitForAdmission(size_t worker_count);
+        void WaitForAdmission();
         /// Throws CANCELLED once the query has been cancelled, or LIMIT_EXCEEDED if its timeout has expired.
         void UpdateDescription(const std::function<void(proto::QueryDescription&)>& update);
         [[nodiscard]] bool IsCancelled() const;
@@ -69,7 +66,7 @@ public:
         std::list<Entry>::iterator entry_;
     };
 
-    explicit QueryRegistry(const QueryLimits& limits) : limits_(limits) {}
+    explicit QueryRegistry(const AdmissionOptions& options) : options_(options), admission_(options) {}
 
     /// Both apply to the queries of `request.user`, or to all if it is an admin.
     std::vector<proto::QueryDescription> ListQueries(const proto::QueryRegistryRequest& request);
@@ -79,25 +76,13 @@ public:
     void CancelExpiredQueries();
     /// Returns the least time from admission to completion among recent queries.
     std::chrono::nanoseconds GetShortestRunTime();
-    /// Takes a measurement of EventDelayMonitor. Until the next one, a few more queries can run than ended within
-    /// `throughput_window` or, if recent delays are short, than run now. See journal/overload.md.
-    void RecordEventDelay(std::chrono::nanoseconds delay);
+    void RecordQueueDelay(SchedulerDuration queue_delay);
 
 private:
-    void AdmitWaitingQueries();
-
-    QueryLimits limits_;
+    AdmissionOptions options_;
     std::mutex mutex_;
     std::list<Entry> entries_;
-    std::list<Entry*> waiting_entries_;  ///< Oldest first.
-    std::list<Entry*> recent_entries_;   ///< Running for less than `max_recent_query_age`, oldest first.
-    size_t max_recent_count_ = 0;
-    std::chrono::nanoseconds max_event_delay_{0};                  ///< Decays with each shorter delay.
-    std::deque<std::chrono::steady_clock::time_point> end_times_;  ///< Of recent queries, oldest first.
-    size_t sustained_concurrency_ = 0;  ///< How many running queries the last measurement showed to be safe.
-    std::map<std::string, uint32_t> running_counts_by_user_;
-    uint32_t running_count_ = 0;
-    std::chrono::nanoseconds shortest_run_time_{0};  ///< Grows by a bounded step with each slower query.
+    AdmissionController admission_;
     /// The most recent ones. A client repeats a call whose stream was reset, and the repeat must fail too.
     std::deque<proto::QueryRegistryRequest> cancellations_;
 };

@@ -85,7 +85,7 @@ grpc::Status QueryService::ListQueries(grpc::ServerContext* context, const proto
                                        proto::ListQueriesResponse* response) {
     return HandleUserCall(*context, [&](const Principal& principal) {
         *response = registries_.ListClusterQueries(principal);
-        AddRunningTaskCpuTime(environment_.worker_pool, *response);
+        AddRunningTaskCpuTime(environment_.worker_pool, environment_.channels, *response);
     });
 }
 

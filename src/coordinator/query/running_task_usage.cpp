@@ -17,7 +17,7 @@ constexpr size_t kMaxConcurrentCallCount = 32;
 
 }  // namespace
 
-void AddRunningTaskCpuTime(WorkerPool& worker_pool, proto::ListQueriesResponse& list) {
+void AddRunningTaskCpuTime(WorkerPool& worker_pool, ChannelPool& channels, proto::ListQueriesResponse& list) {
     std::map<std::pair<std::string, std::string>, proto::QueryDescription*> queries_by_user_and_id;
     for (proto::QueryDescription& query : *list.mutable_queries()) {
         if (query.completed_task_count() < query.task_count()) {
@@ -32,7 +32,7 @@ void AddRunningTaskCpuTime(WorkerPool& worker_pool, proto::ListQueriesResponse& 
     RunParallelLoop(workers->size(), kMaxConcurrentCallCount, [&](size_t index) {
         const NodeDescription& worker = (*workers)[index]->GetDescription();
         try {
-            const auto response = CallUnaryMethod(worker_pool.GetChannels().GetChannel(worker.address), worker.name,
+            const auto response = CallUnaryMethod(channels.GetChannel(worker.address), worker.name,
                                                   &proto::TaskUsageService::Stub::ListRunningTasks, {}, kWorkerTimeout);
             const std::scoped_lock lock(mutex);
             for (const proto::RunningTask& task : response.tasks()) {

@@ -3,11 +3,12 @@
 
 #include "coordinator/scheduler/worker_pool.hpp"
 #include "proto/query.pb.h"
+#include "rpc/channel.hpp"
 
 namespace splitplan {
 
 /// Adds that time to each query of `list`. Skips a worker that does not answer at once, and calls none unless a query
 /// has unfinished tasks.
-void AddRunningTaskCpuTime(WorkerPool& worker_pool, proto::ListQueriesResponse& list);
+void AddRunningTaskCpuTime(WorkerPool& worker_pool, ChannelPool& channels, proto::ListQueriesResponse& list);
 
 }  // namespace splitplan

@@ -70,7 +70,7 @@ const proto::Stage* FindRelayMergeStage(const proto::StagePlan& plan, const prot
 }
 
 bool CanSkipStage(const ExecutableQuery& query, const TaskGraph& graph, const QueryRoutes& routes,
-                  const proto::Stage& stage) {
+                  const proto::Stage& stage, SchedulerTime now) {
     if (!stage.is_merge() || IsCopartitioned(query.plan, stage)) {
         return false;
     }
@@ -80,10 +80,10 @@ bool CanSkipStage(const ExecutableQuery& query, const TaskGraph& graph, const Qu
             kMaxSingleHopRowsPerPartition) {
         return false;
     }
-    return std::ranges::all_of(producer.tasks | std::views::transform(&TaskState::output) | std::views::join,
-                               [&](const AttemptPart& part) {
-                                   return !part.has_retained_units || routes.SelectRelay(part.worker) == part.worker;
-                               });
+    return std::ranges::all_of(
+        producer.tasks | std::views::transform(&TaskState::output) | std::views::join, [&](const AttemptPart& part) {
+            return !part.has_retained_units || routes.SelectRelay(part.worker, now) == part.worker;
+        });
 }
 
 }  // namespace splitplan

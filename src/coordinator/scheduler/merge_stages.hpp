@@ -18,6 +18,6 @@ const proto::Stage* FindRelayMergeStage(const proto::StagePlan& plan, const prot
 
 /// Returns true if `stage` is a merge stage whose complete input is moderate in size, and inline or on relays.
 bool CanSkipStage(const ExecutableQuery& query, const TaskGraph& graph, const QueryRoutes& routes,
-                  const proto::Stage& stage);
+                  const proto::Stage& stage, SchedulerTime now);
 
 }  // namespace splitplan

@@ -9,22 +9,23 @@
 namespace splitplan {
 namespace {
 
+/// Opening a row group costs about as much as scanning this many rows.
 constexpr uint64_t kRowGroupOpenWeight = 20'000;
 // A worker's bound is the mean weight plus the larger of these two margins. The absolute margin keeps small scans on
 // their first choices: balancing them saves less time than one cache miss costs.
 constexpr double kRelativeMarginDivisor = 16;
 constexpr double kAbsoluteMargin = 1'000'000;
-// A proportional controller; see journal/split-placement.md. The offset makes it ignore a few calls more or less.
-constexpr double kBacklogOffset = 4;
+// The bounds of a proportional controller; see journal/split-placement.md. A worker always gets enough tasks to report
+// its backlog, and never so many that it stores much more than its first and second choices.
 constexpr double kMinShare = 0.05;
 constexpr double kMaxShare = 1.5;
-// A worker that has just joined counts as having this multiple of the mean backlog.
-constexpr double kJoinBacklogFactor = 20;
+/// A worker that has just joined starts at kMinShare, and its caches fill within a few of these periods.
 constexpr std::chrono::seconds kJoinBacklogHalfLife{5};
 /// The load that a worker with half a share starts with, so that even a small scan avoids its queue.
 constexpr double kBacklogWeight = 2'000'000;
 /// The load that a third choice must save to justify another copy in memory.
 constexpr double kThirdChoiceWeight = 8'000'000;
+/// With more row groups per worker, two choices already balance a scan.
 constexpr size_t kMaxSmallScanRowGroupsPerWorker = 2;
 
 /// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
@@ -156,7 +157,7 @@ std::vector<double> ComputeShares(std::span<const WorkerLoad> loads) {
         std::transform_reduce(loads.begin(), loads.end(), 0.0, std::plus(), std::mem_fn(&WorkerLoad::backlog)) /
         static_cast<double>(loads.size());
     const auto compute_join_backlog = [&](const WorkerLoad& load) {
-        return kJoinBacklogFactor * mean_backlog * std::exp2(-load.uptime / kJoinBacklogHalfLife);
+        return mean_backlog / kMinShare * std::exp2(-load.uptime / kJoinBacklogHalfLife);
     };
     const double min_join_backlog = compute_join_backlog(std::ranges::max(loads, {}, &WorkerLoad::uptime));
     std::vector<double> shares;

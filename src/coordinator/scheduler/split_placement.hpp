@@ -51,6 +51,9 @@ std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGr
                                                            std::span<const uint64_t> worker_hashes,
                                                            std::span<const double> shares);
 
+/// Added to a backlog before it is compared with another, so that a few calls more or less do not matter.
+inline constexpr double kBacklogOffset = 4;
+
 struct WorkerLoad {
     double backlog = 0;
     std::chrono::duration<double> uptime{0};

@@ -22,9 +22,9 @@ uint64_t CountBroadcastRows(const ExecutableQuery& query, const TaskGraph& graph
     return row_count;
 }
 
-std::vector<WorkerLoad> EstimateLoads(const WorkerList& workers) {
+std::vector<WorkerLoad> EstimateLoads(const WorkerList& workers, SchedulerTime now) {
     std::vector<WorkerLoad> loads(workers.size());
-    std::ranges::transform(workers, loads.begin(), [now = SchedulerClock::now()](const auto& worker) {
+    std::ranges::transform(workers, loads.begin(), [&](const auto& worker) {
         return WorkerLoad{.backlog = worker->EstimateBacklog(now), .uptime = now - worker->GetJoinTime()};
     });
     return loads;
@@ -38,11 +38,11 @@ bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) 
 
 std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
-                                       bool has_fixed_placement) {
-    const auto loads = has_fixed_placement ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers);
+                                       bool has_fixed_placement, SchedulerTime now) {
+    const auto loads = has_fixed_placement ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers, now);
     // Balancing caches row groups on several workers, which costs more than it gains if even one copy does not fit.
     const bool is_thrashing =
-        2 * std::ranges::count_if(workers, &WorkerClient::IsCacheThrashing) >= std::ssize(workers);
+        2 * std::ranges::count_if(workers, &WorkerStatus::IsCacheThrashing) >= std::ssize(workers);
     const auto shares = is_thrashing && !has_fixed_placement ? std::vector<double>() : ComputeShares(loads);
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
@@ -66,14 +66,14 @@ std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanne
 
 /// Gives the row groups of unresponsive workers to their next choices, as separate tasks. Each task then belongs to the
 /// group in which it runs, so its output is merged there and needs no connection between groups.
-std::vector<TaskState> AvoidUnresponsiveWorkers(std::vector<TaskState> tasks, const WorkerList& workers) {
-    const WorkerList usable_workers = SelectUsableWorkers(workers);
-    if (usable_workers.size() == workers.size()) {
+std::vector<TaskState> AvoidUnresponsiveWorkers(std::vector<TaskState> tasks, const StagePlacement& placement) {
+    const WorkerList usable_workers = SelectUsableWorkers(placement.workers, [](const auto&) {}, placement.now);
+    if (usable_workers.size() == placement.workers.size()) {
         return tasks;
     }
     std::vector<TaskState> assigned_tasks;
     for (const TaskState& task : tasks) {
-        for (auto& [worker, row_groups] : AssignAttempt(task, usable_workers, /*grid=*/nullptr)) {
+        for (auto& [worker, row_groups] : AssignAttempt(task, usable_workers, placement.routes)) {
             assigned_tasks.push_back({.row_groups = std::move(row_groups), .preferred_worker = worker});
         }
     }
@@ -103,8 +103,8 @@ std::vector<uint64_t> CountPartitionRows(const ExecutableQuery& query, const Tas
 }
 
 /// Creates tasks for each group that produced input. Those for one partition range are in one column.
-std::vector<TaskState> CreateMergeTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
-                                        const QueryRoutes& routes) {
+std::vector<TaskState> CreateMergeTasks(const StagePlacement& placement) {
+    const auto& [query, graph, stage, workers, routes, now] = placement;
     std::set<uint32_t> group_indexes;
     for (const TaskState& task : graph.GetProducer(stage.inputs(0)).tasks) {
         group_indexes.insert(task.group_index);
@@ -119,7 +119,7 @@ std::vector<TaskState> CreateMergeTasks(const ExecutableQuery& query, const Task
     for (const PartitionRange& range : CoalescePartitions(row_counts, 0, query.row_cost_factor)) {
         for (const uint32_t group_index : group_indexes) {
             tasks.push_back({.partitions = range,
-                             .preferred_worker = routes.SelectWorker(group_index, range.begin),
+                             .preferred_worker = routes.SelectWorker(group_index, range.begin, now),
                              .group_index = group_index});
         }
     }
@@ -143,31 +143,24 @@ std::map<uint32_t, uint32_t> LocateInputPartitions(const TaskGraph& graph, const
 }
 
 /// A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
-std::vector<TaskState> CreatePartitionTasks(const ExecutableQuery& query, const TaskGraph& graph,
-                                            const proto::Stage& stage, const WorkerList& workers,
-                                            const QueryRoutes& routes) {
+std::vector<TaskState> CreatePartitionTasks(const StagePlacement& placement) {
+    const auto& [query, graph, stage, workers, routes, now] = placement;
     const std::vector<uint64_t> row_counts = CountPartitionRows(query, graph, stage);
     const auto column_offsets = LocateInputPartitions(graph, stage);
-    const uint64_t seed = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id());
     std::vector<TaskState> tasks;
-    for (auto column = column_offsets.begin(); column != column_offsets.end();) {
-        const auto [begin, column_offset] = *column++;
-        const size_t end = column == column_offsets.end() ? row_counts.size() : column->first;
-        for (const PartitionRange& range :
-             CoalescePartitions(std::span(row_counts).subspan(begin, end - begin),
-                                CountBroadcastRows(query, graph, stage), query.row_cost_factor)) {
-            tasks.push_back({.partitions = {.begin = begin + range.begin, .end = begin + range.end},
-                             .preferred_worker = routes.GetGrid() != nullptr
-                                                     ? routes.SelectWorker(seed + tasks.size(), column_offset)
-                                                     : nullptr});
-        }
-    }
-    if (routes.GetGrid() == nullptr) {
-        auto worker_indexes = DistributeTasks(tasks.size(), ComputeShares(EstimateLoads(workers)), seed);
+    for (auto position = column_offsets.begin(); position != column_offsets.end();) {
+        const auto [begin, column_offset] = *position++;
+        const size_t end = position == column_offsets.end() ? row_counts.size() : position->first;
+        const auto ranges = CoalescePartitions(std::span(row_counts).subspan(begin, end - begin),
+                                               CountBroadcastRows(query, graph, stage), query.row_cost_factor);
+        const WorkerList column = routes.ListColumn(column_offset, workers, now);
+        const uint64_t seed = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id() + begin);
+        auto worker_indexes = DistributeTasks(ranges.size(), ComputeShares(EstimateLoads(column, now)), seed);
         // Any window of consecutive tasks must spread over the workers.
         std::ranges::shuffle(worker_indexes, std::minstd_rand(seed));
-        for (size_t index = 0; index < tasks.size(); ++index) {
-            tasks[index].preferred_worker = workers[worker_indexes[index]];
+        for (size_t index = 0; index < ranges.size(); ++index) {
+            tasks.push_back({.partitions = {.begin = begin + ranges[index].begin, .end = begin + ranges[index].end},
+                             .preferred_worker = column[worker_indexes[index]]});
         }
     }
     return tasks;
@@ -175,41 +168,37 @@ std::vector<TaskState> CreatePartitionTasks(const ExecutableQuery& query, const 
 
 }  // namespace
 
-std::vector<TaskState> CreateTasks(const ExecutableQuery& query, const TaskGraph& graph, const proto::Stage& stage,
-                                   const WorkerList& workers, const QueryRoutes& routes, CachedStages& cached_stages) {
+std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::span<const RowGroupReference> row_groups,
+                                   std::vector<TaskState> cached_tasks) {
+    const auto& [query, graph, stage, workers, routes, now] = placement;
     if (stage.is_merge()) {
-        return CreateMergeTasks(query, graph, stage, routes);
+        return CreateMergeTasks(placement);
     }
-    const uint64_t broadcast_row_count = CountBroadcastRows(query, graph, stage);
-    std::vector<RowGroupReference> row_groups = ListRowGroups(query.stage_segments[stage.stage_id()]);
-    std::vector<TaskState> tasks = cached_stages.TakeCachedTasks(graph.GetStages()[stage.stage_id()], row_groups);
-    auto scan_tasks = CreateScanTasks(row_groups, ChooseScanTaskLimits(query, stage, broadcast_row_count), workers,
-                                      HasFixedPlacement(query, stage));
-    if (routes.GetGrid() != nullptr && &stage != &*query.plan.stages().rbegin()) {
-        scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), workers);
+    const ScanTaskLimits limits = ChooseScanTaskLimits(query, stage, CountBroadcastRows(query, graph, stage));
+    auto scan_tasks = CreateScanTasks(row_groups, limits, workers, HasFixedPlacement(query, stage), now);
+    if (&stage != &*query.plan.stages().rbegin()) {
+        scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), placement);
     }
+    std::vector<TaskState> tasks = std::move(cached_tasks);
     std::ranges::move(scan_tasks, std::back_inserter(tasks));
     if (tasks.empty()) {
-        tasks = CreatePartitionTasks(query, graph, stage, workers, routes);
+        tasks = CreatePartitionTasks(placement);
     }
-    if (const WorkerGrid* grid = routes.GetGrid()) {
-        for (TaskState& task : tasks) {
-            task.group_index = task.preferred_worker ? grid->GetGroupIndex(*task.preferred_worker) : 0;
-        }
+    for (TaskState& task : tasks) {
+        task.group_index = task.preferred_worker ? routes.GetGroupIndex(*task.preferred_worker) : 0;
     }
     return tasks;
 }
 
-std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers, const WorkerGrid* grid) {
+std::vector<PartAssignment> AssignAttempt(const TaskState& task, const WorkerList& workers, const QueryRoutes& routes) {
     if (std::ranges::find(workers, task.preferred_worker) != workers.end()) {
         return {{.worker = task.preferred_worker, .row_groups = task.row_groups}};
     }
     if (task.row_groups.empty()) {
         // A substitute from the same group already has most of the connections that the task needs.
         WorkerList group;
-        std::ranges::copy_if(workers, std::back_inserter(group), [&](const auto& worker) {
-            return grid != nullptr && grid->GetGroupIndex(*worker) == task.group_index;
-        });
+        std::ranges::copy_if(workers, std::back_inserter(group),
+                             [&](const auto& worker) { return routes.GetGroupIndex(*worker) == task.group_index; });
         const WorkerList& substitutes = group.empty() ? workers : group;
         return {{.worker = substitutes[(task.preferred_worker->GetNameHash() + task.task_index) % substitutes.size()]}};
     }

@@ -95,7 +95,7 @@ AttemptPart* TaskGraph::FindRunningPart(TaskState& task, uint32_t attempt_id) {
                : &*std::ranges::find(attempt->parts, attempt_id, &AttemptPart::attempt_id);
 }
 
-void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result) {
+void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result, SchedulerTime now) {
     const auto attempts = std::move(*result.mutable_merged_attempts());
     const auto find_part = [&](const proto::AttemptReference& attempt) {
         return FindRunningPart(stage.tasks.at(attempt.task_index()), attempt.attempt_id());
@@ -122,7 +122,7 @@ void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result
         if (task.task_index == merged_task_index) {
             task_result.mutable_units()->Swap(result.mutable_units());
         }
-        FinishPart(stage, task, std::move(task_result));
+        FinishPart(stage, task, std::move(task_result), now);
         task.merged_task_index = merged_task_index;
         AttemptPart& part = task.output.front();
         part.worker = part.relay;
@@ -130,7 +130,7 @@ void TaskGraph::FinishMergedAttempts(StageState& stage, proto::TaskResult result
     }
 }
 
-void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult result) {
+void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult result, SchedulerTime now) {
     if (!result.units().empty() &&
         result.units().rbegin()->unit_id().partition_index() >= stage.output_partition_count) {
         throw Error(ErrorCode::kInternal, "the units of stage_id={} task_index={} exceed partition_count={}",
@@ -145,7 +145,7 @@ void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult
     if (!std::ranges::all_of(attempt->parts, &AttemptPart::is_finished)) {
         return;
     }
-    stage.max_task_duration = std::max(stage.max_task_duration, SchedulerClock::now() - attempt->start_time);
+    stage.max_task_duration = std::max(stage.max_task_duration, now - attempt->start_time);
     task.output = std::move(attempt->parts);
     task.running_attempts.erase(attempt);
     AbandonAttempts(task);
@@ -174,7 +174,7 @@ void TaskGraph::DiscardLostOutput(
             ResetRunningTasks(stage);
         }
         // `is_lost` can change at any time, and tasks with a merged output must be withdrawn together.
-        std::set<const WorkerClient*> lost_workers;
+        std::set<const WorkerStatus*> lost_workers;
         for (const AttemptPart& part : stage.tasks | std::views::transform(&TaskState::output) | std::views::join) {
             if (part.has_retained_units && is_lost(stage, part)) {
                 lost_workers.insert(part.worker.get());

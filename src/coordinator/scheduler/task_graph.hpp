@@ -12,8 +12,8 @@ namespace splitplan {
 /// The share of an attempt that runs on one worker.
 struct AttemptPart {
     uint32_t attempt_id = 0;
-    std::shared_ptr<WorkerClient> worker;  ///< Becomes the relay if that merges the output.
-    std::shared_ptr<WorkerClient> relay;   ///< The worker that the coordinator calls, which can be `worker`.
+    std::shared_ptr<WorkerStatus> worker;  ///< Becomes the relay if that merges the output.
+    std::shared_ptr<WorkerStatus> relay;   ///< The worker that the coordinator calls, which can be `worker`.
     bool is_finished = false;
     google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< As in TaskResult. Empty if merged into another part.
     bool has_retained_units = false;
@@ -22,21 +22,21 @@ struct AttemptPart {
 /// One execution of a task. A repeated scan has one part on the next choice of each of its row groups; any other
 /// attempt has a single part. The parts are committed together or not at all.
 struct Attempt {
-    SchedulerClock::time_point start_time;
+    SchedulerTime start_time;
     std::vector<AttemptPart> parts;
 };
 
 /// Why a task needs another attempt. docs/monitoring.md lists the names.
 struct RetryCause {
     std::string_view name;
-    std::shared_ptr<WorkerClient> worker;
+    std::shared_ptr<WorkerStatus> worker;
 };
 
 struct TaskState {
     uint32_t task_index = 0;
     std::vector<RowGroupReference> row_groups;
     PartitionRange partitions;
-    std::shared_ptr<WorkerClient> preferred_worker;
+    std::shared_ptr<WorkerStatus> preferred_worker;
     uint32_t group_index = 0;  ///< A task of a merge stage reads only the tasks of its own group.
 
     std::vector<Attempt> running_attempts;
@@ -51,8 +51,8 @@ struct TaskState {
     uint32_t failure_count = 0;
     uint32_t crash_count = 0;
     /// The loss of an attempt that started before this time is part of the last counted crash.
-    SchedulerClock::time_point crash_window_end_time;
-    SchedulerClock::time_point earliest_start_time;
+    SchedulerTime crash_window_end_time;
+    SchedulerTime earliest_start_time;
 };
 
 struct StageState {
@@ -65,7 +65,7 @@ struct StageState {
     std::set<uint32_t> running_task_indexes;
     size_t cached_task_count = 0;
     uint64_t committed_row_count = 0;
-    SchedulerClock::duration max_task_duration{};
+    SchedulerDuration max_task_duration{};
     bool has_lost_output = false;
     bool is_skipped = false;  ///< For a merge stage: its consumers read its producer instead.
 
@@ -101,9 +101,9 @@ public:
     /// Returns nullptr if the attempt has ended or was abandoned.
     [[nodiscard]] static AttemptPart* FindRunningPart(TaskState& task, uint32_t attempt_id);
     /// Records the output of a running part. The last part of an attempt commits it and abandons the task's others.
-    void FinishPart(StageState& stage, TaskState& task, proto::TaskResult result);
+    void FinishPart(StageState& stage, TaskState& task, proto::TaskResult result, SchedulerTime now);
     /// Commits all attempts that `result` covers, unless none is running. They replace any committed hedges.
-    void FinishMergedAttempts(StageState& stage, proto::TaskResult result);
+    void FinishMergedAttempts(StageState& stage, proto::TaskResult result, SchedulerTime now);
     /// Abandons the running attempt that contains `attempt_id`.
     void FailAttempt(StageState& stage, TaskState& task, uint32_t attempt_id);
 

@@ -12,9 +12,9 @@ namespace {
 
 /// More columns spread the work of relaying; fewer keep a coordinator's connections few and busy.
 constexpr uint64_t kRelayColumnsPerCoordinator = 4;
-// A worker passes its column to the next one if its backlog exceeds factor * (that worker's backlog + offset).
+/// A worker passes its column to the next one if its backlog is this many times as long. The margin is wide because the
+/// substitute needs new connections.
 constexpr double kOverloadFactor = 3;
-constexpr double kOverloadOffset = 3;
 
 /// Matches workers to columns in descending order of rendezvous score, so that most keep theirs when the group changes.
 WorkerList AssignColumns(WorkerList workers) {
@@ -41,7 +41,7 @@ WorkerGrid::WorkerGrid(WorkerList workers) {
     // The power of two nearest to the square root, which rarely changes with the membership.
     const auto group_count = ptrdiff_t{1} << (std::bit_width(workers.size()) / 2);
     column_count_ = std::ssize(workers) / group_count;
-    std::ranges::sort(workers, {}, &WorkerClient::GetNameHash);
+    std::ranges::sort(workers, {}, &WorkerStatus::GetNameHash);
     const auto get_boundary = [&](ptrdiff_t index) {
         return workers.begin() + (index * std::ssize(workers) / group_count);
     };
@@ -53,17 +53,17 @@ WorkerGrid::WorkerGrid(WorkerList workers) {
     }
 }
 
-uint32_t WorkerGrid::GetGroupIndex(const WorkerClient& worker) const {
+uint32_t WorkerGrid::GetGroupIndex(const WorkerStatus& worker) const {
     return std::ranges::upper_bound(boundary_hashes_, worker.GetNameHash()) - boundary_hashes_.begin();
 }
 
-const std::shared_ptr<WorkerClient>& WorkerGrid::SelectWorker(uint64_t group_index, uint64_t column_index) const {
+const std::shared_ptr<WorkerStatus>& WorkerGrid::SelectWorker(uint64_t group_index, uint64_t column_index,
+                                                              SchedulerTime now) const {
     const WorkerList& group = groups_[group_index % groups_.size()];
     column_index %= column_count_;
-    const auto now = SchedulerClock::now();
     const bool is_overloaded =
         group[column_index]->EstimateBacklog(now) >
-        kOverloadFactor * (group[(column_index + 1) % group.size()]->EstimateBacklog(now) + kOverloadOffset);
+        kOverloadFactor * (group[(column_index + 1) % group.size()]->EstimateBacklog(now) + kBacklogOffset);
     for (size_t offset = is_overloaded ? 1 : 0; offset < group.size(); ++offset) {
         if (const auto& worker = group[(column_index + offset) % group.size()]; worker->IsResponsive(now)) {
             return worker;
@@ -83,14 +83,31 @@ QueryRoutes::QueryRoutes(const ExecutableQuery& query, std::shared_ptr<const Wor
                                            [&](uint32_t index) { return ComputeRendezvousScore(seed, index); });
 }
 
-std::shared_ptr<WorkerClient> QueryRoutes::SelectRelay(const std::shared_ptr<WorkerClient>& worker) const {
-    return grid_ ? SelectWorker(grid_->GetGroupIndex(*worker), 0) : worker;
+uint32_t QueryRoutes::GetGroupIndex(const WorkerStatus& worker) const {
+    return grid_ ? grid_->GetGroupIndex(worker) : 0;
 }
 
-std::shared_ptr<WorkerClient> QueryRoutes::SelectWorker(uint64_t group_index, uint32_t column_offset) const {
+WorkerList QueryRoutes::ListColumn(uint32_t column_offset, const WorkerList& workers, SchedulerTime now) const {
+    if (!grid_) {
+        return workers;
+    }
+    WorkerList column;
+    while (column.size() < grid_->GetGroupCount()) {
+        column.push_back(SelectWorker(column.size(), column_offset, now));
+    }
+    return column;
+}
+
+std::shared_ptr<WorkerStatus> QueryRoutes::SelectRelay(const std::shared_ptr<WorkerStatus>& worker,
+                                                       SchedulerTime now) const {
+    return grid_ ? SelectWorker(grid_->GetGroupIndex(*worker), 0, now) : worker;
+}
+
+std::shared_ptr<WorkerStatus> QueryRoutes::SelectWorker(uint64_t group_index, uint32_t column_offset,
+                                                        SchedulerTime now) const {
     auto& worker = selected_workers_[{group_index % grid_->GetGroupCount(), column_offset % grid_->GetColumnCount()}];
-    if (!worker || !worker->IsResponsive(SchedulerClock::now())) {
-        worker = grid_->SelectWorker(group_index, relay_column_index_ + column_offset);
+    if (!worker || !worker->IsResponsive(now)) {
+        worker = grid_->SelectWorker(group_index, relay_column_index_ + column_offset, now);
     }
     return worker;
 }

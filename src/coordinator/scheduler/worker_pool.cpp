@@ -6,10 +6,24 @@
 namespace splitplan {
 namespace {
 
+// Hedges of responsive workers are meant for rare events. The burst covers the tasks of one worker and stage.
 constexpr std::chrono::seconds kHedgeInterval{1};
 constexpr int kHedgeBurstCount = 16;
-constexpr ptrdiff_t kMaxOverdueProbeCount = 8;
-constexpr std::chrono::seconds kTimeoutExtensionPeriod{10};
+/// This many workers can be slow together by chance.
+constexpr size_t kMaxIndependentDelayCount = 8;
+/// Short enough that the tasks of paused workers are still hedged before their keepalive fails them.
+constexpr SchedulerDuration kMaxTimeoutExtension = std::chrono::seconds(4);
+
+/// Returns the age that the probes of more than `worker_count` workers have reached.
+SchedulerDuration FindSharedProbeAge(const WorkerList& workers, size_t worker_count, SchedulerTime now) {
+    if (workers.size() <= worker_count) {
+        return {};
+    }
+    std::vector<SchedulerDuration> ages(workers.size());
+    std::ranges::transform(workers, ages.begin(), [&](const auto& worker) { return worker->GetProbeAge(now); });
+    std::ranges::nth_element(ages, ages.begin() + static_cast<ptrdiff_t>(worker_count), std::greater());
+    return ages[worker_count];
+}
 
 }  // namespace
 
@@ -23,38 +37,35 @@ uint32_t CountThreads(const WorkerList& workers) {
 
 std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
     std::vector<uint64_t> hashes(workers.size());
-    std::ranges::transform(workers, hashes.begin(), &WorkerClient::GetNameHash);
+    std::ranges::transform(workers, hashes.begin(), &WorkerStatus::GetNameHash);
     return hashes;
 }
 
-WorkerPool::WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
-                       std::chrono::milliseconds probe_timeout, size_t max_fan_out)
-    : get_membership_(std::move(get_membership)),
-      channels_(channels),
-      probe_timeout_(probe_timeout),
-      max_fan_out_(max_fan_out) {}
+WorkerPool::WorkerPool(Options options, SchedulerTime now)
+    : options_(std::move(options)),
+      timeouts_(std::make_shared<ProbeTimeouts>(options_.probe_timeout)),
+      update_time_(now) {}
 
-WorkerList SelectUsableWorkers(const WorkerList& workers) {
-    const auto now = SchedulerClock::now();
+WorkerList SelectUsableWorkers(const WorkerList& workers, const ProbeFunction& probe_worker, SchedulerTime now) {
     WorkerList responsive_workers;
     for (const auto& worker : workers) {
         if (worker->IsResponsive(now)) {
             responsive_workers.push_back(worker);
         }
-        if (!worker->IsResponsive(now) || worker->HasOverdueProbe(now)) {
-            worker->StartProbe(now);
+        if (worker->IsSuspected(now)) {
+            probe_worker(worker);
         }
     }
     return responsive_workers.empty() ? workers : responsive_workers;
 }
 
 std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
-    const std::scoped_lock lock(mutex_);
-    Membership membership = get_membership_();
+    const MutexLock lock(mutex_);
+    Membership membership = options_.get_membership();
     if (membership == membership_) {
         return workers_;
     }
-    std::unordered_map<std::string, std::shared_ptr<WorkerClient>> known_workers;
+    std::unordered_map<std::string, std::shared_ptr<WorkerStatus>> known_workers;
     for (const auto& worker : *workers_) {
         known_workers[worker->GetDescription().name] = worker;
     }
@@ -63,10 +74,12 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
         const auto& known_worker = known_workers[description.name];
         const bool is_unchanged = known_worker && known_worker->GetDescription() == description;
         workers.push_back(is_unchanged ? known_worker
-                                       : std::make_shared<WorkerClient>(description, channels_, probe_timeout_));
-        workers.back()->SetProbeTimeout(
-            membership->size() > max_fan_out_ ? std::max(probe_timeout_, kLargeClusterProbeTimeout) : probe_timeout_);
+                                       : std::make_shared<WorkerStatus>(description, timeouts_, update_time_,
+                                                                        options_.create_client(description.address)));
     }
+    timeouts_->min_timeout = workers.size() > options_.max_fan_out
+                                 ? std::max(options_.probe_timeout, kLargeClusterProbeTimeout)
+                                 : options_.probe_timeout;
     membership_ = std::move(membership);
     workers_ = std::make_shared<WorkerList>(std::move(workers));
     return workers_;
@@ -74,7 +87,7 @@ std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
 
 std::shared_ptr<const WorkerList> WorkerPool::ListCompatibleWorkers() {
     auto workers = ListRegisteredWorkers();
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (workers != compatible_workers_) {
         for (const auto& worker : *workers) {
             CheckExchangeVersion(worker->GetDescription().name, worker->GetDescription().exchange_version);
@@ -85,27 +98,28 @@ std::shared_ptr<const WorkerList> WorkerPool::ListCompatibleWorkers() {
 }
 
 std::shared_ptr<const WorkerGrid> WorkerPool::GetGrid(const std::shared_ptr<const WorkerList>& workers) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (std::exchange(grid_workers_, workers) != workers) {
         grid_ = std::make_shared<WorkerGrid>(*workers);
     }
     return grid_;
 }
 
-void WorkerPool::ExtendProbeTimeoutsIfOverloaded(SchedulerClock::time_point now) {
+SchedulerDuration WorkerPool::UpdateQueueDelay(SchedulerDuration event_delay, SchedulerTime now) {
     const auto workers = ListRegisteredWorkers();
-    const auto has_overdue_probe = [&](const auto& worker) { return worker->HasOverdueProbe(now); };
-    if (workers->size() <= max_fan_out_ ||
-        std::ranges::count_if(*workers, has_overdue_probe) <= kMaxOverdueProbeCount) {
-        return;
-    }
-    for (const auto& worker : *workers) {
-        worker->ExtendProbeTimeout(now + kTimeoutExtensionPeriod);
-    }
+    const size_t fan_out = workers->size() > options_.max_fan_out ? GetGrid(workers)->GetGroupCount() : workers->size();
+    const SchedulerDuration probe_delay =
+        FindSharedProbeAge(*workers, std::max(kMaxIndependentDelayCount, fan_out / 2), now);
+    const MutexLock lock(mutex_);
+    update_time_ = now;
+    queue_delay_ = UpdatePeakDelay(queue_delay_, std::min(std::max(event_delay, probe_delay), kMaxTimeoutExtension));
+    timeouts_->extension =
+        std::clamp((kTimeoutPerDelay * queue_delay_) - timeouts_->min_timeout.load(), {}, kMaxTimeoutExtension);
+    return queue_delay_;
 }
 
-bool WorkerPool::TryReserveHedge(SchedulerClock::time_point now) {
-    const std::scoped_lock lock(mutex_);
+bool WorkerPool::TryReserveHedge(SchedulerTime now) {
+    const MutexLock lock(mutex_);
     if (hedge_refill_time_ >= now + (kHedgeBurstCount * kHedgeInterval)) {
         return false;
     }

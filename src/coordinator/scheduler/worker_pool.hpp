@@ -1,4 +1,4 @@
-// A coordinator's clients for the registered workers.
+// The scheduler state that all queries of a coordinator share: the registered workers, and the cluster's queue delay.
 #pragma once
 
 #include "coordinator/scheduler/worker_grid.hpp"
@@ -8,41 +8,54 @@ namespace splitplan {
 uint32_t CountThreads(const WorkerList& workers);
 std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
 /// Returns the responsive workers, or all of them if none is responsive. Probes those that failed or are overdue.
-WorkerList SelectUsableWorkers(const WorkerList& workers);
+WorkerList SelectUsableWorkers(const WorkerList& workers, const ProbeFunction& probe_worker, SchedulerTime now);
 
-/// Maintains one WorkerClient per registered worker. Thread-safe.
+/// Maintains one WorkerStatus per registered worker. Performs no I/O and reads no clock. Thread-safe.
 class WorkerPool {
 public:
     using Membership = std::shared_ptr<const std::vector<NodeDescription>>;
 
-    /// With more than `max_fan_out` workers, the probe timeout is at least kLargeClusterProbeTimeout.
-    WorkerPool(std::function<Membership()> get_membership, ChannelPool& channels,
-               std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout, size_t max_fan_out = SIZE_MAX);
+    struct Options {
+        /// Must not block.
+        std::function<Membership()> get_membership;
+        std::function<std::shared_ptr<WorkerClient>(const std::string& address)> create_client = [](const auto&) {
+            return nullptr;
+        };
+        std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout;
+        /// With more workers, the probe timeout is at least kLargeClusterProbeTimeout.
+        size_t max_fan_out = SIZE_MAX;
+    };
+
+    WorkerPool(Options options, SchedulerTime now);
 
     std::shared_ptr<const WorkerList> ListRegisteredWorkers();
     /// Like ListRegisteredWorkers, but throws VERSION_MISMATCH if a worker has another exchange version.
     std::shared_ptr<const WorkerList> ListCompatibleWorkers();
     /// Returns the grid of `workers`, a non-empty result of ListRegisteredWorkers.
     std::shared_ptr<const WorkerGrid> GetGrid(const std::shared_ptr<const WorkerList>& workers);
-    /// Extends every probe timeout for a while if a cluster with relays has many overdue probes. The delay is then the
-    /// coordinator's or the whole cluster's, and hedges would increase it. See journal/overload.md.
-    void ExtendProbeTimeoutsIfOverloaded(SchedulerClock::time_point now);
+    [[nodiscard]] const ProbeTimeouts& GetProbeTimeouts() const { return *timeouts_; }
+
+    /// Takes a periodic measurement of how late the coordinator handles its events. Returns the queue delay: the recent
+    /// peak of that measurement, and of the delay that the probes of many workers share. No single worker causes that
+    /// delay and hedges would increase it, so it lengthens every probe timeout. See journal/overload.md.
+    SchedulerDuration UpdateQueueDelay(SchedulerDuration event_delay, SchedulerTime now);
     /// Limits the rate at which all queries together hedge tasks of responsive workers.
-    bool TryReserveHedge(SchedulerClock::time_point now);
-    [[nodiscard]] ChannelPool& GetChannels() const { return channels_; }
+    bool TryReserveHedge(SchedulerTime now);
 
 private:
-    std::function<Membership()> get_membership_;
-    ChannelPool& channels_;
-    std::chrono::milliseconds probe_timeout_;
-    size_t max_fan_out_;
-    std::mutex mutex_;
-    Membership membership_;
-    std::shared_ptr<const WorkerList> workers_ = std::make_shared<WorkerList>();
-    std::shared_ptr<const WorkerList> compatible_workers_;  ///< The last list that passed the version check.
-    std::shared_ptr<const WorkerList> grid_workers_;
-    std::shared_ptr<const WorkerGrid> grid_;
-    SchedulerClock::time_point hedge_refill_time_;  ///< When the budget of hedges is full again.
+    const Options options_;
+    const std::shared_ptr<ProbeTimeouts> timeouts_;
+    Mutex mutex_;
+    Membership membership_ ABSL_GUARDED_BY(mutex_);
+    std::shared_ptr<const WorkerList> workers_ ABSL_GUARDED_BY(mutex_) = std::make_shared<WorkerList>();
+    /// The last list that passed the version check.
+    std::shared_ptr<const WorkerList> compatible_workers_ ABSL_GUARDED_BY(mutex_);
+    std::shared_ptr<const WorkerList> grid_workers_ ABSL_GUARDED_BY(mutex_);
+    std::shared_ptr<const WorkerGrid> grid_ ABSL_GUARDED_BY(mutex_);
+    /// Of the last measurement. It is the join time of the workers that register until the next.
+    SchedulerTime update_time_ ABSL_GUARDED_BY(mutex_);
+    SchedulerDuration queue_delay_ ABSL_GUARDED_BY(mutex_){};
+    SchedulerTime hedge_refill_time_ ABSL_GUARDED_BY(mutex_);  ///< When the budget of hedges is full again.
 };
 
 }  // namespace splitplan

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/cache_warmer.hpp"
+#include "coordinator/cache/cache_warmer.hpp"
 
 #include <gmock/gmock.h>
 
@@ -51,9 +51,9 @@ protected:
     ChannelPool channels_{MakeSecurityConfig()};
     MockWorker worker_{channels_, [](auto&, const auto&) {}};
     WorkerPool::Membership membership_;
-    WorkerPool pool_{[this] { return membership_; }, channels_};
-    CacheWarmer warmer_{pool_};
-    SchedulerClock::time_point now_;
+    std::unique_ptr<WorkerPool> pool_ = CreateWorkerPool([this] { return membership_; }, channels_);
+    CacheWarmer warmer_{*pool_};
+    SchedulerTime now_;
 };
 
 TEST_F(CacheWarmerTest, WarmsAThirdCopyOnlyForFrequentSmallScans) {

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/commit_prefetcher.hpp"
+#include "coordinator/cache/commit_prefetcher.hpp"
 
 #include <gmock/gmock.h>
 
@@ -16,14 +16,14 @@ TEST(CommitPrefetcherTest, PrefetchesOnlySmallCommitsToRecentlyScannedTables) {
     MockWorker worker(channels, [](auto&, const auto&) {});
     auto membership = std::make_shared<std::vector<NodeDescription>>(
         1, NodeDescription{.name = "worker", .address = worker.GetAddress()});
-    WorkerPool pool([&] { return membership; }, channels);
-    CommitPrefetcher prefetcher(pool);
+    const auto pool = CreateWorkerPool([&] { return membership; }, channels);
+    CommitPrefetcher prefetcher(*pool);
 
     ExecutableQuery query;
     proto::StageScan& scan = *query.plan.add_stages()->mutable_scan();
     scan.mutable_table()->set_table_id(1);
     scan.add_column_ids(1);
-    SchedulerClock::time_point now;
+    SchedulerTime now;
     const auto commit_segment = [&](uint64_t table_id, int row_group_count, uint32_t rows_per_row_group) {
         proto::Segment segment;
         segment.mutable_row_group_row_counts()->resize(row_group_count, rows_per_row_group);

@@ -185,4 +185,15 @@ std::vector<std::string> MockWorker::ReadInputRows(const grpc::ServerContext& co
     return rows;
 }
 
+std::unique_ptr<WorkerPool> CreateWorkerPool(std::function<WorkerPool::Membership()> get_membership,
+                                             ChannelPool& channels, std::chrono::milliseconds probe_timeout) {
+    const auto create_client = [&](const std::string& address) {
+        return std::make_shared<WorkerClient>(channels, address);
+    };
+    return std::make_unique<WorkerPool>(WorkerPool::Options{.get_membership = std::move(get_membership),
+                                                            .create_client = create_client,
+                                                            .probe_timeout = probe_timeout},
+                                        SchedulerClock::now());
+}
+
 }  // namespace splitplan

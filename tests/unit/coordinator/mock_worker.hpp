@@ -8,12 +8,18 @@
 #include <map>
 #include <mutex>
 
+#include "coordinator/scheduler/worker_pool.hpp"
 #include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
 #include "rpc/channel.hpp"
 #include "unit/reserved_port.hpp"
 
 namespace splitplan {
+
+/// Returns a pool whose workers have clients.
+std::unique_ptr<WorkerPool> CreateWorkerPool(std::function<WorkerPool::Membership()> get_membership,
+                                             ChannelPool& channels,
+                                             std::chrono::milliseconds probe_timeout = kDefaultProbeTimeout);
 
 /// Each batch holds one string. A task outputs "OBJECT_KEY:INDEX" for each of its row groups, and the batches of its
 /// input units. A nondeterministic stage partitions them differently in each attempt.

@@ -1,4 +1,4 @@
-#include "coordinator/scheduler/result_cache.hpp"
+#include "coordinator/cache/result_cache.hpp"
 
 #include <gtest/gtest.h>
 

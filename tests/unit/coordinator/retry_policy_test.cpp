@@ -20,7 +20,7 @@ public:
         task.running_attempts.push_back({.start_time = now});
     }
 
-    void LoseOldestAttempt(SchedulerClock::duration delay = 1ms) {
+    void LoseOldestAttempt(SchedulerDuration delay = 1ms) {
         now += delay;
         const Error error(ErrorCode::kUnavailable, "connection reset");
         RecordWorkerCrash(stage, task, task.running_attempts.front(), error, worker_count, now);
@@ -28,14 +28,14 @@ public:
         task.running_attempts.erase(task.running_attempts.begin());
     }
 
-    void CrashWorkersInTurn(int crash_count, SchedulerClock::duration run_time = 1ms) {
+    void CrashWorkersInTurn(int crash_count, SchedulerDuration run_time = 1ms) {
         for (int index = 0; index < crash_count; ++index) {
             StartAttempt();
             LoseOldestAttempt(run_time);
         }
     }
 
-    void ExpectFailureAtCrash(int crash_count, SchedulerClock::duration run_time = 1ms) {
+    void ExpectFailureAtCrash(int crash_count, SchedulerDuration run_time = 1ms) {
         CrashWorkersInTurn(crash_count - 1, run_time);
         EXPECT_THAT([&] { CrashWorkersInTurn(1, run_time); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
     }
@@ -43,7 +43,7 @@ public:
     StageState stage;
     TaskState task;
     size_t worker_count = 40;
-    SchedulerClock::time_point now = SchedulerClock::now();
+    SchedulerTime now = SchedulerClock::now();
 };
 
 TEST_F(CrashAttributionTest, DelaysOnlyTheLastAttempt) {

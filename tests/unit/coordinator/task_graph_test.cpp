@@ -38,9 +38,9 @@ TEST_F(MergedAttemptsTest, ReplaceTheOutputOfACommittedHedge) {
     proto::TaskResult hedge_result;
     hedge_result.set_attempt_id(7);
     hedge_result.add_units()->set_row_count(4);
-    graph.FinishPart(stage, stage.tasks[1], hedge_result);
+    graph.FinishPart(stage, stage.tasks[1], hedge_result, {});
 
-    graph.FinishMergedAttempts(stage, merged_result);
+    graph.FinishMergedAttempts(stage, merged_result, {});
     EXPECT_EQ(stage.committed_row_count, 10);
     EXPECT_TRUE(stage.IsComplete());
     EXPECT_TRUE(stage.tasks[1].output.front().units.empty());
@@ -50,13 +50,13 @@ TEST_F(MergedAttemptsTest, AreDiscardedIfNoneIsRunning) {
     for (TaskState& task : stage.tasks) {
         graph.FailAttempt(stage, task, task.task_index);
     }
-    graph.FinishMergedAttempts(stage, merged_result);
+    graph.FinishMergedAttempts(stage, merged_result, {});
     EXPECT_THAT(stage.pending_task_indexes, ElementsAre(0, 1, 2));
 }
 
 TEST_F(MergedAttemptsTest, AreWithdrawnTogether) {
     merged_result.mutable_units(0)->set_worker_address("relay");
-    graph.FinishMergedAttempts(stage, merged_result);
+    graph.FinishMergedAttempts(stage, merged_result, {});
     ASSERT_TRUE(stage.IsComplete());
 
     graph.DiscardLostOutput([](const StageState&, const AttemptPart& part) { return part.attempt_id == 2; });

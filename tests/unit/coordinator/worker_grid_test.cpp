@@ -5,21 +5,20 @@
 #include <format>
 
 #include "coordinator/scheduler/merge_stages.hpp"
-#include "unit/reserved_port.hpp"
 
 namespace splitplan {
 namespace {
 
 using testing::ElementsAre;
 
-/// 32 groups of 29 workers, which no test calls.
+/// 32 groups of 29 workers.
 class WorkerGridTest : public testing::Test {
 public:
     WorkerGridTest() {
         for (int index = 0; index < 32 * 29; ++index) {
-            workers.push_back(std::make_shared<WorkerClient>(
-                NodeDescription{.name = std::format("worker-{}", index), .address = port.GetAddress()}, channels,
-                kDefaultProbeTimeout));
+            workers.push_back(std::make_shared<WorkerStatus>(NodeDescription{.name = std::format("worker-{}", index)},
+                                                             std::make_shared<ProbeTimeouts>(kDefaultProbeTimeout),
+                                                             now));
         }
         grid = std::make_shared<WorkerGrid>(workers);
         query.plan.set_uses_relays(true);
@@ -42,8 +41,7 @@ public:
         return ChooseHopPartitionCounts(query, grid.get(), workers);
     }
 
-    ReservedPort port;
-    ChannelPool channels{{}};
+    SchedulerTime now;
     WorkerList workers;
     std::shared_ptr<WorkerGrid> grid;
     ExecutableQuery query;
@@ -60,13 +58,13 @@ TEST_F(WorkerGridTest, FlatShuffleKeepsItsFetchesLarge) {
 
 TEST_F(WorkerGridTest, QueryKeepsItsRelayUntilThatIsUnresponsive) {
     const QueryRoutes routes(query, grid);
-    const auto relay = routes.SelectRelay(workers[0]);
-    relay->RecordFinishedTask(/*backlog=*/1'000'000, SchedulerClock::now());
-    EXPECT_NE(QueryRoutes(query, grid).SelectRelay(workers[0]), relay);
-    EXPECT_EQ(routes.SelectRelay(workers[0]), relay);
-    relay->MarkUnresponsive();
-    EXPECT_NE(routes.SelectRelay(workers[0]), relay);
-    EXPECT_EQ(grid->GetGroupIndex(*routes.SelectRelay(workers[0])), grid->GetGroupIndex(*relay));
+    const auto relay = routes.SelectRelay(workers[0], now);
+    relay->RecordFinishedTask(/*backlog=*/1'000'000, /*is_cache_thrashing=*/false, now += std::chrono::seconds(1));
+    EXPECT_NE(QueryRoutes(query, grid).SelectRelay(workers[0], now), relay);
+    EXPECT_EQ(routes.SelectRelay(workers[0], now), relay);
+    relay->MarkUnresponsive(now);
+    EXPECT_NE(routes.SelectRelay(workers[0], now), relay);
+    EXPECT_EQ(grid->GetGroupIndex(*routes.SelectRelay(workers[0], now)), grid->GetGroupIndex(*relay));
 }
 
 TEST_F(WorkerGridTest, PartitionCountsFollowTheEstimatedRows) {

@@ -12,7 +12,7 @@ using testing::ElementsAre;
 class RunQueueTest : public testing::TestWithParam<int> {
 protected:
     /// Establishes a reference service of `time_unit_`.
-    RunQueueTest() { FinishQuery("typical", /*service=*/1); }
+    RunQueueTest() { FinishQueries("typical", 3000, /*service=*/1); }
 
     /// `age` and `service` are multiples of `time_unit_`.
     RunQueue::Group& AddQuery(const std::string& name, int age = 0, double service = 0.5,
@@ -35,9 +35,11 @@ protected:
         return *group;
     }
 
-    void FinishQuery(const std::string& name, double service) {
-        queue_.FinishTask(StartTasks(name, 1, service), now_);
-        now_ += 1s;
+    void FinishQueries(const std::string& name_prefix, int query_count, double service) {
+        for (int index = 0; index < query_count; ++index) {
+            queue_.FinishTask(StartTasks(name_prefix + std::to_string(index), 1, service), now_);
+        }
+        now_ += 1min;
     }
 
     /// Returns an empty name if no query can run.
@@ -105,6 +107,13 @@ TEST_P(RunQueueTest, CountsLocalServiceAndThatOfOtherWorkers) {
     AddQuery("large elsewhere", /*age=*/50, /*service=*/10);
     AddQuery("small", /*age=*/10);
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large here", "large elsewhere", "large elsewhere"));
+}
+
+TEST_P(RunQueueTest, LimitsTheEffectOfOneHugeQueryOnTheReference) {
+    FinishQueries("huge", 1, /*service=*/10'000);
+    AddQuery("large", /*age=*/100, /*service=*/10);
+    AddQuery("small", /*age=*/10, /*service=*/1);
+    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
 }
 
 TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
@@ -185,7 +194,7 @@ TEST_P(RunQueueTest, EvictsTasksThatAQueryStartedBeforeItBecameLarge) {
 }
 
 TEST_P(RunQueueTest, StartsNewQueryAtOnceWhereTypicalQueriesTakeMinutes) {
-    FinishQuery("finished", /*service=*/10'000);
+    FinishQueries("finished", 3000, /*service=*/10'000);
     AddQuery("running", /*age=*/5000, /*service=*/5000);
     AddQuery("new", /*age=*/2);
     EXPECT_THAT(PopAllQueries(), ElementsAre("new", "running"));

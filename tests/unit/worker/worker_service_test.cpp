@@ -324,8 +324,9 @@ TEST_F(WorkerServiceTest, ReportsTheBacklogOfManyQueuedCallsAndCancelsThem) {
     constexpr uint32_t kCallCount = 250;
     auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
     endless_request.set_query_id("endless");
-    const auto client = std::make_shared<WorkerClient>(NodeDescription{.address = producer_.port.GetAddress()},
-                                                       producer_.resources.channels, kDefaultProbeTimeout);
+    const auto client = std::make_shared<WorkerStatus>(
+        NodeDescription(), std::make_shared<ProbeTimeouts>(kDefaultProbeTimeout), SchedulerTime(),
+        std::make_shared<WorkerClient>(producer_.resources.channels, producer_.port.GetAddress()));
     {
         TaskCalls calls;
         for (uint32_t attempt_id = 0; attempt_id < kCallCount; ++attempt_id) {

@@ -1,0 +1,89 @@
+#include "simulator/simulation.hpp"
+
+#include <ranges>
+
+#include "simulator/simulated_query.hpp"
+
+namespace splitplan {
+namespace {
+
+/// A client's time for its own work and the round trip.
+constexpr double kClientSeconds = 0.02;
+
+double ComputePercentile(std::vector<double>& values, size_t percent) {
+    std::ranges::sort(values);
+    return values.empty() ? 0 : values[values.size() * percent / 100];
+}
+
+class ClosedLoopClients {
+public:
+    explicit ClosedLoopClients(SimulationContext& context) : context_(context) {
+        const auto weights = context.options.query_types | std::views::transform(&SimulatedQueryType::weight);
+        type_distribution_ = {weights.begin(), weights.end()};
+        for (uint32_t index = 0; index < context.options.concurrency; ++index) {
+            SubmitQuery();
+        }
+    }
+
+    /// Returns the figures since the last call.
+    SimulationWindow FinishWindow() {
+        const SimulationOptions& options = context_.options;
+        SimulationWindow window = std::exchange(context_.window, {});
+        const size_t query_count = short_latencies_.size() + long_latencies_.size();
+        window.queries_per_second = static_cast<double>(query_count) / options.window_seconds;
+        window.short_p50_seconds = ComputePercentile(short_latencies_, 50);
+        window.short_p99_seconds = ComputePercentile(short_latencies_, 99);
+        window.long_p99_seconds = ComputePercentile(long_latencies_, 99);
+        const double previous_busy_seconds = std::exchange(busy_seconds_, context_.cluster.SumBusySeconds());
+        window.busy_share = (busy_seconds_ - previous_busy_seconds) /
+                            (options.window_seconds * options.worker_count * options.thread_count);
+        short_latencies_.clear();
+        long_latencies_.clear();
+        return window;
+    }
+
+private:
+    void SubmitQuery() {
+        const SimulatedQueryType& type = context_.options.query_types[type_distribution_(context_.random)];
+        const auto on_end = [this, &type, start_seconds = context_.events.GetElapsedSeconds()](bool is_ok) {
+            if (is_ok) {
+                (type.is_short ? short_latencies_ : long_latencies_)
+                    .push_back(context_.events.GetElapsedSeconds() + kClientSeconds - start_seconds);
+            } else {
+                ++context_.window.error_count;
+            }
+            context_.events.ScheduleEventAfter(kClientSeconds, [this] { SubmitQuery(); });
+        };
+        std::make_shared<SimulatedQuery>(context_, type, on_end)->RequestAdmission();
+    }
+
+    SimulationContext& context_;
+    std::discrete_distribution<size_t> type_distribution_;
+    std::vector<double> short_latencies_;
+    std::vector<double> long_latencies_;
+    double busy_seconds_ = 0;
+};
+
+}  // namespace
+
+std::vector<SimulatedQueryType> ListFreightQueryTypes() {
+    return {{30, 0.126, 0.001},     {20, 0.252, 0.0018},  {15, 0.042, 0.0015},   {10, 0.126, 0.0008},
+            {8, 0.01, 0.0018},      {7, 0.042, 0.0045},   {5, 1, 0.0008, false}, {3, 0.126, 0.012, false},
+            {1, 0.5, 0.003, false}, {1, 1, 0.0075, false}};
+}
+
+std::vector<SimulationWindow> RunSimulation(const SimulationOptions& options) {
+    SimulationContext context{.options = options};
+    ClosedLoopClients clients(context);
+    std::vector<SimulationWindow> windows;
+    for (uint32_t index = 1; index <= options.window_count; ++index) {
+        if (index == options.window_count) {
+            context.cluster.InjectFault();
+        }
+        context.events.RunUntil(index * options.window_seconds);
+        windows.push_back(clients.FinishWindow());
+    }
+    return windows;
+}
+
+}  // namespace splitplan

@@ -1,0 +1,73 @@
+// A seeded discrete-event simulation of a cluster. Admission, placement, hedging, retries, cache warming and each
+// worker's run queue are the product's code. Costs, the network and the relays are a model, without shuffles or merges.
+// See journal/scheduler-core.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace splitplan {
+
+/// A scan of the newest row groups, followed by one task that combines the outputs.
+struct SimulatedQueryType {
+    double weight = 1;
+    double table_share = 1;
+    double row_group_seconds = 0.001;  ///< CPU time.
+    bool is_short = true;
+};
+
+/// Returns a model of the freight traffic.
+std::vector<SimulatedQueryType> ListFreightQueryTypes();
+
+/// A pause stops a whole worker. After a kill, its calls fail, and it leaves the membership some seconds later. With
+/// slow storage, it answers probes but each of its tasks waits until the fault ends.
+enum class SimulatedFault : uint8_t { kNone, kPause, kKill, kSlowStorage };
+
+struct SimulationOptions {
+    uint64_t seed = 1;
+    std::vector<SimulatedQueryType> query_types = ListFreightQueryTypes();
+    uint32_t concurrency = 150;  ///< Queries in flight, in a closed loop.
+    double window_seconds = 20;
+    uint32_t window_count = 3;
+
+    uint32_t worker_count = 40;
+    uint32_t thread_count = 1;
+    uint32_t max_started_task_count = 48;
+    uint32_t row_groups_per_thread = 5;
+    uint32_t coordinator_count = 3;
+    uint32_t max_fan_out = 48;
+    double task_seconds = 0.006;       ///< The fixed CPU time of a task.
+    double message_seconds = 0.0001;   ///< A coordinator's CPU time per call or probe, and again per reply.
+    double network_seconds = 0.0005;   ///< One hop.
+    double store_seconds = 0.3;        ///< The wait of a task that reads a row group that its worker has not cached.
+    uint32_t cached_choice_count = 3;  ///< How many of each row group's choices have it at the start.
+
+    /// Every 10 s, a new sample of this share of the workers becomes three times slower.
+    double slow_host_share = 0;
+    /// The share of its time in which the hypervisor stops a worker, for exponential times with a mean of 50 ms.
+    double steal_share = 0;
+    SimulatedFault fault = SimulatedFault::kNone;  ///< It lasts from the start of the last window to the end.
+    uint32_t faulty_worker_count = 1;
+    /// Sends each scan task to a second worker too. The copy that starts first cancels the other. The product does not
+    /// do this, and the model favors it: the second worker is taken to cache the task's row groups.
+    bool ties_requests = false;
+};
+
+struct SimulationWindow {
+    double queries_per_second = 0;
+    double short_p50_seconds = 0;
+    double short_p99_seconds = 0;
+    double long_p99_seconds = 0;
+    double busy_share = 0;  ///< Of the workers' threads.
+    uint64_t retry_count = 0;
+    uint64_t cache_miss_count = 0;
+    uint64_t error_count = 0;
+
+    bool operator==(const SimulationWindow&) const = default;
+};
+
+/// Returns the figures of the queries that ended in each window. Throws std::logic_error if a query's result does not
+/// cover each of its rows exactly once.
+std::vector<SimulationWindow> RunSimulation(const SimulationOptions& options);
+
+}  // namespace splitplan

@@ -1,0 +1,14 @@
+// Builds the self-contained RunTasks messages of a stage whose inputs are complete.
+#pragma once
+
+#include "coordinator/scheduler/query_scheduler.hpp"
+
+namespace splitplan {
+
+/// Returns the request without its tasks.
+proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const TaskGraph& graph, const StageState& stage);
+
+/// Returns the message for one part of an attempt.
+proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskAssignment& assignment);
+
+}  // namespace splitplan
