@@ -88,14 +88,16 @@ CompleteInput InputCache::LoadInput(const std::string& user, const proto::TaskIn
     const auto entry = FetchEntry(user, input, fetch_batches);
     const std::scoped_lock lock(entry->mutex);
     auto& relation = entry->relations.try_emplace(column_types, relation_pool_).first->second;
-    const auto acquire_relation = [entry, &relation, row_count = CountRows(input),
-                                   types = DeserializeTypes(column_types)](const BuildScheduler& scheduler) {
-        return relation.AcquireRelation(
-            EstimateRelationBytes(row_count, types, *entry->batches),
-            [&] { return DecodeRelation(row_count, types, *entry->batches, scheduler); }, scheduler);
+    const uint64_t row_count = CountRows(input);
+    const auto types = DeserializeTypes(column_types);
+    const auto decode = [entry, row_count, types](const BuildScheduler& scheduler) {
+        return DecodeRelation(row_count, types, *entry->batches, scheduler);
     };
     // Shared ownership of the entry marks it as in use.
-    return {.batches = {entry, entry->batches.get()}, .acquire_relation = acquire_relation};
+    return {.batches = {entry, entry->batches.get()},
+            .relation_request = {.entry = &relation,
+                                 .estimated_bytes = EstimateRelationBytes(row_count, types, *entry->batches),
+                                 .decode = decode}};
 }
 
 std::shared_ptr<const BatchBuffer> InputCache::LoadBatches(const std::string& user, const proto::TaskInput& input,

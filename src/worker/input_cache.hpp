@@ -13,9 +13,8 @@ namespace splitplan {
 /// Keeps an input's batches in the cache.
 struct CompleteInput {
     std::shared_ptr<const BatchBuffer> batches;
-    /// Returns the decoded rows, which must be released before this object, or nullptr if they do not fit in memory.
-    /// Throws INVALID_BATCH.
-    std::function<std::shared_ptr<const InputRelation>(const BuildScheduler& scheduler)> acquire_relation;
+    /// The relation must be released before this object. Its decoding throws INVALID_BATCH.
+    InputRelationPool::Request relation_request;
 };
 
 /// Inputs are addressed by user and content. A broadcast of a table's unfiltered columns is addressed by that table and

@@ -1,12 +1,13 @@
 #include "worker/input_relation_pool.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace splitplan {
 namespace {
 
-/// Ends a deadlock among tasks that each hold one large relation and need another.
+/// Ends the starvation of a task whose relations never fit beside those of other tasks.
 constexpr std::chrono::seconds kMemoryTimeout{10};
 constexpr std::chrono::milliseconds kCancellationPollInterval{50};
 /// A relation below this fraction of the capacity never waits. The limit on started tasks bounds their total.
@@ -25,47 +26,86 @@ InputRelationPool::Entry::~Entry() {
     }
 }
 
-std::shared_ptr<const InputRelation> InputRelationPool::Entry::AcquireRelation(uint64_t estimated_bytes,
-                                                                               const RelationDecoder& decode,
-                                                                               const BuildScheduler& scheduler) {
-    if (estimated_bytes > pool_.capacity_bytes_) {
-        return nullptr;
+std::vector<std::shared_ptr<const InputRelation>> InputRelationPool::AcquireRelations(std::span<const Request> requests,
+                                                                                      const BuildScheduler& scheduler) {
+    if (requests.empty()) {
+        return {};
     }
+    InputRelationPool& pool = requests[0].entry->pool_;
     const auto deadline = std::chrono::steady_clock::now() + kMemoryTimeout;
-    for (bool is_added = TryAddUser(estimated_bytes, {}); !is_added;) {
+    auto selection = pool.TryAddUsers(requests, true, {});
+    while (!selection) {
         scheduler.yield_cpu();
-        if (std::chrono::steady_clock::now() > deadline) {
-            return nullptr;
-        }
-        scheduler.run_blocking([&] { is_added = TryAddUser(estimated_bytes, kCancellationPollInterval); });
+        const bool must_fit = std::chrono::steady_clock::now() < deadline;
+        scheduler.run_blocking([&] { selection = pool.TryAddUsers(requests, must_fit, kCancellationPollInterval); });
     }
-    const std::shared_ptr<Entry> user(this, std::mem_fn(&Entry::RemoveUser));
-    return {user, &relation_->GetValue(scheduler, decode)};
+    std::vector<std::shared_ptr<Entry>> users(requests.size());
+    for (size_t index = 0; index < requests.size(); ++index) {
+        if ((*selection)[index]) {
+            users[index].reset(requests[index].entry, std::mem_fn(&Entry::RemoveUser));
+        }
+    }
+    std::vector<std::shared_ptr<const InputRelation>> relations(requests.size());
+    for (size_t index = 0; index < requests.size(); ++index) {
+        if (const auto& user = users[index]) {
+            const auto decode = [&] { return requests[index].decode(scheduler); };
+            relations[index] = {user, &user->relation_->GetValue(scheduler, decode)};
+        }
+    }
+    return relations;
 }
 
-bool InputRelationPool::Entry::TryAddUser(uint64_t estimated_bytes, std::chrono::milliseconds timeout) {
+std::optional<std::vector<bool>> InputRelationPool::TryAddUsers(std::span<const Request> requests, bool must_fit,
+                                                                std::chrono::milliseconds timeout) {
     EvictedRelations evicted_relations;
-    std::unique_lock lock(pool_.mutex_);
-    const auto can_add_user = [&] {
-        const uint64_t byte_count = relation_ ? std::min(byte_count_, estimated_bytes) : estimated_bytes;
-        return user_count_ > 0 || byte_count <= pool_.capacity_bytes_ / kSmallRelationDivisor ||
-               pool_.used_bytes_ + byte_count <= pool_.capacity_bytes_;
+    std::unique_lock lock(mutex_);
+    std::vector<bool> selection;
+    const auto fits_beside_other_tasks = [&] {
+        selection = SelectRequests(requests, true);
+        return std::ranges::equal(selection, SelectRequests(requests, false), std::greater_equal<bool>());
     };
-    if (!pool_.memory_released_.wait_for(lock, timeout, can_add_user)) {
-        return false;
+    if (!memory_released_.wait_for(lock, timeout, fits_beside_other_tasks) && must_fit) {
+        return std::nullopt;
     }
-    if (user_count_++ == 0) {
-        if (relation_) {
-            pool_.RemoveIdleEntry(*this);
-        } else {
-            relation_ = std::make_unique<LazyValue<InputRelation>>();
-            byte_count_ = estimated_bytes;
-            ++decode_count_;
+    for (size_t index = 0; index < requests.size(); ++index) {
+        if (selection[index]) {
+            requests[index].entry->AddUser(requests[index].estimated_bytes);
         }
-        pool_.used_bytes_ += byte_count_;
-        pool_.EvictRelations(evicted_relations);
     }
-    return true;
+    EvictRelations(evicted_relations);
+    return selection;
+}
+
+std::vector<bool> InputRelationPool::SelectRequests(std::span<const Request> requests, bool counts_other_tasks) const {
+    uint64_t total_bytes = counts_other_tasks ? used_bytes_ : 0;
+    std::set<const Entry*> selected_entries;
+    std::vector<bool> selection;
+    for (const auto& [entry, estimated_bytes, decode] : requests) {
+        const bool is_counted = selected_entries.contains(entry) || (counts_other_tasks && entry->user_count_ > 0);
+        const uint64_t byte_count = entry->relation_ ? std::min(entry->byte_count_, estimated_bytes) : estimated_bytes;
+        selection.push_back(estimated_bytes <= capacity_bytes_ &&
+                            (is_counted || byte_count <= capacity_bytes_ / kSmallRelationDivisor ||
+                             total_bytes + byte_count <= capacity_bytes_));
+        if (selection.back() && !is_counted) {
+            selected_entries.insert(entry);
+            total_bytes += byte_count;
+        }
+    }
+    return selection;
+}
+
+void InputRelationPool::Entry::AddUser(uint64_t estimated_bytes) {
+    if (user_count_++ > 0) {
+        return;
+    }
+    if (relation_) {
+        pool_.RemoveIdleEntry(*this);
+    } else {
+        relation_ = std::make_unique<LazyValue<InputRelation>>();
+        byte_count_ = estimated_bytes;
+        ++decode_count_;
+    }
+    pool_.used_bytes_ += byte_count_;
 }
 
 void InputRelationPool::Entry::RemoveUser() {

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <list>
+#include <span>
 
 #include "scan/input_relation.hpp"
 
@@ -12,9 +13,7 @@ namespace splitplan {
 /// decoded again after an eviction. Thread-safe.
 class InputRelationPool {
 public:
-    using RelationDecoder = std::function<std::unique_ptr<InputRelation>()>;
-
-    /// The relation of one input. It must outlive the results of AcquireRelation, and the pool must outlive it.
+    /// The relation of one input. It must outlive the results of AcquireRelations, and the pool must outlive it.
     class Entry {
     public:
         explicit Entry(InputRelationPool& pool) : pool_(pool) {}
@@ -22,15 +21,10 @@ public:
         Entry& operator=(const Entry&) = delete;
         ~Entry();
 
-        /// Waits while running tasks hold too much memory to add `estimated_bytes`. Returns nullptr if that exceeds
-        /// the capacity or the wait times out.
-        std::shared_ptr<const InputRelation> AcquireRelation(uint64_t estimated_bytes, const RelationDecoder& decode,
-                                                             const BuildScheduler& scheduler);
-
     private:
         friend class InputRelationPool;
 
-        bool TryAddUser(uint64_t estimated_bytes, std::chrono::milliseconds timeout);
+        void AddUser(uint64_t estimated_bytes);  ///< The caller holds the pool's `mutex_`.
         void RemoveUser();
         /// Returns true for a large relation that was decoded only once, which suggests that no other query needs it.
         [[nodiscard]] bool IsProbationary() const;
@@ -44,12 +38,31 @@ public:
         std::list<Entry*>::iterator idle_position_;
     };
 
+    struct Request {
+        Entry* entry = nullptr;
+        uint64_t estimated_bytes = 0;
+        std::function<std::unique_ptr<InputRelation>(const BuildScheduler& scheduler)> decode;
+    };
+
     explicit InputRelationPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+    /// Returns the relations of one task's `requests`, whose entries share a pool. Waits until the memory for all of
+    /// them is free and holds none meanwhile, so no deadlock can occur. A relation is nullptr if it exceeds the
+    /// capacity that the preceding ones leave, or if the wait times out.
+    static std::vector<std::shared_ptr<const InputRelation>> AcquireRelations(std::span<const Request> requests,
+                                                                              const BuildScheduler& scheduler);
 
 private:
     using EvictedRelations = std::vector<std::unique_ptr<LazyValue<InputRelation>>>;
 
+    /// Returns the requests that it has added a user for, or nullopt if `must_fit` and other tasks still hold too much
+    /// memory after `timeout`.
+    std::optional<std::vector<bool>> TryAddUsers(std::span<const Request> requests, bool must_fit,
+                                                 std::chrono::milliseconds timeout);
+
     // The caller of these methods holds `mutex_`.
+    /// Returns whether each request fits beside the preceding ones, and beside other tasks if `counts_other_tasks`.
+    [[nodiscard]] std::vector<bool> SelectRequests(std::span<const Request> requests, bool counts_other_tasks) const;
     void RemoveIdleEntry(Entry& entry);
     /// The caller destroys `relations` after it releases `mutex_`.
     void EvictRelations(EvictedRelations& relations);

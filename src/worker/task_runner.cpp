@@ -131,9 +131,15 @@ private:
     }
 
     void AcquireRelations() {
+        std::vector<InputRelationPool::Request> requests;
+        requests.reserve(stage_.complete_inputs.size());
         for (const auto& [input_id, input] : stage_.complete_inputs) {
-            if (auto relation = input.acquire_relation(scan_task_.build_scheduler)) {
-                scan_task_.inputs[input_id] = std::move(relation);
+            requests.push_back(input.relation_request);
+        }
+        auto relations = InputRelationPool::AcquireRelations(requests, scan_task_.build_scheduler);
+        for (auto relation = relations.begin(); const auto& [input_id, input] : stage_.complete_inputs) {
+            if (auto acquired_relation = std::move(*relation++)) {
+                scan_task_.inputs[input_id] = std::move(acquired_relation);
             }
         }
     }

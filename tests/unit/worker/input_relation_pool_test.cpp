@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 
 namespace splitplan {
@@ -11,15 +12,19 @@ constexpr uint64_t kRelationBytes = sizeof(EncodedColumn);
 
 class InputRelationPoolTest : public testing::Test {
 protected:
-    std::shared_ptr<const InputRelation> AcquireRelation(InputRelationPool::Entry& entry, uint64_t estimated_bytes,
-                                                         const BuildScheduler& scheduler = {}) {
-        const auto decode = [&] {
+    InputRelationPool::Request MakeRequest(InputRelationPool::Entry& entry, uint64_t estimated_bytes) {
+        const auto decode = [this](const BuildScheduler& scheduler) {
             scheduler.yield_cpu();
             ++decode_count;
             return std::make_unique<InputRelation>(duckdb::vector<duckdb::LogicalType>{duckdb::LogicalTypeId::INTEGER},
                                                    [](duckdb::DataChunk&) { return false; });
         };
-        return entry.AcquireRelation(estimated_bytes, decode, scheduler);
+        return {.entry = &entry, .estimated_bytes = estimated_bytes, .decode = decode};
+    }
+
+    std::shared_ptr<const InputRelation> AcquireRelation(InputRelationPool::Entry& entry, uint64_t estimated_bytes,
+                                                         const BuildScheduler& scheduler = {}) {
+        return InputRelationPool::AcquireRelations(std::array{MakeRequest(entry, estimated_bytes)}, scheduler)[0];
     }
 
     static constexpr uint64_t kCapacityBytes = 20 * kRelationBytes;
@@ -55,6 +60,32 @@ TEST_F(InputRelationPoolTest, OnlyLargeRelationsWaitForMemory) {
     EXPECT_NE(held_relation, nullptr);
     EXPECT_NE(AcquireRelation(second, kCapacityBytes, releasing_scheduler), nullptr);
     EXPECT_EQ(held_relation, nullptr);
+}
+
+TEST_F(InputRelationPoolTest, TaskDoesNotWaitForItsOwnMemory) {
+    const BuildScheduler failing_scheduler{.run_blocking = [](const auto&) { throw std::runtime_error("blocked"); }};
+    const std::array requests = {MakeRequest(first, kCapacityBytes), MakeRequest(second, kCapacityBytes),
+                                 MakeRequest(first, kCapacityBytes)};
+    const auto relations = InputRelationPool::AcquireRelations(requests, failing_scheduler);
+    EXPECT_NE(relations[0], nullptr);
+    EXPECT_EQ(relations[1], nullptr);
+    EXPECT_EQ(relations[2], relations[0]);
+}
+
+TEST_F(InputRelationPoolTest, WaitingTaskHoldsNoMemory) {
+    InputRelationPool::Entry held_entry(pool);
+    InputRelationPool::Entry other_entry(pool);
+    auto held_relation = AcquireRelation(held_entry, kCapacityBytes / 2);
+    const BuildScheduler failing_scheduler{.run_blocking = [](const auto&) { throw std::runtime_error("blocked"); }};
+    const BuildScheduler releasing_scheduler{.run_blocking = [&](const auto& wait) {
+        EXPECT_NE(AcquireRelation(other_entry, kCapacityBytes / 2, failing_scheduler), nullptr);
+        held_relation.reset();
+        wait();
+    }};
+    const std::array requests = {MakeRequest(first, kCapacityBytes / 2), MakeRequest(second, kCapacityBytes / 2)};
+    const auto relations = InputRelationPool::AcquireRelations(requests, releasing_scheduler);
+    EXPECT_EQ(held_relation, nullptr);
+    EXPECT_EQ(std::ranges::count(relations, nullptr), 0);
 }
 
 TEST_F(InputRelationPoolTest, CancelledDecodingReleasesItsMemory) {
