@@ -36,6 +36,9 @@ private:
     std::unique_ptr<State> state_;
 };
 
+/// Throws INVALID_BATCH.
+uint32_t ReadBatchRowCount(std::string_view batch);
+
 /// Decodes one untrusted batch. Throws INVALID_BATCH. Not thread-safe.
 class BatchDecoder {
 public:

@@ -236,7 +236,18 @@ private:
     std::vector<uint32_t> valid_rows_;
 };
 
+uint32_t ReadRowCount(ByteStreamReader& reader) {
+    uint32_t row_count = 0;
+    std::memcpy(&row_count, reader.ReadBytes(sizeof(row_count)).data(), sizeof(row_count));
+    return row_count;
+}
+
 }  // namespace
+
+uint32_t ReadBatchRowCount(std::string_view batch) {
+    ByteStreamReader reader(batch);
+    return ReadRowCount(reader);
+}
 
 struct BatchDecoder::State {
     std::vector<ColumnReader> columns;
@@ -247,8 +258,7 @@ struct BatchDecoder::State {
 BatchDecoder::BatchDecoder(const duckdb::vector<duckdb::LogicalType>& types, std::string_view batch)
     : state_(std::make_unique<State>()) {
     ByteStreamReader reader(batch);
-    uint32_t& row_count = state_->remaining_row_count;
-    std::memcpy(&row_count, reader.ReadBytes(sizeof(row_count)).data(), sizeof(row_count));
+    const uint32_t row_count = state_->remaining_row_count = ReadRowCount(reader);
     state_->columns.reserve(types.size());
     for (const auto& type : types) {
         state_->columns.emplace_back(type, row_count, reader);

@@ -1,12 +1,13 @@
 """The download guard, backpressure and LIMIT, counted on the client's socket."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
 
-from harness.cluster import connect_warehouse, get_last_query, wait_until
+from harness.cluster import connect_warehouse, get_last_query, run_cluster, wait_until
 from harness.proxy import CountingProxy
 from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound, fetch_result
 
@@ -53,6 +54,24 @@ def test_guard_stops_the_download_at_its_limit(cluster, counted_client, proxy, s
     assert proxy.bytes_downloaded <= limit_bytes + DOWNLOAD_ALLOWANCE_BYTES
     assert counted_client.execute("SHOW TABLES").fetchall() == [("labels",)]
     assert counted_client.execute("SELECT count(*) FROM wh.documents").fetchall() == [(ROW_COUNT,)]
+
+
+@pytest.mark.parametrize("cluster_limit_bytes", [0, 1_000_000])
+def test_limit_applies_to_the_sum_of_a_statements_downloads(tmp_path, cluster_limit_bytes):
+    settings_path = tmp_path / "settings.json"
+    settings_path.write_text(json.dumps({"coordinator": {"max_download_bytes": cluster_limit_bytes}}))
+    with run_cluster(tmp_path / "cluster", "--workers", 1, "--settings", settings_path) as small_cluster:
+        small_cluster.load_query(
+            "hashes", "SELECT range % 4 AS part, hash(range) AS value FROM range(200000)", "--create"
+        )
+        branch = "SELECT max(get_parity(value)) FROM wh.hashes WHERE part = {}"  # Downloads 400 kB.
+        with small_cluster.connect_client() as client:
+            client.create_function("get_parity", lambda value: value % 2, ["UBIGINT"], "BIGINT")
+            client.execute(f"SET splitplan_max_download_bytes = {1_000_000 - cluster_limit_bytes}")
+            for _ in range(2):
+                assert client.execute(" UNION ALL ".join(map(branch.format, range(2)))).fetchall() == [(1,), (1,)]
+            with pytest.raises(duckdb.Error, match="DOWNLOAD_LIMIT_EXCEEDED"):
+                client.execute(" UNION ALL ".join(map(branch.format, range(4)))).fetchall()
 
 
 def test_download_pauses_with_the_reader_and_then_delivers_each_row_once(counted_client, proxy):

@@ -19,6 +19,18 @@ constexpr std::chrono::milliseconds kProgressInterval{500};
 constexpr int kRunTimePerPinInterval = 8;
 constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(50);
 
+TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans) {
+    const proto::Stage& stage = *planned.plan.stages().rbegin();
+    TableSize size;
+    if (planned.returns_whole_table && stage.has_scan()) {
+        for (const proto::Segment& segment : scans.ResolveScan(stage.scan()).segments) {
+            size.row_count += segment.row_count();
+            size.stored_bytes += segment.byte_count();
+        }
+    }
+    return size;
+}
+
 class ExecuteCall final : public QueryListener {
 public:
     ExecuteCall(QueryEnvironment& environment, const Principal& principal, grpc::ServerContext& context,
@@ -54,7 +66,7 @@ public:
                                                               environment_.worker_pool.ListRegisteredWorkers()->size());
         redacted_plan_ = std::move(planned.redacted_plan);
         AnnouncePin(selected.pin);
-        OpenResult(planned, selected);
+        OpenResult(planned, scans, selected);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
         environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
@@ -171,12 +183,13 @@ private:
         }
     }
 
-    void OpenResult(const PlannedQuery& planned, SelectedSnapshot& selected) {
+    void OpenResult(const PlannedQuery& planned, ScanResolver& scans, SelectedSnapshot& selected) {
         ResultStreamOptions options{.types = planned.result_types,
                                     .max_download_bytes = GetMaxDownloadBytes(),
                                     .local_consumer = start_.local_consumer(),
                                     .resume_position = start_.resume_position(),
-                                    .is_restartable = IsResultRestartable(planned.plan)};
+                                    .is_restartable = IsResultRestartable(planned.plan),
+                                    .table_size = MeasureReturnedTable(planned, scans)};
         result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
                                                  [this, &selected](proto::ResultChunk chunk) {
                                                      RetainPin(selected);

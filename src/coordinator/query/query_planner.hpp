@@ -19,6 +19,7 @@ namespace splitplan {
 struct PlannedQuery {
     proto::StagePlan plan;
     duckdb::vector<duckdb::LogicalType> result_types;
+    bool returns_whole_table = false;                 ///< The result has one row for each row of the last stage's scan.
     std::map<uint32_t, proto::Stage> output_mergers;  ///< By stage_id. Empty without the partial-result cache.
     RedactedPlan redacted_plan;
 };

@@ -11,6 +11,8 @@ constexpr uint64_t kSmallBatchBytes = 4 << 10;
 constexpr uint64_t kMaxMergedBytes = 64 << 10;
 // A smaller result is one message, which is never resumed and therefore needs no pin of its own.
 constexpr uint64_t kMinChunkBytes = 256 << 10;
+// The first rows of a table can be wider than the others.
+constexpr double kEstimateMargin = 2;
 
 std::vector<std::string> ReencodeBatches(const duckdb::vector<duckdb::LogicalType>& types,
                                          const std::vector<std::string>& batches) {
@@ -52,9 +54,13 @@ void ResultStream::ThrowDownloadLimitExceeded() const {
     const std::string subject = options_.local_consumer.empty()
                                     ? "the result"
                                     : std::format("the input of {:.200}, which runs locally,", options_.local_consumer);
+    const std::string cause =
+        IsTableTooLarge()
+            ? std::format(" by an estimate, as it has all row_count={} rows of a table", options_.table_size.row_count)
+            : "";
     throw Error(ErrorCode::kDownloadLimitExceeded,
-                "{} exceeds max_download_bytes={}; filter or aggregate it, or raise the limit", subject,
-                options_.max_download_bytes);
+                "{} exceeds max_download_bytes={}{}; filter or aggregate it, or raise the limit", subject,
+                options_.max_download_bytes, cause);
 }
 
 void ResultStream::AppendResult(const BatchBuffer& batches) {
@@ -89,10 +95,25 @@ std::optional<proto::ResultChunk> ResultStream::FinishResult() {
     return last_chunk;
 }
 
+bool ResultStream::IsTableTooLarge() const {
+    const auto [row_count, stored_bytes] = options_.table_size;
+    if (added_bytes_ < kMinChunkBytes || stored_bytes <= options_.max_download_bytes) {
+        return false;
+    }
+    const double bytes_per_row = static_cast<double>(added_bytes_) / static_cast<double>(added_row_count_);
+    return bytes_per_row * static_cast<double>(row_count) >
+           kEstimateMargin * static_cast<double>(options_.max_download_bytes);
+}
+
 void ResultStream::AddBatch(std::string batch) {
     const bool is_small = batch.size() < kSmallBatchBytes;
     if (!is_small || pending_bytes_ >= kMaxMergedBytes) {
         MergePendingBatches();
+    }
+    added_bytes_ += batch.size();
+    added_row_count_ += ReadBatchRowCount(batch);
+    if (IsTableTooLarge()) {
+        ThrowDownloadLimitExceeded();
     }
     if (chunk_bytes_ >= kMinChunkBytes) {
         if (auto chunk = CreateChunk()) {
@@ -126,6 +147,7 @@ std::optional<proto::ResultChunk> ResultStream::CreateChunk() {
         chunk.add_batches(std::move(batch));
     }
     chunk.set_checksum(position_.checksum());
+    chunk.set_max_download_bytes(options_.max_download_bytes);
     position_.set_chunk_count(position_.chunk_count() + 1);
 
     const proto::ResultPosition& resume_position = options_.resume_position;

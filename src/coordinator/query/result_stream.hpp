@@ -10,6 +10,12 @@
 
 namespace splitplan {
 
+/// From the metadata of a table whose every row is in the result.
+struct TableSize {
+    uint64_t row_count = 0;
+    uint64_t stored_bytes = 0;
+};
+
 struct ResultStreamOptions {
     duckdb::vector<duckdb::LogicalType> types;
     uint64_t max_download_bytes = 0;
@@ -17,6 +23,7 @@ struct ResultStreamOptions {
     proto::ResultPosition resume_position;
     /// Sends nothing before FinishResult, so that RestartResult can withdraw any output.
     bool is_restartable = false;
+    TableSize table_size;  ///< Zero unless the result is a whole table.
 };
 
 /// Merges small batches, so that the download does not grow with the task count; enforces the download limit; and
@@ -36,6 +43,8 @@ public:
     std::optional<proto::ResultChunk> FinishResult();
 
 private:
+    /// Returns true if both the stored size of `table_size` and an extrapolation of the added rows exceed the limit.
+    [[nodiscard]] bool IsTableTooLarge() const;
     void AddBatch(std::string batch);
     /// Moves the pending batches to the next chunk.
     void MergePendingBatches();
@@ -48,6 +57,8 @@ private:
     std::function<void(proto::ResultChunk)> send_chunk_;
     std::unique_ptr<BatchBuffer> withheld_batches_;
     uint64_t appended_bytes_ = 0;
+    uint64_t added_bytes_ = 0;  ///< By AddBatch.
+    uint64_t added_row_count_ = 0;
     std::vector<std::string> pending_batches_;
     uint64_t pending_bytes_ = 0;
     std::vector<std::string> chunk_batches_;

@@ -52,9 +52,8 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
 }
 
 /// A coordinator sees one call, so only the client can apply the limit to all the calls of a statement.
-void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count) {
-    const uint64_t total_bytes = ConnectionState::Get(context)->AddDownloadedBytes(byte_count);
-    if (const uint64_t max_bytes = GetMaxDownloadBytes(context); max_bytes != 0 && total_bytes > max_bytes) {
+void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count, uint64_t max_bytes) {
+    if (ConnectionState::Get(context)->AddDownloadedBytes(byte_count) > max_bytes && max_bytes != 0) {
         throw Error(ErrorCode::kDownloadLimitExceeded,
                     "the statement's downloads together exceed max_download_bytes={}; EXPLAIN gives the reason for "
                     "each; filter or aggregate them, or raise the limit",
@@ -87,7 +86,7 @@ duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready
             query_.CheckRowCount(row_count_);
             return nullptr;
         }
-        CountDownloadedBytes(context_, batch->size());
+        CountDownloadedBytes(context_, batch->size(), query_.GetMaxDownloadBytes());
         batch_ = std::move(*batch);
         decoder_.emplace(plan_.types, batch_);
     }

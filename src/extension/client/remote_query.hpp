@@ -39,6 +39,8 @@ public:
     bool PollBatch(std::function<void()> on_ready);
     /// Returns nullopt once the result is complete.
     std::optional<std::string> ReadBatch();
+    /// Returns the limit that the coordinator applied to the last batch, or 0 if it did not report one.
+    [[nodiscard]] uint64_t GetMaxDownloadBytes() const { return chunk_.max_download_bytes(); }
     /// Throws INVALID_BATCH unless the complete result has `row_count` rows.
     void CheckRowCount(uint64_t row_count) const;
     /// Replaces the plan of a query that failed before its first batch. The next ReadBatch starts it again.

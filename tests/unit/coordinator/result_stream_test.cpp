@@ -82,6 +82,22 @@ TEST_F(ResultStreamTest, SendsNothingBeyondTheDownloadLimit) {
     EXPECT_EQ(chunks.size(), 2);
 }
 
+TEST_F(ResultStreamTest, SendsNothingOfATableThatCannotFit) {
+    constexpr uint64_t kRowCount = 1'000'000;
+    options.table_size = {.row_count = kRowCount, .stored_bytes = kRowCount * sizeof(uint64_t)};
+    EXPECT_THAT([&] { SendLargeBatches({1, 2}); }, ThrowsErrorCode(ErrorCode::kDownloadLimitExceeded));
+    EXPECT_THAT(chunks, testing::IsEmpty());
+}
+
+TEST_F(ResultStreamTest, SendsATableUnlessBothOfItsSizesExceedTheLimit) {
+    for (const TableSize size : {TableSize{.row_count = 1'000'000, .stored_bytes = 1'000'000},
+                                 TableSize{.row_count = 100'000, .stored_bytes = 8'000'000}}) {
+        options.table_size = size;
+        SendLargeBatches({1, 2});
+        EXPECT_EQ(chunks.size(), 2);
+    }
+}
+
 TEST_F(ResultStreamTest, ResumesOnlyAfterAnIdenticalPrefix) {
     SendLargeBatches({1, 2, 3});
     const std::string expected_chunk = chunks[2].SerializeAsString();
