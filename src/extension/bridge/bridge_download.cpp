@@ -73,9 +73,7 @@ public:
         RemoteTransaction::Get(current.GetClientContext(), fragment_->catalog_name)
             .PinPastSnapshots(current.GetClientContext(), *fragment_->plan);
         meta_pipeline.GetState().SetPipelineSource(current, *this);
-        for (PhysicalOperator& upload : children) {
-            upload.Cast<PhysicalBridgeUpload>().BuildInputPipeline(current, meta_pipeline);
-        }
+        PhysicalBridgeUpload::BuildInputPipelines(*this, current, meta_pipeline);
     }
 
     duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext& context) const override {
@@ -142,15 +140,20 @@ void LogicalBridge::ResolveTypes() {
 
 duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& context,
                                                     duckdb::PhysicalPlanGenerator& planner) {
-    std::vector<duckdb::PhysicalOperator*> uploads;
-    uploads.reserve(children.size());
+    std::vector<InputPlan> inputs;
+    inputs.reserve(children.size());
     for (size_t input_id = 0; input_id < children.size(); ++input_id) {
-        const auto& columns = fragment_->uploads[input_id];
-        const auto sort_column = ChooseSortColumn(*fragment_, input_id);
-        // Physical planning consumes the child's expressions.
-        auto cache_slot = InputCacheSlot::TryCreate(context, *children[input_id], columns, sort_column.has_value());
-        uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*children[input_id]), columns,
-                                                              sort_column, std::move(cache_slot)));
+        inputs.push_back({.plan = children[input_id].get(),
+                          .columns = &fragment_->uploads[input_id],
+                          .sort_column = ChooseSortColumn(*fragment_, input_id)});
+    }
+    // Physical planning consumes the children's expressions.
+    const auto cache_slots = InputCacheSlot::CreateSlots(context, inputs);
+    std::vector<duckdb::PhysicalOperator*> uploads;
+    uploads.reserve(inputs.size());
+    for (const auto& [plan, columns, sort_column] : inputs) {
+        uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*plan), *columns, sort_column,
+                                                              cache_slots[uploads.size()]));
     }
     auto& download =
         planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));

@@ -26,17 +26,14 @@ struct UploadState final : duckdb::GlobalSinkState {
 };
 
 struct UploadThreadState final : duckdb::LocalSinkState {
-    UploadThreadState(RowBuffer& rows, uint64_t thread_index) : writer(rows), thread_index(thread_index) {}
+    /// The caller holds `state.mutex`.
+    UploadThreadState(UploadState& state, const std::vector<UploadColumn>& columns)
+        : writer(*state.rows), thread_index(state.next_thread_index++), numberer(columns, state.numberings) {}
 
     RowBufferWriter writer;
     uint64_t thread_index;
-    std::optional<ChunkNumberer> numberer;
+    ChunkNumberer numberer;
 };
-
-bool SharesIds(const std::vector<UploadColumn>& columns) {
-    return std::ranges::any_of(columns,
-                               [](const auto& column) { return column.id_space && column.id_space->spans_inputs; });
-}
 
 }  // namespace
 
@@ -61,9 +58,11 @@ std::optional<size_t> ChooseSortColumn(const RemoteFragment& fragment, uint32_t 
 
 PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context,
                                            duckdb::PhysicalOperator& child, std::vector<UploadColumn> columns,
-                                           std::optional<size_t> sort_column, std::optional<InputCacheSlot> cache_slot)
+                                           std::optional<size_t> sort_column,
+                                           std::shared_ptr<InputCacheSlot> cache_slot)
     : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
       columns_(std::move(columns)),
+      sink_columns_(ExcludeSharedIds(columns_)),
       sort_column_(sort_column),
       cache_slot_(std::move(cache_slot)),
       preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
@@ -71,35 +70,74 @@ PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::C
     children.push_back(child);
 }
 
-void PhysicalBridgeUpload::BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline) {
-    sink_state.reset();
-    cached_input_ = cache_slot_ ? cache_slot_->FindInput(consumer.GetClientContext()) : nullptr;
-    if (!cached_input_) {
-        meta_pipeline.CreateChildMetaPipeline(consumer, *this).Build(children[0]);
+void PhysicalBridgeUpload::BuildInputPipelines(PhysicalOperator& download, duckdb::Pipeline& consumer,
+                                               duckdb::MetaPipeline& meta_pipeline) {
+    std::map<InputCacheSlot*, std::vector<PhysicalBridgeUpload*>> uploads_by_slot;
+    std::vector<const PhysicalBridgeUpload*> originals;
+    for (PhysicalOperator& child : download.children) {
+        auto& upload = child.Cast<PhysicalBridgeUpload>();
+        upload.sink_state.reset();
+        upload.cached_input_.reset();
+        if (!upload.cache_slot_) {
+            continue;
+        }
+        const auto original = std::ranges::find_if(originals, [&](const auto* other) {
+            return other->cache_slot_ != upload.cache_slot_ && other->cache_slot_->IsEquivalent(*upload.cache_slot_);
+        });
+        upload.original_ = original != originals.end() ? *original : nullptr;
+        if (upload.original_ == nullptr) {
+            originals.push_back(&upload);
+            uploads_by_slot[upload.cache_slot_.get()].push_back(&upload);
+        }
     }
+    for (const auto& [slot, uploads] : uploads_by_slot) {
+        const auto group = slot->FindInputs(consumer.GetClientContext());
+        for (size_t index = 0; group && index < uploads.size(); ++index) {
+            uploads[index]->cached_input_ = group->inputs.at(index);
+        }
+    }
+    for (PhysicalOperator& child : download.children) {
+        if (!child.Cast<PhysicalBridgeUpload>().IsCached()) {
+            meta_pipeline.CreateChildMetaPipeline(consumer, child).Build(child.children[0]);
+        }
+    }
+}
+
+SharedInput PhysicalBridgeUpload::FindEncodedInput() const {
+    if (original_ != nullptr) {
+        return original_->FindEncodedInput();
+    }
+    return cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
 }
 
 std::vector<SharedInput> PhysicalBridgeUpload::CollectInputs(duckdb::ClientContext& context,
                                                              const PhysicalOperator& download) {
     std::vector<SharedInput> inputs;
     std::vector<InputRows> pending_inputs;
+    const InputCacheSlot* pending_slot = nullptr;
     for (const PhysicalOperator& child : download.children) {
         const auto& upload = child.Cast<PhysicalBridgeUpload>();
-        inputs.push_back(upload.cached_input_ ? upload.cached_input_ : upload.sink_state->Cast<UploadState>().input);
-        if (!inputs.back()) {
-            pending_inputs.push_back({.rows = upload.sink_state->Cast<UploadState>().rows,
+        if (!inputs.emplace_back(upload.FindEncodedInput())) {
+            const auto& state = upload.sink_state->Cast<UploadState>();
+            pending_inputs.push_back({.rows = state.rows,
                                       .columns = upload.columns_,
-                                      .sort_column = upload.sort_column_});
+                                      .sort_column = upload.sort_column_,
+                                      .numberings = state.numberings});
+            pending_slot = upload.cache_slot_.get();
         }
     }
-    for (auto& input : EncodeInputs(context, pending_inputs)) {
-        *std::ranges::find(inputs, nullptr) = std::move(input);
+    const InputGroup group = EncodeInputs(context, std::move(pending_inputs));
+    if (pending_slot != nullptr) {
+        pending_slot->StoreInputs(context, group);
+    }
+    for (const auto& input : group.inputs) {
+        *std::ranges::find(inputs, nullptr) = input;
     }
     return inputs;
 }
 
 uint64_t PhysicalBridgeUpload::GetRowCount() const {
-    const auto& input = cached_input_ ? cached_input_ : sink_state->Cast<UploadState>().input;
+    const auto input = FindEncodedInput();
     return input ? input->upload->description.row_count() : sink_state->Cast<UploadState>().rows->GetRowCount();
 }
 
@@ -115,24 +153,20 @@ duckdb::OperatorPartitionInfo PhysicalBridgeUpload::RequiredPartitionInfo() cons
 
 duckdb::unique_ptr<duckdb::GlobalSinkState> PhysicalBridgeUpload::GetGlobalSinkState(
     duckdb::ClientContext& context) const {
-    return duckdb::make_uniq<UploadState>(context, SharesIds(columns_) ? types : ListRemoteTypes(columns_));
+    return duckdb::make_uniq<UploadState>(context, ListRemoteTypes(sink_columns_));
 }
 
 duckdb::unique_ptr<duckdb::LocalSinkState> PhysicalBridgeUpload::GetLocalSinkState(
     duckdb::ExecutionContext& context) const {
     auto& state = sink_state->Cast<UploadState>();
     const std::scoped_lock guard(state.mutex);
-    auto thread_state = duckdb::make_uniq<UploadThreadState>(*state.rows, state.next_thread_index++);
-    if (!SharesIds(columns_)) {
-        thread_state->numberer.emplace(columns_, state.numberings);
-    }
-    return thread_state;
+    return duckdb::make_uniq<UploadThreadState>(state, sink_columns_);
 }
 
 duckdb::SinkResultType PhysicalBridgeUpload::Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                                   duckdb::OperatorSinkInput& input) const {
     auto& state = input.local_state.Cast<UploadThreadState>();
-    state.writer.AppendChunk(state.numberer ? state.numberer->NumberChunk(chunk) : chunk,
+    state.writer.AppendChunk(state.numberer.NumberChunk(chunk),
                              uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
     return duckdb::SinkResultType::NEED_MORE_INPUT;
 }
@@ -147,14 +181,18 @@ duckdb::SinkFinalizeType PhysicalBridgeUpload::Finalize(duckdb::Pipeline& pipeli
                                                         duckdb::ClientContext& context,
                                                         duckdb::OperatorSinkFinalizeInput& input) const {
     auto& state = input.global_state.Cast<UploadState>();
-    if (SharesIds(columns_)) {
+    if (std::ranges::any_of(columns_, SharesIds)) {
         return duckdb::SinkFinalizeType::READY;
     }
-    state.input = EncodeNumberedInputs(
-        context, {{.rows = std::move(state.rows), .columns = columns_, .sort_column = sort_column_}},
-        std::move(state.numberings))[0];
+    std::vector<InputRows> inputs;
+    inputs.push_back({.rows = std::move(state.rows),
+                      .columns = columns_,
+                      .sort_column = sort_column_,
+                      .numberings = std::move(state.numberings)});
+    const InputGroup group = EncodeInputs(context, std::move(inputs));
+    state.input = group.inputs[0];
     if (cache_slot_) {
-        cache_slot_->StoreInput(context, state.input);
+        cache_slot_->StoreInputs(context, group);
     }
     return duckdb::SinkFinalizeType::READY;
 }

@@ -16,13 +16,14 @@ class PhysicalBridgeUpload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::ClientContext& context, duckdb::PhysicalOperator& child,
                          std::vector<UploadColumn> columns, std::optional<size_t> sort_column,
-                         std::optional<InputCacheSlot> cache_slot);
+                         std::shared_ptr<InputCacheSlot> cache_slot);
 
-    /// Makes `consumer` wait for the child, unless its encoded output is cached.
-    void BuildInputPipeline(duckdb::Pipeline& consumer, duckdb::MetaPipeline& meta_pipeline);
+    /// Makes `consumer` wait for each input of `download` that is not cached and does not equal an earlier one.
+    static void BuildInputPipelines(PhysicalOperator& download, duckdb::Pipeline& consumer,
+                                    duckdb::MetaPipeline& meta_pipeline);
     /// Returns the inputs of `download`, whose children are uploads, once its pipeline runs.
     static std::vector<SharedInput> CollectInputs(duckdb::ClientContext& context, const PhysicalOperator& download);
-    [[nodiscard]] bool IsCached() const { return cached_input_ != nullptr; }
+    [[nodiscard]] bool IsCached() const { return cached_input_ != nullptr || original_ != nullptr; }
     /// Requires that the input is complete.
     [[nodiscard]] uint64_t GetRowCount() const;
 
@@ -51,10 +52,15 @@ public:
     }
 
 private:
+    /// Returns nullptr for an input that must still be encoded together with others.
+    [[nodiscard]] SharedInput FindEncodedInput() const;
+
     std::vector<UploadColumn> columns_;
+    std::vector<UploadColumn> sink_columns_;  ///< The result of ExcludeSharedIds.
     std::optional<size_t> sort_column_;
-    std::optional<InputCacheSlot> cache_slot_;
+    std::shared_ptr<InputCacheSlot> cache_slot_;
     SharedInput cached_input_;
+    const PhysicalBridgeUpload* original_ = nullptr;  ///< An earlier upload of the same fragment with the same rows.
     bool preserves_order_;
     bool uses_batch_index_;
     double progress_weight_ = 1;

@@ -1,32 +1,24 @@
 #include "extension/bridge/input_cache.hpp"
 
-#include <duckdb/common/serializer/binary_serializer.hpp>
-#include <duckdb/common/serializer/memory_stream.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/storage/object_cache.hpp>
-#include <duckdb/transaction/meta_transaction.hpp>
+
+#include <algorithm>
 
 #include "base/digest.hpp"
 #include "bridge/expiring_cache.hpp"
 #include "extension/bridge/input_entry.hpp"
-#include "extension/file_cache/csv_scan.hpp"
-#include "planner/determinism.hpp"
-#include "planner/placement/portability.hpp"
-#include "planner/placement/projection_map.hpp"
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_codec.hpp"
+#include "extension/file_cache/csv_binding.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr uint64_t kCapacityBytes = 256 << 20;
 constexpr uint64_t kMinInputsPerDirectory = 32;
-/// A cached file with fewer rows is scanned and encoded in a few milliseconds.
+/// An input below both sizes is scanned and encoded in a few milliseconds.
 constexpr uint64_t kMinPersistentRowCount = 500'000;
-/// Built-ins such as age(timestamp) read the current date or UTC offset, which change only at multiples of this period.
-constexpr std::chrono::minutes kClockPeriod{15};
+constexpr uint64_t kMinPersistentBytes = 1 << 20;
 
-using InputCache = ExpiringCache<std::string, const EncodedInput>;
+using InputCache = ExpiringCache<std::string, const InputGroup>;
 
 struct InputCacheEntry final : duckdb::ObjectCacheEntry {
     static std::string ObjectType() { return "splitplan_input_cache"; }
@@ -35,125 +27,87 @@ struct InputCacheEntry final : duckdb::ObjectCacheEntry {
     InputCache cache{kCapacityBytes, kClockPeriod};
 };
 
-bool IsRepeatable(duckdb::ClientContext& context, duckdb::LogicalOperator& node) {
-    using enum duckdb::LogicalOperatorType;
-    return (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_FILTER) && !HasVolatileExpression(node) &&
-           !FindLocalReason(context, node);
-}
-
-bool CanReadClock(duckdb::LogicalOperator& node) {
-    bool can_read_clock = false;
-    ForEachSubexpression(node, [&](duckdb::Expression& expression) {
-        const auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
-        can_read_clock |= expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION ||
-                          (cast != nullptr && !cast->return_type.IsNumeric());
-    });
-    return can_read_clock;
-}
-
-/// The offset of an expression in the statement's text changes when an unrelated clause is edited.
-auto CopyWithoutLocations(const duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& expressions) {
-    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> copies;
-    for (const auto& expression : expressions) {
-        ForEachSubexpression(*copies.emplace_back(expression->Copy()),
-                             [](duckdb::Expression& part) { part.SetQueryLocation({}); });
-    }
-    return copies;
-}
-
 InputCache& GetInputCache(duckdb::ClientContext& context) {
     return duckdb::ObjectCache::GetObjectCache(context)
         .GetOrCreate<InputCacheEntry>(InputCacheEntry::ObjectType())
         ->cache;
 }
 
+std::shared_ptr<const InputGroup> FindEntry(InputCache& cache, const std::filesystem::path& path) {
+    if (auto group = cache.FindValue(path)) {
+        return group;
+    }
+    std::error_code error;
+    const auto group = std::filesystem::exists(path, error) ? TryReadInputEntry(path) : nullptr;
+    return group ? cache.InsertValue(path, group) : nullptr;
+}
+
+std::shared_ptr<InputCacheSlot> TryCreateSlot(duckdb::ClientContext& context, std::span<const InputPlan> inputs) {
+    auto key = GetFileCacheCapacity(context) > 0 ? TryComputeInputKey(context, inputs) : std::nullopt;
+    try {
+        return key ? std::make_shared<InputCacheSlot>(std::move(*key), GetFileCacheDirectory(context)) : nullptr;
+    } catch (const std::exception&) {
+        return nullptr;  // The directory's path cannot be expanded.
+    }
+}
+
 }  // namespace
 
-std::optional<InputCacheSlot> InputCacheSlot::TryCreate(duckdb::ClientContext& context, duckdb::LogicalOperator& plan,
-                                                        const std::vector<UploadColumn>& columns, bool is_sorted) {
-    duckdb::MemoryStream stream;
-    duckdb::BinarySerializer serializer(stream);
-    const auto write_field = [&](const auto& value) {
-        serializer.Begin();
-        serializer.WriteProperty(0, "field", value);
-        serializer.End();
-    };
-
-    auto* node = &plan;
-    for (; IsRepeatable(context, *node); node = node->children[0].get()) {
-        const auto* map = FindProjectionMap(*node, 0);
-        write_field(node->type);
-        write_field(CopyWithoutLocations(node->expressions));
-        write_field(map != nullptr ? *map : ProjectionMap());
-        if (CanReadClock(*node)) {
-            write_field(std::chrono::microseconds(context.ActiveTransaction().start_timestamp.value) / kClockPeriod);
-        }
+std::vector<std::shared_ptr<InputCacheSlot>> InputCacheSlot::CreateSlots(duckdb::ClientContext& context,
+                                                                         std::span<const InputPlan> inputs) {
+    const auto shares_ids = [](const InputPlan& input) { return std::ranges::any_of(*input.columns, SharesIds); };
+    std::vector<InputPlan> group;
+    std::ranges::copy_if(inputs, std::back_inserter(group), shares_ids);
+    const auto group_slot = TryCreateSlot(context, group);
+    std::vector<std::shared_ptr<InputCacheSlot>> slots;
+    for (const InputPlan& input : inputs) {
+        slots.push_back(shares_ids(input) ? group_slot : TryCreateSlot(context, {&input, 1}));
     }
-    auto scan = FindCacheableScan(*node);
-    if (!scan) {
-        return std::nullopt;
-    }
-    write_field(scan->column_ids);
-    write_field(scan->data->ranges.size());
-    for (const auto& range : scan->data->ranges) {
-        write_field(range.SerializeAsString());
-    }
-    write_field(is_sorted);
-    for (const auto& column : columns) {
-        if (column.id_space && column.id_space->spans_inputs) {
-            return std::nullopt;
-        }
-
-        write_field(static_cast<uint8_t>(column.exposure));
-        write_field(std::ranges::find(columns, column.id_space, &UploadColumn::id_space) - columns.begin());
-        duckdb::vector<duckdb::Value> constants;
-        if (column.id_space) {
-            std::ranges::transform(column.id_space->constants, std::back_inserter(constants),
-                                   &IdSpace::Constant::value);
-        }
-        write_field(constants);
-    }
-    const auto settings = CapturePlanSettings(context);
-    write_field(std::map<std::string, std::string>(settings.begin(), settings.end()));
-    return InputCacheSlot(std::move(*scan),
-                          ComputeDigest({duckdb::const_char_ptr_cast(stream.GetData()), stream.GetPosition()}));
+    return slots;
 }
 
-SharedInput InputCacheSlot::FindInput(duckdb::ClientContext& context) const {
+std::shared_ptr<const InputGroup> InputCacheSlot::FindInputs(duckdb::ClientContext& context) {
     const auto path = ComputeEntryPath();
-    if (!path) {
-        return nullptr;
+    if (auto group = path ? FindEntry(GetInputCache(context), *path) : nullptr) {
+        return group;
     }
-    auto& cache = GetInputCache(context);
-    if (auto input = cache.FindValue(*path)) {
-        return input;
-    }
-    const auto input = IsPersistent() ? TryReadInputEntry(*path) : nullptr;
-    return input ? cache.InsertValue(*path, input) : nullptr;
+    std::ranges::for_each(key_.parquet_scans, &ParquetFiles::PrepareScan);
+    return nullptr;
 }
 
-void InputCacheSlot::StoreInput(duckdb::ClientContext& context, const SharedInput& input) const {
+bool InputCacheSlot::IsEquivalent(const InputCacheSlot& other) const {
+    return key_.plan_digest == other.key_.plan_digest &&
+           std::ranges::equal(key_.parquet_scans, other.key_.parquet_scans, {}, &ParquetFiles::GetVersion,
+                              &ParquetFiles::GetVersion);
+}
+
+void InputCacheSlot::StoreInputs(duckdb::ClientContext& context, const InputGroup& group) const {
     const auto path = ComputeEntryPath();
-    if (!path) {
+    if (!path || !std::ranges::all_of(key_.parquet_scans, &ParquetFiles::IsUnchanged)) {
         return;
     }
-    GetInputCache(context).InsertValue(*path, input);
+    GetInputCache(context).InsertValue(*path, std::make_shared<InputGroup>(group));
     // A parsed file saves more time per byte, so one input must not evict much of the directory.
-    const uint64_t capacity_bytes = scan_.data->cache_capacity_bytes;
-    if (IsPersistent() && input->GetByteCount() <= capacity_bytes / kMinInputsPerDirectory) {
-        TryWriteInputEntry(*path, capacity_bytes, *input);
+    const uint64_t capacity_bytes = GetFileCacheCapacity(context);
+    const uint64_t byte_count = group.GetByteCount();
+    if ((key_.scanned_row_count >= kMinPersistentRowCount || byte_count >= kMinPersistentBytes) &&
+        byte_count <= capacity_bytes / kMinInputsPerDirectory) {
+        TryWriteInputEntry(*path, capacity_bytes, group);
     }
 }
 
 std::optional<std::filesystem::path> InputCacheSlot::ComputeEntryPath() const {
-    const CsvBindData& data = *scan_.data;
-    if (!scan_.reads_entry && !data.is_recorded) {
-        return std::nullopt;
+    std::string description = key_.plan_digest;
+    for (const CacheableScan& scan : key_.csv_scans) {
+        if (!scan.reads_entry && !scan.data->is_recorded) {
+            return std::nullopt;
+        }
+        description += ComputeDigest(scan.data->schema.file_version());
     }
-    const auto digest = ComputeDigest(plan_digest_ + data.entry_path.filename().native() + data.schema.file_version());
-    return data.entry_path.parent_path() / EncodeHex(digest).append(kCacheEntryExtension);
+    for (const ParquetFiles& files : key_.parquet_scans) {
+        description += ComputeDigest(files.GetVersion());
+    }
+    return directory_ / EncodeHex(ComputeDigest(description)).append(kCacheEntryExtension);
 }
-
-bool InputCacheSlot::IsPersistent() const { return scan_.data->schema.estimated_row_count() >= kMinPersistentRowCount; }
 
 }  // namespace splitplan

@@ -1,5 +1,5 @@
-// An encoded input as an entry of the file cache, which other processes can use. The entry has one block, whose batches
-// are a StoredInput and then the batches of the upload.
+// Encoded inputs as an entry of the file cache, which other processes can use. The entry has one block per input, whose
+// batches are a StoredInput and then the batches of the upload.
 #pragma once
 
 #include <filesystem>
@@ -9,9 +9,9 @@
 namespace splitplan {
 
 /// Returns nullptr if the entry is missing or corrupt.
-SharedInput TryReadInputEntry(const std::filesystem::path& path);
+std::shared_ptr<const InputGroup> TryReadInputEntry(const std::filesystem::path& path);
 
 /// Returns false after a failure, such as a full disk. `capacity_bytes` bounds the whole directory of `path`.
-bool TryWriteInputEntry(const std::filesystem::path& path, uint64_t capacity_bytes, const EncodedInput& input);
+bool TryWriteInputEntry(const std::filesystem::path& path, uint64_t capacity_bytes, const InputGroup& group);
 
 }  // namespace splitplan

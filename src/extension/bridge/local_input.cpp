@@ -3,6 +3,35 @@
 #include <algorithm>
 
 namespace splitplan {
+namespace {
+
+void KeepValues(UploadColumn& column) {
+    column.exposure = ColumnExposure::kComputed;
+    column.id_space.reset();
+}
+
+/// Replaces the values that ExcludeSharedIds has kept with numbers.
+void NumberSharedColumns(duckdb::ClientContext& context, InputRows& input, ValueNumberings& numberings) {
+    auto columns = input.columns;
+    for (auto& column : columns) {
+        if (!SharesIds(column)) {
+            column.type = column.GetRemoteType();
+            KeepValues(column);
+        }
+    }
+    ChunkNumberer numberer(columns, numberings);
+    auto numbered_rows = std::make_shared<RowBuffer>(context, ListRemoteTypes(columns));
+    RowBufferWriter writer(*numbered_rows);
+    for (const auto& [batch_index, block] : input.rows->GetBlocks()) {
+        CheckInterrupt(context.interrupted);
+        input.rows->ReadBlock(block,
+                              [&](duckdb::DataChunk& chunk) { writer.AppendChunk(numberer.NumberChunk(chunk)); });
+    }
+    writer.FlushBlock();
+    input.rows = std::move(numbered_rows);
+}
+
+}  // namespace
 
 uint64_t EncodedInput::GetByteCount() const {
     uint64_t byte_count = upload->description.byte_count();
@@ -10,6 +39,25 @@ uint64_t EncodedInput::GetByteCount() const {
         byte_count += dictionary->GetByteCount();
     }
     return byte_count;
+}
+
+uint64_t InputGroup::GetByteCount() const {
+    uint64_t byte_count = 0;
+    for (const auto& input : inputs) {
+        byte_count += input->GetByteCount();
+    }
+    return byte_count;
+}
+
+bool SharesIds(const UploadColumn& column) { return column.id_space && column.id_space->spans_inputs; }
+
+std::vector<UploadColumn> ExcludeSharedIds(std::vector<UploadColumn> columns) {
+    for (auto& column : columns) {
+        if (SharesIds(column)) {
+            KeepValues(column);
+        }
+    }
+    return columns;
 }
 
 duckdb::vector<duckdb::LogicalType> ListRemoteTypes(const std::vector<UploadColumn>& columns) {
@@ -23,7 +71,11 @@ ChunkNumberer::ChunkNumberer(const std::vector<UploadColumn>& columns, ValueNumb
     numbered_chunk_.Initialize(duckdb::Allocator::DefaultAllocator(), ListRemoteTypes(columns));
     for (size_t index = 0; index < columns.size(); ++index) {
         if (const IdSpace* space = columns[index].id_space.get()) {
-            numberings_[index].first = &numberings.try_emplace(space, columns[index]).first->second;
+            auto& numbering = numberings[space];
+            if (!numbering) {
+                numbering = std::make_shared<ValueNumbering>(columns[index]);
+            }
+            numberings_[index].first = numbering.get();
         }
     }
 }
@@ -46,10 +98,16 @@ duckdb::DataChunk& ChunkNumberer::NumberChunk(duckdb::DataChunk& chunk) {
     return numbered_chunk_;
 }
 
-std::vector<SharedInput> EncodeNumberedInputs(duckdb::ClientContext& context, const std::vector<InputRows>& inputs,
-                                              ValueNumberings numberings) {
+InputGroup EncodeInputs(duckdb::ClientContext& context, std::vector<InputRows> inputs) {
+    ValueNumberings numberings;
+    for (auto& input : inputs) {
+        numberings.merge(input.numberings);
+        if (std::ranges::any_of(input.columns, SharesIds)) {
+            NumberSharedColumns(context, input, numberings);
+        }
+    }
     std::map<const IdSpace*, std::vector<ColumnRows>> columns_by_space;
-    for (const auto& [rows, columns, sort_column] : inputs) {
+    for (const auto& [rows, columns, sort_column, own_numberings] : inputs) {
         for (size_t index = 0; index < columns.size(); ++index) {
             columns_by_space[columns[index].id_space.get()].push_back({.rows = rows.get(), .column_index = index});
         }
@@ -57,12 +115,12 @@ std::vector<SharedInput> EncodeNumberedInputs(duckdb::ClientContext& context, co
     std::map<const IdSpace*, std::shared_ptr<const IdDictionary>> dictionaries;
     for (const auto& [space, numbering] : numberings) {
         CheckInterrupt(context.interrupted);
-        dictionaries[space] = std::make_shared<IdDictionary>(numbering, columns_by_space[space]);
+        dictionaries[space] = std::make_shared<IdDictionary>(*numbering, columns_by_space[space]);
     }
     numberings.clear();
 
-    std::vector<SharedInput> encoded_inputs;
-    for (const auto& [rows, columns, sort_column] : inputs) {
+    InputGroup group;
+    for (const auto& [rows, columns, sort_column, own_numberings] : inputs) {
         EncodedInput input;
         for (size_t index = 0; index < columns.size(); ++index) {
             if (const IdSpace* space = columns[index].id_space.get()) {
@@ -70,26 +128,9 @@ std::vector<SharedInput> EncodeNumberedInputs(duckdb::ClientContext& context, co
             }
         }
         input.upload = EncodeUpload(context, *rows, input.dictionaries, sort_column);
-        encoded_inputs.push_back(std::make_shared<EncodedInput>(std::move(input)));
+        group.inputs.push_back(std::make_shared<EncodedInput>(std::move(input)));
     }
-    return encoded_inputs;
-}
-
-std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, std::vector<InputRows> inputs) {
-    ValueNumberings numberings;
-    for (auto& input : inputs) {
-        ChunkNumberer numberer(input.columns, numberings);
-        auto numbered_rows = std::make_shared<RowBuffer>(context, ListRemoteTypes(input.columns));
-        RowBufferWriter writer(*numbered_rows);
-        for (const auto& [batch_index, block] : input.rows->GetBlocks()) {
-            CheckInterrupt(context.interrupted);
-            input.rows->ReadBlock(block,
-                                  [&](duckdb::DataChunk& chunk) { writer.AppendChunk(numberer.NumberChunk(chunk)); });
-        }
-        writer.FlushBlock();
-        input.rows = std::move(numbered_rows);
-    }
-    return EncodeNumberedInputs(context, inputs, std::move(numberings));
+    return group;
 }
 
 }  // namespace splitplan

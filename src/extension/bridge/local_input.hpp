@@ -6,12 +6,13 @@
 namespace splitplan {
 
 using SharedRows = std::shared_ptr<duckdb::ColumnDataCollection>;
-using ValueNumberings = std::map<const IdSpace*, ValueNumbering>;
+using ValueNumberings = std::map<const IdSpace*, std::shared_ptr<ValueNumbering>>;
 
 struct InputRows {
     std::shared_ptr<const RowBuffer> rows;
     std::vector<UploadColumn> columns;
     std::optional<size_t> sort_column;  ///< See EncodeUpload.
+    ValueNumberings numberings;         ///< Of the id spaces that no other input has.
 };
 
 struct EncodedInput {
@@ -23,7 +24,17 @@ struct EncodedInput {
 
 using SharedInput = std::shared_ptr<const EncodedInput>;
 
+/// Inputs that share id spaces, or one input that shares none. Ids are comparable only within one such object.
+struct InputGroup {
+    std::vector<SharedInput> inputs;
+
+    [[nodiscard]] uint64_t GetByteCount() const;
+};
+
+bool SharesIds(const UploadColumn& column);
 duckdb::vector<duckdb::LogicalType> ListRemoteTypes(const std::vector<UploadColumn>& columns);
+/// Returns `columns`, changed so that a ChunkNumberer keeps the values of those that share ids with other inputs.
+std::vector<UploadColumn> ExcludeSharedIds(std::vector<UploadColumn> columns);
 
 /// Replaces the values of opaque columns with their numbers. Not thread-safe, but several can share `numberings`.
 class ChunkNumberer {
@@ -40,11 +51,7 @@ private:
     duckdb::DataChunk numbered_chunk_;
 };
 
-/// Encodes `inputs`, which hold the output of ChunkNumberers and every column of their id spaces.
-std::vector<SharedInput> EncodeNumberedInputs(duckdb::ClientContext& context, const std::vector<InputRows>& inputs,
-                                              ValueNumberings numberings);
-
-/// Like EncodeNumberedInputs, for inputs that still hold their values.
-std::vector<SharedInput> EncodeInputs(duckdb::ClientContext& context, std::vector<InputRows> inputs);
+/// Encodes `inputs`, which hold every column of their id spaces, as the output of ChunkNumberers for ExcludeSharedIds.
+InputGroup EncodeInputs(duckdb::ClientContext& context, std::vector<InputRows> inputs);
 
 }  // namespace splitplan

@@ -1,5 +1,7 @@
 #include "extension/bridge/value_numbering.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "scan/value_bytes.hpp"
@@ -38,6 +40,7 @@ void ValueNumbering::AssignNumbers(duckdb::Vector& values, uint64_t row_count, T
     const auto& validity = FlatVector::Validity(values);
     auto* output = FlatVector::GetData<int32_t>(numbers);
     FlatVector::SetValidity(numbers, validity);
+    const bool uses_cache = has_keys && !cache.is_bypassed;
     std::vector<UncachedValue> uncached_values;
     for (uint32_t row = 0; row < row_count; ++row) {
         if (!validity.RowIsValid(row)) {
@@ -45,7 +48,7 @@ void ValueNumbering::AssignNumbers(duckdb::Vector& values, uint64_t row_count, T
         }
         const std::string_view key = has_keys ? keys[row] : std::string_view();
         const uint32_t hash = StringTable::HashBytes(key);
-        if (const uint32_t entry = has_keys ? cache.keys.FindEntry(key, hash) : kNoMatch; entry != kNoMatch) {
+        if (const uint32_t entry = uses_cache ? cache.keys.FindEntry(key, hash) : kNoMatch; entry != kNoMatch) {
             output[row] = cache.numbers[entry];
         } else {
             uncached_values.push_back({.key = key, .hash = hash, .row = row});
@@ -54,8 +57,8 @@ void ValueNumbering::AssignNumbers(duckdb::Vector& values, uint64_t row_count, T
     if (uncached_values.empty()) {
         return;
     }
-    NumberUncachedValues(values, uncached_values, output);
-    if (has_keys && cache.keys.GetMemoryBytes() < kMaxThreadCacheBytes) {
+    cache.is_bypassed = NumberUncachedValues(values, uncached_values, output) > row_count / 8 * 7;
+    if (uses_cache && cache.keys.GetMemoryBytes() < kMaxThreadCacheBytes) {
         for (const auto& [key, hash, row] : uncached_values) {
             if (cache.keys.InsertEntry(key, hash) == cache.numbers.size()) {
                 cache.numbers.push_back(output[row]);
@@ -64,9 +67,11 @@ void ValueNumbering::AssignNumbers(duckdb::Vector& values, uint64_t row_count, T
     }
 }
 
-void ValueNumbering::NumberUncachedValues(duckdb::Vector& values, std::span<const UncachedValue> uncached_values,
-                                          int32_t* numbers) {
+uint64_t ValueNumbering::NumberUncachedValues(duckdb::Vector& values, std::span<const UncachedValue> uncached_values,
+                                              int32_t* numbers) {
     duckdb::SelectionVector new_rows(uncached_values.size());
+    std::vector<uint32_t> hashes(uncached_values.size());
+    std::ranges::transform(uncached_values, hashes.begin(), &UncachedValue::hash);
     std::unique_lock lock(mutex_);
     if (number_count_ > kMaxNumberCount) {
         throw Error(ErrorCode::kLimitExceeded,
@@ -75,6 +80,7 @@ void ValueNumbering::NumberUncachedValues(duckdb::Vector& values, std::span<cons
     if (exposure_ == ColumnExposure::kCarried && number_count_ > kMaxDeduplicatedCarriedCount) {
         is_deduplicating_ = false;
     }
+    keys_.PrefetchEntries(hashes);
     const int32_t first_number = number_count_;
     for (const auto& [key, hash, row] : uncached_values) {
         numbers[row] = is_deduplicating_ ? static_cast<int32_t>(keys_.InsertEntry(key, hash)) : number_count_;
@@ -88,6 +94,7 @@ void ValueNumbering::NumberUncachedValues(duckdb::Vector& values, std::span<cons
         duckdb::Vector new_values(values, new_rows, new_row_count);
         values_->AddValues(first_number, new_values, new_row_count);
     }
+    return new_row_count;
 }
 
 }  // namespace splitplan

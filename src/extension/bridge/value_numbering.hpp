@@ -16,6 +16,7 @@ public:
     struct ThreadCache {
         StringTable keys;
         std::vector<int32_t> numbers;
+        bool is_bypassed = false;  ///< Nearly all values of the last chunk were new, so lookups would only miss.
     };
 
     /// `column` is any column of the id space.
@@ -37,7 +38,9 @@ private:
         uint32_t row = 0;
     };
 
-    void NumberUncachedValues(duckdb::Vector& values, std::span<const UncachedValue> uncached_values, int32_t* numbers);
+    /// Returns the number of values that were new.
+    uint64_t NumberUncachedValues(duckdb::Vector& values, std::span<const UncachedValue> uncached_values,
+                                  int32_t* numbers);
 
     ColumnExposure exposure_;
     std::shared_ptr<ValueStore> values_;

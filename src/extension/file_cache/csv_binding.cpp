@@ -78,9 +78,7 @@ bool TryLocateFile(duckdb::ClientContext& context, CsvBindData& data) {
             return false;
         }
         data.file_path = std::filesystem::absolute(file_system.ExpandPath(path));
-        data.entry_path =
-            std::filesystem::absolute(file_system.ExpandPath(GetSetting(context, kDirectorySetting).ToString())) /
-            ComputeEntryName(context, data);
+        data.entry_path = GetFileCacheDirectory(context) / ComputeEntryName(context, data);
         data.schema.set_file_version(ReadVersionPrefix(data.file_path).value_or(""));
         return !data.schema.file_version().empty();
     } catch (const std::exception&) {
@@ -134,17 +132,26 @@ void RegisterFileCacheSettings(duckdb::DBConfig& config) {
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(kDefaultCapacityBytes));
 }
 
+uint64_t GetFileCacheCapacity(duckdb::ClientContext& context) {
+    const duckdb::Value capacity = GetSetting(context, kCapacitySetting);
+    const bool is_enabled = !capacity.IsNull() && duckdb::DBConfig::GetConfig(context).options.enable_external_access;
+    return is_enabled ? capacity.GetValue<uint64_t>() : 0;
+}
+
+std::filesystem::path GetFileCacheDirectory(duckdb::ClientContext& context) {
+    return std::filesystem::absolute(
+        duckdb::FileSystem::GetFileSystem(context).ExpandPath(GetSetting(context, kDirectorySetting).ToString()));
+}
+
 duckdb::unique_ptr<CsvBindData> TryBindCacheableCsv(duckdb::ClientContext& context,
                                                     const duckdb::TableFunctionBindInput& input) {
-    const duckdb::Value capacity = GetSetting(context, kCapacitySetting);
     auto data = duckdb::make_uniq<CsvBindData>();
     data->reader = input.table_function;
     data->arguments = input.inputs;
     data->options = input.named_parameters;
-    data->cache_capacity_bytes = capacity.IsNull() ? 0 : capacity.GetValue<uint64_t>();
-    if (data->cache_capacity_bytes == 0 || !duckdb::DBConfig::GetConfig(context).options.enable_external_access ||
-        input.inputs[0].IsNull() || std::ranges::any_of(data->options, IsUncacheableOption) ||
-        !TryLocateFile(context, *data)) {
+    data->cache_capacity_bytes = GetFileCacheCapacity(context);
+    if (data->cache_capacity_bytes == 0 || input.inputs[0].IsNull() ||
+        std::ranges::any_of(data->options, IsUncacheableOption) || !TryLocateFile(context, *data)) {
         return nullptr;
     }
     data->entry = TryOpenEntry(*data);

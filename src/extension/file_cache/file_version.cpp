@@ -78,6 +78,12 @@ std::string CompleteFileVersion(const std::filesystem::path& path, const std::st
     return prefix + std::to_string(ComputeChecksum(absl::StrJoin(checksums, " ")));
 }
 
+uint64_t CountChecksummedBytes(const std::filesystem::path& path) {
+    const File file(path, O_RDONLY);
+    const uint64_t byte_count = file.GetSize();
+    return byte_count <= kMaxChecksummedFileBytes || !HasReliableTimestamps(file) ? byte_count : 0;
+}
+
 bool ArmChangeDetection(const std::filesystem::path& path) {
     const File file(path, O_RDONLY);
     if (file.GetSize() <= kMaxChecksummedFileBytes) {

@@ -18,6 +18,9 @@ std::optional<std::string> ReadVersionPrefix(const std::filesystem::path& path);
 /// unless its file system is known to update timestamps for every write.
 std::string CompleteFileVersion(const std::filesystem::path& path, const std::string& prefix);
 
+/// Returns the number of bytes that ReadVersionPrefix and CompleteFileVersion read.
+uint64_t CountChecksummedBytes(const std::filesystem::path& path);
+
 /// Makes the next write through an existing memory mapping change the file's version. The kernel updates timestamps
 /// only when a write makes a clean page dirty. Returns true if content that was read before the call can be stale.
 bool ArmChangeDetection(const std::filesystem::path& path);
