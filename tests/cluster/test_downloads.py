@@ -56,6 +56,14 @@ def test_guard_stops_the_download_at_its_limit(cluster, counted_client, proxy, s
     assert counted_client.execute("SELECT count(*) FROM wh.documents").fetchall() == [(ROW_COUNT,)]
 
 
+def test_whole_table_above_the_limit_is_refused_before_any_row(counted_client, proxy):
+    counted_client.execute(f"SET splitplan_max_download_bytes = {INCOMPRESSIBLE_BYTES // 3}")
+    with pytest.raises(duckdb.Error, match="DOWNLOAD_LIMIT_EXCEEDED"):
+        counted_client.execute("FROM wh.documents").fetchall()
+    assert proxy.bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES
+    assert counted_client.execute("SELECT key FROM wh.documents").fetchone()
+
+
 @pytest.mark.parametrize("cluster_limit_bytes", [0, 1_000_000])
 def test_limit_applies_to_the_sum_of_a_statements_downloads(tmp_path, cluster_limit_bytes):
     settings_path = tmp_path / "settings.json"

@@ -7,11 +7,18 @@
 #include "base/error.hpp"
 #include "coordinator/query/scan_statistics.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr uint64_t kPlanningMemoryBytes = 1ULL << 30U;
+
+bool ReturnsWholeTable(const duckdb::LogicalOperator& plan) {
+    return plan.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION
+               ? ReturnsWholeTable(*plan.children[0])
+               : dynamic_cast<const LogicalRemoteScan*>(&plan) != nullptr;
+}
 
 }  // namespace
 
@@ -33,7 +40,9 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, const Query
         ApplyPlanSettings(*connection.context, start.settings());
         connection.context->transaction.BeginTransaction();
         auto plan = DeserializeClientPlan(*connection.context, start.plan());
-        PlannedQuery planned{.result_types = plan->types, .redacted_plan = RedactedPlan(*plan)};
+        PlannedQuery planned{.result_types = plan->types,
+                             .returns_whole_table = ReturnsWholeTable(*plan),
+                             .redacted_plan = RedactedPlan(*plan)};
         if (start.uses_result_cache()) {
             options.output_mergers = &planned.output_mergers;
         }
