@@ -10,6 +10,7 @@
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
+#include "planner/corrections/collations.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/folded_labels.hpp"
 #include "planner/placement/placement.hpp"
@@ -84,6 +85,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
+    PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
     MarkSharedPins(*plan);
     AnnotateExplain(*plan);
 }
@@ -91,6 +93,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
 }  // namespace
 
 void RegisterHybridOptimizer(duckdb::DatabaseInstance& database) {
+    RegisterCollatedCount(database);
     duckdb::OptimizerExtension extension;
     extension.pre_optimize_function = PrepareBoundPlan;
     extension.optimize_function = SplitOptimizedPlan;

@@ -32,6 +32,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& p
 void PrepareOptimizedPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
+    PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
 }
 
 duckdb::DuckDB OpenDatabase(const IngestResources& resources) {

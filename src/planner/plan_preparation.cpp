@@ -5,6 +5,7 @@
 #include "planner/corrections/argument_orders.hpp"
 #include "planner/corrections/asof_predicates.hpp"
 #include "planner/corrections/collations.hpp"
+#include "planner/corrections/constant_groups.hpp"
 #include "planner/corrections/date_truncation.hpp"
 #include "planner/corrections/expressions.hpp"
 #include "planner/corrections/function_calls.hpp"
@@ -45,6 +46,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kExecutable, .run = PartitionWindowsByBytes},
     {.phase = PlanPhase::kExecutable, .run = BufferTryOperands},
     {.phase = PlanPhase::kExecutable, .run = CompleteUnionCasts},
+    {.phase = PlanPhase::kFinal, .run = FlattenSingleRowGroups},
 });
 
 }  // namespace

@@ -10,6 +10,7 @@ enum class PlanPhase : uint8_t {
     kBound,       ///< Before DuckDB's optimizer, in the process that bound the statement.
     kOptimized,   ///< After DuckDB's optimizer and before placement. The result must be serializable.
     kExecutable,  ///< In the process that executes the plan, after its last deserialization.
+    kFinal,       ///< After a worker has replaced operators by its own, and before DuckDB's physical planner.
 };
 
 /// Runs the passes of `phase`. They keep the types and order of the output columns of `plan`.

@@ -7,6 +7,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "base/file.hpp"
+#include "planner/plan_preparation.hpp"
 #include "planner/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
 
@@ -77,7 +78,9 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.
-    const auto pending = context.PendingQuery(MakePlanStatement(callbacks.create_plan(context)), false);
+    auto plan = callbacks.create_plan(context);
+    PreparePlan(PlanPhase::kFinal, {.client = context}, plan);
+    const auto pending = context.PendingQuery(MakePlanStatement(std::move(plan)), false);
     ThrowIfFailed(*pending);
     while (!duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask())) {
         callbacks.yield_cpu();

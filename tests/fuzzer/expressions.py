@@ -84,6 +84,15 @@ TIME_ZONES = [
     "Europe/Lisbon",
     "Asia/Manila",
 ]
+FRAME_BOUNDS = [
+    "UNBOUNDED PRECEDING",
+    "3 PRECEDING",
+    "1 PRECEDING",
+    "CURRENT ROW",
+    "1 FOLLOWING",
+    "3 FOLLOWING",
+    "UNBOUNDED FOLLOWING",
+]
 DATE_PARTS = ["year", "quarter", "month", "month", "week", "day", "day", "hour"]
 REGEX_ATOMS = ["k", "k", "K", "1", "2", "é", ".", ".*", ".+", r"\d", r"\d+", "[0-3]?", "[^k]", "(k1|e)", "long prefix "]
 # Per collation: a template that maps the strings that it treats as equal to one string.
@@ -270,7 +279,9 @@ class ExpressionGenerator:
                 (f"sum(DISTINCT {sql})", kind),
                 (f"quantile_disc({sql}, 0.3)", kind),
             ]
-            candidates += [(f"{name}({sql} % 100000)", None) for name in ("avg", "avg", "median", "stddev_pop")]
+            candidates += [(f"{name}({sql} % 100000)", None) for name in ("avg", "avg", "stddev_pop")]
+            # The versions round a decimal midpoint differently, so it gets another digit.
+            candidates += [(f"median({sql} % 100000{' * 1.0' if kind == 'decimal' else ''})", None)]
         elif kind == "float":
             candidates += [(f"sum({sql})", kind), (f"avg({sql})", None)]
         elif kind == "string":
@@ -293,30 +304,30 @@ class ExpressionGenerator:
         return f"{function} OVER ({partition} {order if 'rank' in function or self.random.random() < 0.5 else ''})"
 
     def generate_window_with_argument_order(self, columns):
-        """Returns the SQL and its kind. Both orders are total if the input rows are distinct."""
+        """Returns the SQL, its kind and its argument order. Both orders are total if the input rows are distinct.
+
+        The definition reads the column `position`, which must be the row number in the argument order.
+        """
         argument, kind = self.generate_scalar(columns)
         window_keys = self.random.sample(list(columns), len(columns))
         argument_keys = self.random.choice([window_keys, self.random.sample(window_keys, len(columns))])
         order = "ORDER BY " + ", ".join(key + self.random.choice(["", "", " DESC"]) for key in argument_keys)
-        function, kind = self.random.choice(
-            [
-                *[
-                    (f"{name}({argument} {order})", kind)
-                    for name in ("lead", "lag", "first_value", "last_value", "first")
-                ],
-                *[(f"{name}({argument}, 2 {order})", kind) for name in ("lead", "lag", "nth_value")],
-                *[(f"{name}({order})", "integer") for name in ("row_number", "rank")],
-            ]
-        )
         partition = f"PARTITION BY {self.choose_column(columns)}" if self.random.random() < 0.5 else ""
-        bounds = [
-            "UNBOUNDED PRECEDING",
-            "3 PRECEDING",
-            "1 PRECEDING",
-            "CURRENT ROW",
-            "1 FOLLOWING",
-            "3 FOLLOWING",
-            "UNBOUNDED FOLLOWING",
-        ]
-        begin, end = sorted(self.random.sample(bounds, 2), key=bounds.index)
-        return f"{function} OVER ({partition} ORDER BY {', '.join(window_keys)} ROWS BETWEEN {begin} AND {end})", kind
+        begin, end = sorted(self.random.sample(FRAME_BOUNDS, 2), key=FRAME_BOUNDS.index)
+        window = f"OVER ({partition} ORDER BY {', '.join(window_keys)} ROWS BETWEEN {begin} AND {end})"
+        frame = f"list_sort(list({{'p': position, 'v': {argument}}}) {window})"
+        before, after = (f"list_filter({frame}, lambda entry: entry.p {operator} position)" for operator in "<>")
+        call, definition, kind = self.random.choice(
+            [
+                (f"{name}({argument}{offset} {order})", f"struct_extract({entry}, 'v')", kind)
+                for name, offset, entry in [
+                    *[("lead", offset, f"{after}[{index}]") for offset, index in (("", 1), (", 2", 2))],
+                    *[("lag", offset, f"{before}[{index}]") for offset, index in (("", -1), (", 2", -2))],
+                    *[(name, "", f"{frame}[1]") for name in ("first", "first_value")],
+                    ("last_value", "", f"{frame}[-1]"),
+                    ("nth_value", ", 2", f"{frame}[2]"),
+                ]
+            ]
+            + [(f"{name}({order})", f"(coalesce(len({before}), 0) + 1)", "integer") for name in ("row_number", "rank")]
+        )
+        return attach_definition(f"{call} {window}", definition), kind, order

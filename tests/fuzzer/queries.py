@@ -14,6 +14,7 @@ from fuzzer.expressions import (
 
 MAX_ROW_PAIRS = 1_000_000
 MAX_LOCAL_ROW_COUNT = 100_000
+MAX_FRAME_ROW_COUNT = 1000  # The definition of a window function lists the frame of each row.
 JOIN_TYPES = ["INNER"] * 5 + ["LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"]
 
 
@@ -219,9 +220,12 @@ class QueryGenerator:
         return self.make_select([*child.columns.items(), (window, "integer")], f"FROM ({child.sql})", child.row_count)
 
     def generate_window_with_argument_order(self, child):
-        item = self.expressions.generate_window_with_argument_order(child.columns)
-        clauses = f"FROM (SELECT DISTINCT * FROM ({child.sql}))"
-        return self.make_select([*child.columns.items(), item], clauses, child.row_count)
+        call, kind, order = self.expressions.generate_window_with_argument_order(child.columns)
+        if "UNBOUNDED" in call and child.row_count > MAX_FRAME_ROW_COUNT:
+            child = self.generate_top_n(child, MAX_FRAME_ROW_COUNT)
+        rows = f"(SELECT DISTINCT * FROM ({child.sql}))"
+        source = attach_definition(rows, f"(SELECT *, row_number() OVER ({order}) AS position FROM {rows})")
+        return self.make_select([*child.columns.items(), (call, kind)], f"FROM {source}", child.row_count)
 
     def generate_unnest(self, child):
         item = (f"unnest({self.expressions.choose_column(child.columns, ['list']) or '[1, 2]'})", "integer")

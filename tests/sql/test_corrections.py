@@ -62,6 +62,16 @@ EQUIVALENT_QUERIES = [
         for collation in ("NOCASE", "de")
     ),
     (
+        f"SELECT count(DISTINCT mode), count(DISTINCT {NOCASE}), count(DISTINCT mode COLLATE de) FROM t",
+        "SELECT 3, 2, 3",
+    ),
+    (
+        "SELECT count(date_trunc('month', c)) FROM t "
+        "LEFT JOIN (SELECT i, DATE '2026-01-02' c FROM t WHERE i < 3) USING (i)",
+        "SELECT 3",
+    ),
+    ("SELECT c, count(*) FROM (SELECT 'k' c FROM t) GROUP BY CUBE (c)", "FROM (VALUES ('k', 40), (NULL, 40))"),
+    (
         "SELECT i, rank(ORDER BY i // 4) OVER (ORDER BY i // 4, i ROWS UNBOUNDED PRECEDING) FROM t",
         "SELECT i, i // 4 * 4 + 1 FROM t",
     ),
@@ -131,6 +141,16 @@ def test_query_matches_its_equivalent(assert_equivalent, sql, reference_sql):
 def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
     with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*IGNORE NULLS"):
         client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")
+
+
+@pytest.mark.parametrize("sql", ["SELECT i // 2 FROM totals GROUP BY 1", "SELECT DISTINCT i // 2 FROM totals"])
+def test_parallel_local_grouping_above_rollup_returns_each_group_once(table_path, client, sql):
+    """The grand total is a chunk of one constant row. Whether it exposes the defect depends on the thread schedule."""
+    client.execute("""SET threads = 2;
+        CREATE TABLE source AS SELECT i, 'k' || i % 300 AS s, i % 40 AS n FROM range(9000) numbers(i);
+        CREATE VIEW totals AS SELECT i, s, n FROM source GROUP BY ROLLUP (i, s, n)""")
+    for _ in range(30):
+        assert client.execute(f"SELECT count(*) + (SELECT min(i) FROM wh.t) FROM ({sql})").fetchall() == [(4501,)]
 
 
 @pytest.mark.parametrize("column", ["ts", "d", "tz"])

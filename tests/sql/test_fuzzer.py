@@ -5,27 +5,18 @@ import pytest
 from fuzzer.runner import run_seed
 
 QUERY_COUNT = 250
-# Constructs with the open faults that docs/guarantees.md lists. Delete a pattern together with its fault.
-EXCLUDED_PATTERNS = [
-    "ASOF",
-    "COLLATE",
-    "date_trunc",
-    "ROWS BETWEEN",
-    " ~ |SIMILAR TO|regexp_full_match",
-    "AS TINYINT",
-]
 
 
 @pytest.mark.parametrize("seed", range(6))
 def test_random_queries_equal_plain_duckdb(seed, monkeypatch):
     # glibc overwrites the memory that the cluster's processes free, so that a use after free fails.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0")
-    outcomes, failures = run_seed(seed, range(QUERY_COUNT), excluded_patterns=EXCLUDED_PATTERNS)
+    outcomes, failures = run_seed(seed, range(QUERY_COUNT))
     assert not failures, "\n".join(failures)
     assert outcomes["equal to both versions"] > 0.8 * QUERY_COUNT
 
 
 def test_queries_repeated_after_appends_equal_plain_duckdb():
-    outcomes, failures = run_seed(22000, range(100), append_count=2, excluded_patterns=EXCLUDED_PATTERNS)
+    outcomes, failures = run_seed(22000, range(100), append_count=2)
     assert not failures, "\n".join(failures)
     assert outcomes["equal, of which with cached partial results"] > 50

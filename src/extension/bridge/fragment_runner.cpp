@@ -82,6 +82,7 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<
     BindInputs(*plan, plan, uploads, downloaded_rows, indexes);
     plan->ResolveOperatorTypes();
     PreparePlan(PlanPhase::kExecutable, {.client = context_}, plan);
+    PreparePlan(PlanPhase::kFinal, {.client = context_}, plan);
 
     duckdb::Connection connection(*context_.db);
     ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));

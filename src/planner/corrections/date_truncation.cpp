@@ -170,6 +170,9 @@ private:
 void RewriteComparisons(duckdb::ClientContext& context, ExpressionPointer& expression) {
     duckdb::ExpressionIterator::EnumerateChildren(
         *expression, [&](ExpressionPointer& child) { RewriteComparisons(context, child); });
+    if (auto* call = MatchTruncation(*expression)) {
+        call->function.statistics = nullptr;  // It takes the nullability of the unit for that of the result.
+    }
     auto* comparison = dynamic_cast<duckdb::BoundComparisonExpression*>(expression.get());
     const auto type = expression->type;
     if (comparison != nullptr || type == COMPARE_IN || type == COMPARE_NOT_IN || type == COMPARE_BETWEEN) {

@@ -3,6 +3,7 @@
 #include <duckdb/optimizer/rule/comparison_simplification.hpp>
 #include <duckdb/optimizer/rule/in_clause_simplification.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
@@ -50,7 +51,7 @@ void GuardGroups(duckdb::LogicalAggregate& aggregate) {
         if (std::ranges::any_of(aggregate.grouping_sets, [&](const auto& set) { return !set.contains(index); })) {
             auto& group = aggregate.groups[index];
             const auto type = group->return_type;
-            group = duckdb::make_uniq<BoundCastExpression>(std::move(group), type, duckdb::DefaultCasts::NopCast);
+            group = MakeUnaryOperator(duckdb::ExpressionType::OPERATOR_COALESCE, type, std::move(group));
         }
     }
 }
@@ -67,9 +68,10 @@ void GuardAsofInputs(duckdb::LogicalOperator& join) {
 
 void RemoveGroupGuards(duckdb::LogicalAggregate& aggregate) {
     for (auto& group : aggregate.groups) {
-        auto* cast = dynamic_cast<BoundCastExpression*>(group.get());
-        if (cast != nullptr && cast->return_type == cast->child->return_type) {
-            group = std::move(cast->child);
+        if (group->type == duckdb::ExpressionType::OPERATOR_COALESCE) {
+            if (auto& operands = group->Cast<duckdb::BoundOperatorExpression>().children; operands.size() == 1) {
+                group = std::move(operands[0]);
+            }
         }
     }
 }

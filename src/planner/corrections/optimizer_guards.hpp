@@ -11,7 +11,7 @@ void KeepLossyCasts(const PassContext& context, OperatorPointer& plan);
 
 /// Inserts operations without effect that hide two patterns from the optimizer:
 /// - It merges grouping keys that are the same column, even if they belong to different grouping sets. Such keys get a
-///   cast to their own type.
+///   COALESCE of one operand.
 /// - It replaces an outer ASOF join by an empty result if either input is empty. Such inputs get a sort without keys.
 void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan);
 void RemoveOptimizerGuards(const PassContext& context, OperatorPointer& plan);

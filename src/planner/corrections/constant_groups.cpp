@@ -1,0 +1,74 @@
+#include "planner/corrections/constant_groups.hpp"
+
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+
+#include <algorithm>
+
+namespace splitplan {
+namespace {
+
+using enum duckdb::LogicalOperatorType;
+
+bool FlattenSingleRow(duckdb::Vector& source, duckdb::Vector& result, duckdb::idx_t row_count,
+                      duckdb::CastParameters& /*parameters*/) {
+    result.Reference(source);
+    if (row_count == 1) {
+        result.Flatten(row_count);
+    }
+    return true;
+}
+
+void FlattenExpression(ExpressionPointer& expression) {
+    const auto type = expression->return_type;
+    expression = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(expression), type, FlattenSingleRow);
+}
+
+/// For operators that can only group by columns of their input, which the binder computes in a projection.
+void FlattenColumn(duckdb::LogicalOperator& node, size_t column_index) {
+    if (node.type == LOGICAL_PROJECTION) {
+        FlattenExpression(node.expressions[column_index]);
+    } else if (node.type == LOGICAL_UNION || node.type == LOGICAL_EXCEPT || node.type == LOGICAL_INTERSECT) {
+        for (auto& child : node.children) {
+            FlattenColumn(*child, column_index);
+        }
+    }
+}
+
+void FlattenAggregateKeys(duckdb::LogicalAggregate& aggregate) {
+    std::ranges::for_each(aggregate.groups, FlattenExpression);
+    for (auto& expression : aggregate.expressions) {
+        if (auto& call = expression->Cast<duckdb::BoundAggregateExpression>(); call.IsDistinct()) {
+            std::ranges::for_each(call.children, FlattenExpression);
+        }
+    }
+}
+
+void FlattenDistinctKey(duckdb::LogicalDistinct& distinct) {
+    auto& key = distinct.distinct_targets.front();
+    auto& input = *distinct.children[0];
+    if (const auto binding = GetReferencedBinding(*key)) {
+        FlattenColumn(input, FindBinding(input.GetColumnBindings(), *binding).value_or(0));
+    } else {
+        FlattenExpression(key);
+    }
+}
+
+}  // namespace
+
+void FlattenSingleRowGroups(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+            FlattenAggregateKeys(node.Cast<duckdb::LogicalAggregate>());
+        } else if (node.type == LOGICAL_DISTINCT) {
+            FlattenDistinctKey(node.Cast<duckdb::LogicalDistinct>());
+        } else if (auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node);
+                   operation != nullptr && !operation->setop_all) {
+            FlattenColumn(node, 0);
+        }
+    });
+}
+
+}  // namespace splitplan
