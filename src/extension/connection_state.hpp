@@ -46,6 +46,8 @@ public:
     duckdb::RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
                                               duckdb::PreparedStatementMode mode) override;
 
+    /// True if the plan that DuckDB is optimizing was bound with a remote table, which the optimizer can remove.
+    bool is_bound_to_remote_table = false;
     /// The result of CanFoldEnumLabels for the plan that DuckDB is optimizing.
     bool can_fold_enum_labels = false;
 

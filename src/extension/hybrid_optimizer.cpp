@@ -54,8 +54,10 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
 }
 
 void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
-    if (ContainsRemoteTable(*plan)) {
-        ConnectionState::Get(input.context)->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
+    const auto state = ConnectionState::Get(input.context);
+    state->is_bound_to_remote_table = ContainsRemoteTable(*plan);
+    if (state->is_bound_to_remote_table) {
+        state->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
         HideLocalStatistics(*plan);
         PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
         BlockClientFilterPushdown(input.context, *plan);
@@ -67,6 +69,11 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
 
 void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (!ContainsRemoteTable(*plan)) {
+        if (ConnectionState::Get(input.context)->is_bound_to_remote_table) {
+            for (const auto phase : {PlanPhase::kOptimized, PlanPhase::kExecutable, PlanPhase::kFinal}) {
+                PreparePlan(phase, {.client = input.context}, plan);
+            }
+        }
         // No coordinator will check the schemas that a statement such as DESCRIBE was bound to.
         RequireCurrentSchemas(input.context);
         return;

@@ -138,6 +138,13 @@ def test_query_matches_its_equivalent(assert_equivalent, sql, reference_sql):
     assert_equivalent(sql, reference_sql)
 
 
+def test_corrections_apply_after_the_optimizer_removes_the_remote_table(table_path, client):
+    sql = f"""SELECT count(b.i) FROM '{table_path}' a
+        ASOF LEFT JOIN (SELECT *, DATE '2026-01-01' due FROM '{table_path}') b
+        ON a.i = b.i AND a.d < b.due ANTI JOIN (FROM wh.t WHERE false) c ON c.i = a.i"""
+    assert client.execute(f"SET asof_loop_join_threshold = 0; {sql}").fetchall() == [(39,)]
+
+
 def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
     with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*IGNORE NULLS"):
         client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")
