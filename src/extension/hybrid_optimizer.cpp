@@ -10,7 +10,7 @@
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
-#include "planner/corrections/collations.hpp"
+#include "planner/corrections/collated_arguments.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/folded_labels.hpp"
 #include "planner/placement/placement.hpp"
@@ -100,7 +100,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
 }  // namespace
 
 void RegisterHybridOptimizer(duckdb::DatabaseInstance& database) {
-    RegisterCollatedCount(database);
+    RegisterCollationTags(database);
     duckdb::OptimizerExtension extension;
     extension.pre_optimize_function = PrepareBoundPlan;
     extension.optimize_function = SplitOptimizedPlan;

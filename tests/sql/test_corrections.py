@@ -65,6 +65,8 @@ EQUIVALENT_QUERIES = [
         f"SELECT count(DISTINCT mode), count(DISTINCT {NOCASE}), count(DISTINCT mode COLLATE de) FROM t",
         "SELECT 3, 2, 3",
     ),
+    (f"SELECT len(list(DISTINCT mode)), len(list(DISTINCT {NOCASE})) FROM t", "SELECT 4, 3"),
+    (f"SELECT len(string_agg(DISTINCT {NOCASE})), len(string_agg(DISTINCT mode)) FROM t", "SELECT 7, 11"),
     (
         "SELECT count(date_trunc('month', c)) FROM t "
         "LEFT JOIN (SELECT i, DATE '2026-01-02' c FROM t WHERE i < 3) USING (i)",

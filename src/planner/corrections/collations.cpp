@@ -1,8 +1,5 @@
 #include "planner/corrections/collations.hpp"
 
-#include <duckdb/catalog/catalog.hpp>
-#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
-#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -203,29 +200,7 @@ private:
     duckdb::column_binding_set_t correlated_columns_;
 };
 
-duckdb::unique_ptr<duckdb::FunctionData> BindCollatedCount(duckdb::ClientContext& context,
-                                                           duckdb::AggregateFunction& /*function*/,
-                                                           ExpressionList& arguments) {
-    const auto type = arguments[0]->return_type;
-    if (type.id() == duckdb::LogicalTypeId::VARCHAR && !duckdb::StringType::GetCollation(type).empty()) {
-        duckdb::ExpressionBinder::PushCollation(context, arguments[0], type);
-    }
-    return nullptr;
-}
-
 }  // namespace
-
-void RegisterCollatedCount(duckdb::DatabaseInstance& database) {
-    const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
-    auto entry = duckdb::Catalog::GetSystemCatalog(database)
-                     .GetSchema(transaction, DEFAULT_SCHEMA)
-                     .GetEntry(transaction, duckdb::CatalogType::AGGREGATE_FUNCTION_ENTRY, "count");
-    for (auto& overload : entry->Cast<duckdb::AggregateFunctionCatalogEntry>().functions.functions) {
-        if (overload.arguments.size() == 1 && overload.bind == nullptr) {
-            overload.bind = BindCollatedCount;
-        }
-    }
-}
 
 void ApplyCollations(const PassContext& context, OperatorPointer& plan) {
     CollationRewriter(context, plan).RewriteOperator(plan);

@@ -5,11 +5,6 @@
 
 namespace splitplan {
 
-/// Makes `count` apply the collation of its argument when it is bound. Otherwise the binder merges calls that differ
-/// only in their collation, before any pass can see them. Unlike the passes, this affects every statement of
-/// `database`.
-void RegisterCollatedCount(duckdb::DatabaseInstance& database);
-
 /// Covers GROUP BY ALL, DISTINCT in aggregate and window functions, UNION, INTERSECT and EXCEPT.
 void ApplyCollations(const PassContext& context, OperatorPointer& plan);
 
