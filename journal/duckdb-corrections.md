@@ -23,6 +23,7 @@ named the faulty pass, and its source gave the cause. `disabled_optimizers` is n
 | Two rules move a cast to the constant if it is "invertible", which ignores `TRY_CAST`, nested types, and a string that ICU casts to NULL | Subclass both rules, and allow plain numeric casts only | Excluding `TRY_CAST` and nested types alone, which missed `tz::VARCHAR <> 'k3'` |
 | Duplicate grouping keys are merged across grouping sets. An inner join makes its two keys duplicates, so `CUBE (a.k, b.k)` is wrong | Hide such keys in a one-operand `COALESCE` during optimization | A cast to the same type: statistics propagation took it for numeric and raised `INTERNAL` on a constant string |
 | An outer ASOF join with a provably empty input becomes an empty result | Hide the input under a sort without keys during optimization | |
+| The deliminator turns `<>` in an `EXISTS` into `IS DISTINCT FROM` for a mark join, does the reverse for a semi join, and keeps changed conditions when it gives up | Hide one operand of each inequality, unless a filter tests the subquery and it has only `=` and `<>` | Hiding all of them, which would keep a delim join in the common correct case |
 | The ASOF operator drops an anti join's rows that have a NULL key or no partition on the right | Use a regular anti join, which is equivalent | |
 | `nth_value(x, n ORDER BY ...)` tests `n < frame_width` | Return `last_value` if the frame has exactly `n` values | |
 | With an argument order that is a prefix of the window's, ranks come from row positions | Prepend a constant key, which selects the general algorithm | |

@@ -34,8 +34,6 @@ up to 353 of 399 rows. Such a mark join now compares the operands' sort keys, wh
 
 ## Seen, and not worked around
 
-- `EXISTS (... b.k = a.k AND b.v <> a.v)` under `OR` treats a NULL `a.v` differently with the optimizer on and off. The
-  client's optimizer makes that plan, so the cluster agrees with optimized DuckDB.
 - A lateral `generate_series` over timestamp columns with NULLs returned the rows of only the first input row. The
   rewrite to `UNNEST` returns all of them.
 - `timestamptz_column > ANY (SELECT timestamp_column ...)` lost 11 of 691 rows in plain DuckDB under the time zone

@@ -231,6 +231,7 @@ class ExpressionGenerator:
                 f"{equality} AND {self.generate_predicate(left_columns | right_columns)}",
                 f"{equality} AND {self.generate_predicate(self.random.choice(sides))}",
                 f"{equality} AND {interval}",
+                " AND ".join(self.generate_comparison(*sides) for _ in range(self.random.randint(2, 3))),
                 interval,
                 f"{equality} OR {self.generate_comparison(*sides, '=')}",
                 f"({equality} OR {self.generate_comparison(*sides, '=')}) AND {self.generate_comparison(*sides)}",

@@ -162,6 +162,20 @@ def test_parallel_local_grouping_above_rollup_returns_each_group_once(table_path
         assert client.execute(f"SELECT count(*) + (SELECT min(i) FROM wh.t) FROM ({sql})").fetchall() == [(4501,)]
 
 
+@pytest.mark.parametrize(
+    "template", ["SELECT i, {} FROM t a", "SELECT i FROM t a WHERE {}", "SELECT i FROM t a WHERE NOT {}"]
+)
+def test_correlated_inequalities_match_unoptimized_plan(assert_equivalent, plain_duckdb, template):
+    plain_duckdb.execute("PRAGMA disable_optimizer")
+    for equality, inequality, further_predicate in itertools.product(
+        ("=", "IS NOT DISTINCT FROM"), ("<>", "IS DISTINCT FROM"), ("", "AND a.i >= b.i")
+    ):
+        for first, second in itertools.permutations(("d", "mode")):
+            condition = f"a.{first} {equality} b.{first} AND a.{second} {inequality} b.{second} {further_predicate}"
+            sql = template.format(f"EXISTS (FROM t b WHERE {condition})")
+            assert_equivalent(sql, sql)
+
+
 @pytest.mark.parametrize("column", ["ts", "d", "tz"])
 def test_date_trunc_comparison_matches_unoptimized_plan(assert_equivalent, plain_duckdb, column):
     plain_duckdb.execute("PRAGMA disable_optimizer")

@@ -3,6 +3,7 @@
 #include <duckdb/optimizer/rule/comparison_simplification.hpp>
 #include <duckdb/optimizer/rule/in_clause_simplification.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -10,6 +11,8 @@
 #include <duckdb/planner/operator/logical_order.hpp>
 
 #include <algorithm>
+#include <set>
+#include <vector>
 
 #include "planner/staging/join_properties.hpp"
 
@@ -17,6 +20,7 @@ namespace splitplan {
 namespace {
 
 using duckdb::BoundCastExpression;
+using enum duckdb::ExpressionType;
 using enum duckdb::LogicalOperatorType;
 
 template <typename BaseRule>
@@ -46,12 +50,15 @@ void ReplaceRule(duckdb::ExpressionRewriter& rewriter) {
     }
 }
 
+void GuardExpression(ExpressionPointer& expression) {
+    const auto type = expression->return_type;
+    expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
+}
+
 void GuardGroups(duckdb::LogicalAggregate& aggregate) {
     for (size_t index = 0; index < aggregate.groups.size(); ++index) {
         if (std::ranges::any_of(aggregate.grouping_sets, [&](const auto& set) { return !set.contains(index); })) {
-            auto& group = aggregate.groups[index];
-            const auto type = group->return_type;
-            group = MakeUnaryOperator(duckdb::ExpressionType::OPERATOR_COALESCE, type, std::move(group));
+            GuardExpression(aggregate.groups[index]);
         }
     }
 }
@@ -66,12 +73,48 @@ void GuardAsofInputs(duckdb::LogicalOperator& join) {
     }
 }
 
-void RemoveGroupGuards(duckdb::LogicalAggregate& aggregate) {
-    for (auto& group : aggregate.groups) {
-        if (group->type == duckdb::ExpressionType::OPERATOR_COALESCE) {
-            if (auto& operands = group->Cast<duckdb::BoundOperatorExpression>().children; operands.size() == 1) {
-                group = std::move(operands[0]);
+/// Adds the table index of each column that is a conjunct of `filter`, with or without NOT.
+void CollectTestedTables(const duckdb::LogicalOperator& filter, std::set<duckdb::idx_t>& table_indexes) {
+    for (const auto& conjunct : filter.expressions) {
+        const auto& operand =
+            conjunct->type == OPERATOR_NOT ? conjunct->Cast<duckdb::BoundOperatorExpression>().children[0] : conjunct;
+        if (const auto binding = GetReferencedBinding(*operand)) {
+            table_indexes.insert(binding->table_index);
+        }
+    }
+}
+
+void GuardCorrelatedComparisons(duckdb::LogicalComparisonJoin& join,
+                                const std::set<duckdb::idx_t>& tested_table_indexes) {
+    std::vector<duckdb::BoundComparisonExpression*> comparisons;
+    VisitOperators(*join.children[staging::kRightSide], [&](duckdb::LogicalOperator& node) {
+        VisitExpressions(node, [&](duckdb::Expression& expression) {
+            auto* comparison = dynamic_cast<duckdb::BoundComparisonExpression*>(&expression);
+            if (comparison != nullptr && comparison->type != COMPARE_EQUAL && !comparison->left->IsFoldable() &&
+                !comparison->right->IsFoldable()) {
+                comparisons.push_back(comparison);
             }
+        });
+    });
+    // A mark join that only a filter tests becomes a semi or anti join, for which `=` with `<>` is merged correctly.
+    const bool remains_mark_join =
+        join.join_type == duckdb::JoinType::MARK && !tested_table_indexes.contains(join.mark_index);
+    if (remains_mark_join ||
+        std::ranges::any_of(comparisons, [](const auto* comparison) { return comparison->type != COMPARE_NOTEQUAL; })) {
+        for (auto* comparison : comparisons) {
+            if (comparison->type != COMPARE_NOT_DISTINCT_FROM) {
+                GuardExpression(comparison->left);
+            }
+        }
+    }
+}
+
+void RemoveExpressionGuards(ExpressionPointer& expression) {
+    duckdb::ExpressionIterator::EnumerateChildren(*expression,
+                                                  [](ExpressionPointer& child) { RemoveExpressionGuards(child); });
+    if (expression->type == OPERATOR_COALESCE) {
+        if (auto& operands = expression->Cast<duckdb::BoundOperatorExpression>().children; operands.size() == 1) {
+            expression = std::move(operands[0]);
         }
     }
 }
@@ -95,8 +138,13 @@ void KeepLossyCasts(const PassContext& context, OperatorPointer& /*plan*/) {
 }
 
 void AddOptimizerGuards(const PassContext& /*context*/, OperatorPointer& plan) {
-    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
-        if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    std::set<duckdb::idx_t> tested_table_indexes;
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+        if (node.type == LOGICAL_FILTER) {
+            CollectTestedTables(node, tested_table_indexes);
+        } else if (node.type == LOGICAL_DELIM_JOIN) {
+            GuardCorrelatedComparisons(node.Cast<duckdb::LogicalComparisonJoin>(), tested_table_indexes);
+        } else if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
             GuardGroups(node.Cast<duckdb::LogicalAggregate>());
         } else if (node.type == LOGICAL_ASOF_JOIN) {
             GuardAsofInputs(node);
@@ -108,9 +156,9 @@ void RemoveOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
     for (auto& child : plan->children) {
         RemoveOptimizerGuards(context, child);
     }
-    if (plan->type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
-        RemoveGroupGuards(plan->Cast<duckdb::LogicalAggregate>());
-    } else if (plan->type == LOGICAL_ORDER_BY && plan->Cast<duckdb::LogicalOrder>().orders.empty()) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        *plan, [](ExpressionPointer* root) { RemoveExpressionGuards(*root); });
+    if (plan->type == LOGICAL_ORDER_BY && plan->Cast<duckdb::LogicalOrder>().orders.empty()) {
         RemoveInputGuard(plan);
     }
 }
