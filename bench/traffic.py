@@ -29,7 +29,14 @@ from bench.testbed import (
     wait_for_idle_cluster,
 )
 from bench.traffic_mix import TrafficMix, repeat_arrivals
-from bench.traffic_summary import Summary, print_table, summarize_commits, summarize_queries, summarize_responses
+from bench.traffic_summary import (
+    Summary,
+    omit_ramp_up,
+    print_table,
+    summarize_commits,
+    summarize_queries,
+    summarize_responses,
+)
 from bench.workload import Query
 from bench.writer import BatchWriter, create_cluster_writer
 from harness.cluster import connect_warehouse, quote_literal
@@ -252,15 +259,16 @@ class TrafficBenchmark:
             else:
                 responses = system.generator.run_closed_loop(arrivals, self._options.concurrency)
         cpu_seconds = {role: get_cpu_seconds(pids) - start_cpu_seconds[role] for role, pids in pids_by_role.items()}
+        ramp_up_share = self._options.ramp_up_share
         return print_summary(
             {
                 "system": system.name,
                 "arrival_rate": arrival_rate,
-                **summarize_responses(responses, sum(cpu_seconds.values()) - cpu_seconds["client"]),
+                **summarize_responses(responses, sum(cpu_seconds.values()) - cpu_seconds["client"], ramp_up_share),
                 **summarize_commits(system.writer.commit_seconds),
                 "role_cpu_ms": {role: round(1000 * value / len(responses), 1) for role, value in cpu_seconds.items()},
                 "role_peak_mib": {role: max(map(get_peak_resident_mib, pids)) for role, pids in pids_by_role.items()},
-                "query_p50_p99_cpu_ms": summarize_queries(responses),
+                "query_p50_p99_cpu_ms": summarize_queries(omit_ramp_up(responses, ramp_up_share)),
                 "checked_count": self._check_answers(responses, system.writer),
             }
         )
@@ -287,12 +295,13 @@ def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--round-count", type=int, default=3, help="rounds at peak")
     parser.add_argument("--request-count", type=int, default=5000, help="the cluster's requests in a peak round")
     parser.add_argument("--peer-request-count", type=int, default=1000, help="the peer's requests in a peak round")
+    parser.add_argument("--ramp-up-share", type=float, default=0.2, help="the first requests, which latencies omit")
     parser.add_argument("--max-peak-seconds", type=float, default=300, help="a peak round starts no request later")
     parser.add_argument(
         "--peer-configurations",
         type=parse_peer_configuration,
         nargs="+",
-        default=[PeerConfiguration(thread_count=1, admission_limit=16, long_query_limit=8)],
+        default=[PeerConfiguration(thread_count=8, admission_limit=8, long_query_limit=2)],
         metavar="THREADS,LIMIT[,LONG_LIMIT]",
         help="the peer runs each round once with each: its threads, the queries that it runs at once, and the long "
         "ones among them; with LONG_LIMIT, it admits short queries first",

@@ -9,8 +9,6 @@ from typing import Any
 
 from bench.load_generator import Response
 
-# A closed loop starts with a burst, and its mix of queued queries takes time to reach a steady state.
-RAMP_UP_SHARE = 0.2
 ERROR_LENGTH = 160
 TABLE_COLUMNS = (
     "queries_per_second",
@@ -34,11 +32,12 @@ def list_latencies_ms(responses: Iterable[Response]) -> list[float]:
     return [math.inf if response.error else 1000 * (response.end_time - response.start_time) for response in responses]
 
 
-def omit_ramp_up(responses: list[Response]) -> list[Response]:
-    return sorted(responses, key=lambda response: response.start_time)[int(RAMP_UP_SHARE * len(responses)) :]
+def omit_ramp_up(responses: list[Response], ramp_up_share: float) -> list[Response]:
+    """A closed loop starts with a burst, and its mix of queued queries takes time to reach a steady state."""
+    return sorted(responses, key=lambda response: response.start_time)[int(ramp_up_share * len(responses)) :]
 
 
-def summarize_responses(responses: list[Response], cpu_seconds: float) -> Summary:
+def summarize_responses(responses: list[Response], cpu_seconds: float, ramp_up_share: float) -> Summary:
     """Throughput omits failures, and includes the ramp-up and the drain. Latencies omit the ramp-up."""
     duration = max(response.end_time for response in responses) - min(response.start_time for response in responses)
     errors = [f"{item.arrival.request.query.name}: {item.error[:ERROR_LENGTH]}" for item in responses if item.error]
@@ -48,8 +47,8 @@ def summarize_responses(responses: list[Response], cpu_seconds: float) -> Summar
         "cpu_ms": round(1000 * cpu_seconds / len(responses), 1),
     }
     for label, is_short, sample in (
-        ("short", True, omit_ramp_up(responses)),
-        ("long", False, omit_ramp_up(responses)),
+        ("short", True, omit_ramp_up(responses, ramp_up_share)),
+        ("long", False, omit_ramp_up(responses, ramp_up_share)),
         ("short_with_ramp_up", True, responses),
     ):
         latencies = list_latencies_ms(item for item in sample if item.arrival.request.query.is_short == is_short)
@@ -71,7 +70,7 @@ def summarize_queries(responses: list[Response]) -> dict[str, list[float]]:
         return response.arrival.request.query.name
 
     summary = {}
-    for name, group in itertools.groupby(sorted(omit_ramp_up(responses), key=get_query_name), get_query_name):
+    for name, group in itertools.groupby(sorted(responses, key=get_query_name), get_query_name):
         query_responses = list(group)
         summary[name] = [compute_percentile(list_latencies_ms(query_responses), fraction) for fraction in (0.5, 0.99)]
         summary[name].append(compute_percentile([response.task_cpu_ms for response in query_responses], 0.5))
