@@ -63,7 +63,7 @@ def test_package_is_relocatable(tmp_path):
 
 @pytest.fixture(scope="module")
 def wheel_prefix(tmp_path_factory):
-    """A Python environment into which pip has installed the checkout. pyarrow needs another gRPC version than the build environment has."""
+    """A Python environment with the checkout installed. pyarrow needs another gRPC than the build environment has."""
     directory = tmp_path_factory.mktemp("wheel")
     run_program = partial(subprocess.run, cwd=directory, check=True)
     prefix = directory / "environment"
