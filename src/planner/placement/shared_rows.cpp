@@ -28,6 +28,11 @@ std::vector<OperatorPointer*> ListReaders(OperatorPointer& plan, const LogicalOp
 void NarrowCteScope(OperatorPointer& cte) {
     auto& body = *cte->children[1];
     const auto has_reader = [&](OperatorPointer& child) { return !ListReaders(child, *cte).empty(); };
+    // DuckDB keeps a CTE whose readers it has proved to be unreachable, and would evaluate it.
+    if (!has_reader(cte->children[1])) {
+        cte = OperatorPointer(std::move(cte->children[1]));
+        return;
+    }
     if (std::ranges::count_if(body.children, has_reader) != 1) {
         return;
     }

@@ -7,7 +7,8 @@
 
 namespace splitplan {
 
-/// Moves each CTE that can have remote rows down to the lowest common ancestor of its readers.
+/// Moves each CTE that can have remote rows down to the lowest common ancestor of its readers, or removes it if it has
+/// none.
 void NarrowCteScopes(OperatorPointer& plan);
 
 /// Finds a CTE whose remote rows would be downloaded because a client operator separates its readers, and
