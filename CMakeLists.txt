@@ -55,7 +55,7 @@ include(cmake/module.cmake)
 add_subdirectory(proto)
 
 # A module can depend only on modules that precede it in this list.
-foreach(module base rpc object_store catalog storage dispatch bridge scan planner icu ingest worker coordinator
+foreach(module base rpc object_store catalog storage dispatch bridge scan planner icu containment ingest worker coordinator
         extension cli)
     add_subdirectory(src/${module})
 endforeach()

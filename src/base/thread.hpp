@@ -2,6 +2,8 @@
 // with its default policy, which defers the work if it cannot create a thread.
 #pragma once
 
+#include <chrono>
+#include <ctime>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -14,6 +16,12 @@ namespace splitplan {
     throw Error(ErrorCode::kOverloaded,
                 "cannot create a thread: {}; retry later, or raise the process's thread limit (ulimit -u, pids.max)",
                 error.what());
+}
+
+inline std::chrono::nanoseconds GetThreadCpuTime() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 /// Like std::jthread's constructor, but throws OVERLOADED.

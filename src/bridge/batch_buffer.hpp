@@ -46,6 +46,7 @@ public:
     [[nodiscard]] std::string ReadBatch(uint64_t batch_index) const;
     [[nodiscard]] uint64_t GetBatchCount() const { return batches_.size(); }
     [[nodiscard]] uint64_t GetByteCount() const { return memory_bytes_ + spilled_bytes_; }
+    [[nodiscard]] uint64_t GetSpilledBytes() const { return spilled_bytes_; }
 
 private:
     struct StoredBatch {

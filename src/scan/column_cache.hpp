@@ -35,6 +35,7 @@ public:
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// See DiskCache::ReleaseSpace.
     [[nodiscard]] std::shared_ptr<void> ReleaseDiskSpace() { return disk_cache_.ReleaseSpace(); }
+    [[nodiscard]] uint64_t GetDiskBytes() { return disk_cache_.GetByteCount(); }
     [[nodiscard]] bool IsThrashing() const { return disk_cache_.IsThrashing(); }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }
 

@@ -144,12 +144,20 @@ void DiskCache::RecordOverflow(uint64_t byte_count) {
     overflow_end_time_ = std::min(std::max(overflow_end_time_.load(), now) + duration, now + kMaxOverflowDuration);
 }
 
+uint64_t DiskCache::GetByteCount() {
+    const std::scoped_lock lock(mutex_);
+    return policy_.GetResidentBytes();
+}
+
+uint64_t DiskCache::GetReserveBytes(uint64_t capacity_bytes) {
+    return std::min(kMaxReserveBytes, capacity_bytes / kFileSystemBytesPerReserveByte);
+}
+
 void DiskCache::UpdateCapacity() {
     std::error_code error;
     const auto space = std::filesystem::space(directory_, error);
     const uint64_t usable_bytes = error || !space_holder_.expired() ? 0 : policy_.GetResidentBytes() + space.available;
-    const uint64_t reserve_bytes =
-        std::min({kMaxReserveBytes, space.capacity / kFileSystemBytesPerReserveByte, usable_bytes});
+    const uint64_t reserve_bytes = std::min(GetReserveBytes(space.capacity), usable_bytes);
     DeleteFiles(policy_.SetCapacity(std::min(max_capacity_bytes_, usable_bytes - reserve_bytes)));
 }
 

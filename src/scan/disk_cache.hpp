@@ -31,6 +31,9 @@ public:
     bool ShouldPrefetchImage(const std::string& key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
     [[nodiscard]] std::shared_ptr<void> ReleaseSpace();
+    uint64_t GetByteCount();
+    /// Returns the space that the cache keeps free on a file system of `capacity_bytes`.
+    static uint64_t GetReserveBytes(uint64_t capacity_bytes);
     /// Returns true if images have recently arrived at a sustained rate although the cache is full.
     [[nodiscard]] bool IsThrashing(std::chrono::steady_clock::time_point now = std::chrono::steady_clock::now()) const;
 

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/memory_clearing.hpp"
+#include "base/thread_extents.hpp"
 
 namespace splitplan {
 namespace {
@@ -79,6 +80,7 @@ private:
 class ExtentPool {
 public:
     void* AllocateExtent(size_t byte_count) {
+        thread_extent_bytes += byte_count;
         std::unique_lock lock(mutex_);
         if (char* address = resident_extents_.TakeBytes(byte_count)) {
             used_bytes_ += byte_count;
@@ -95,6 +97,7 @@ public:
     }
 
     void FreeExtent(std::span<char> extent) {
+        thread_extent_bytes -= std::min<uint64_t>(thread_extent_bytes, extent.size());  // Any thread can free it.
         std::unique_lock lock(mutex_);
         used_bytes_ -= extent.size();
         resident_extents_.AddExtent(extent);

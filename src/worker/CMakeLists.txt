@@ -1,4 +1,4 @@
-add_module(worker MODULES storage dispatch planner icu scan ingest)
+add_module(worker MODULES storage dispatch planner icu scan ingest containment)
 
 # -O2 vectorizes only loops with a constant trip count.
 set_source_files_properties(operators/accumulator.cpp operators/dense_aggregate.cpp operators/lookup_join.cpp

@@ -21,14 +21,6 @@ std::string ComputeUnitsDigest(const google::protobuf::RepeatedPtrField<proto::U
     return builder.FinishDigest();
 }
 
-uint64_t CountRows(const proto::TaskInput& input) {
-    uint64_t total_row_count = input.upload().row_count();
-    for (const proto::Unit& unit : input.units()) {
-        total_row_count += unit.row_count();
-    }
-    return total_row_count;
-}
-
 uint64_t EstimateRelationBytes(uint64_t row_count, const duckdb::vector<duckdb::LogicalType>& types,
                                const BatchBuffer& batches) {
     constexpr uint64_t kIndexBytesPerRow = 24;
@@ -63,6 +55,14 @@ std::unique_ptr<InputRelation> DecodeRelation(uint64_t row_count, const duckdb::
 
 }  // namespace
 
+uint64_t CountInputRows(const proto::TaskInput& input) {
+    uint64_t total_row_count = input.upload().row_count();
+    for (const proto::Unit& unit : input.units()) {
+        total_row_count += unit.row_count();
+    }
+    return total_row_count;
+}
+
 InputCache::InputCache(uint64_t relation_capacity_bytes, std::chrono::milliseconds upload_ttl)
     : relation_pool_(relation_capacity_bytes),
       small_uploads_(relation_capacity_bytes / 8, upload_ttl),
@@ -88,7 +88,7 @@ CompleteInput InputCache::LoadInput(const std::string& user, const proto::TaskIn
     const auto entry = FetchEntry(user, input, fetch_batches);
     const std::scoped_lock lock(entry->mutex);
     auto& relation = entry->relations.try_emplace(column_types, relation_pool_).first->second;
-    const uint64_t row_count = CountRows(input);
+    const uint64_t row_count = CountInputRows(input);
     const auto types = DeserializeTypes(column_types);
     const auto decode = [entry, row_count, types](const BuildScheduler& scheduler) {
         return DecodeRelation(row_count, types, *entry->batches, scheduler);

@@ -10,6 +10,8 @@
 
 namespace splitplan {
 
+uint64_t CountInputRows(const proto::TaskInput& input);
+
 /// Keeps an input's batches in the cache.
 struct CompleteInput {
     std::shared_ptr<const BatchBuffer> batches;

@@ -1,7 +1,9 @@
 #include "worker/operator_memory.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+#include <vector>
 
 namespace splitplan {
 namespace {
@@ -9,51 +11,214 @@ namespace {
 constexpr uint64_t kPreferredGrantBytes = 512 << 20;
 /// A task of at most this size never waits. The scheduler's limit on started tasks bounds their total.
 constexpr uint64_t kSmallTaskBytes = 8 << 20;
+/// A task that can take a grant, or whose query is long, uses at most this fraction of the pool.
+constexpr uint64_t kPoolShareDivisor = 4;
+/// A grant is revoked only for a query with this many times less CPU time. Each revocation multiplies the time for
+/// which the task then keeps a grant by the same factor, so every task finishes after a few restarts.
+constexpr int kRevocationFactor = 4;
+/// A task that has been revoked this often starts again only with a grant, so it cannot be revoked without end.
+constexpr uint32_t kMaxPoolRevocationCount = 2;
+/// A confined task reserves this part of the pool at once. The rest of its reservation covers what cannot spill.
+constexpr uint64_t kConfinedPoolPercent = 75;
+constexpr uint64_t kConfinedSpillPercent = 60;
+/// Revocations depend on time, so waiting tasks poll. A task that has waited for less than this is not yet paused.
+constexpr std::chrono::milliseconds kPollInterval{50};
 
 }  // namespace
 
-OperatorMemory::OperatorMemory(uint64_t capacity_bytes, uint32_t thread_count)
-    : shared_capacity_bytes_(capacity_bytes / 3),
+OperatorMemory::OperatorMemory(uint64_t capacity_bytes, uint32_t thread_count, std::chrono::milliseconds quantum)
+    : pool_capacity_bytes_(capacity_bytes / 3),
       free_grant_count_(
-          std::clamp<uint64_t>((capacity_bytes - shared_capacity_bytes_) / kPreferredGrantBytes, 1, thread_count)),
-      grant_bytes_((capacity_bytes - shared_capacity_bytes_) / free_grant_count_) {}
+          std::clamp<uint64_t>((capacity_bytes - pool_capacity_bytes_) / kPreferredGrantBytes, 1, thread_count)),
+      grant_bytes_((capacity_bytes - pool_capacity_bytes_) / free_grant_count_),
+      quantum_(quantum),
+      max_short_cpu_microseconds_(quantum_.count() * thread_count) {}
 
-OperatorMemory::Reservation::~Reservation() {
-    const std::scoped_lock lock(memory_.mutex_);
-    memory_.shared_used_bytes_ -= shared_bytes_;
-    memory_.free_grant_count_ += has_grant_ ? 1 : 0;
-    memory_.memory_released_.notify_all();
+bool OperatorMemory::HasWaitingTasks() {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(large_reservations_,
+                               [](const Reservation* task) { return task->wait_start_time_.has_value(); });
 }
 
-bool OperatorMemory::Reservation::UpdateUsage(uint64_t used_bytes) {
-    if (has_grant_ || used_bytes <= shared_bytes_) {
+OperatorMemory::Reservation::~Reservation() {
+    if (required_bytes_ > 0) {
+        const std::scoped_lock lock(memory_.mutex_);
+        ReleaseMemory();
+        memory_.large_reservations_.remove(this);
+    }
+}
+
+bool OperatorMemory::Reservation::UpdateUsage(uint64_t required_bytes) {
+    if (grant_time_ || required_bytes <= pool_bytes_) {
         return true;
     }
     const std::scoped_lock lock(memory_.mutex_);
-    memory_.shared_used_bytes_ += used_bytes - std::exchange(shared_bytes_, used_bytes);
-    return used_bytes <= kSmallTaskBytes || TryAdmit();
+    required_bytes_ = required_bytes;
+    if (required_bytes > kSmallTaskBytes && !std::exchange(is_listed_, true)) {
+        memory_.large_reservations_.push_back(this);
+    }
+    return TryAdmit();
 }
 
 void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_token) {
     std::unique_lock lock(memory_.mutex_);
-    const auto position = memory_.waiters_.insert(memory_.waiters_.end(), this);
-    memory_.memory_released_.wait(lock, stop_token, [this] { return TryAdmit(); });
-    memory_.waiters_.erase(position);
+    wait_start_time_ = Clock::now();
+    const auto can_continue = [this] { return is_revoked_ || TryAdmit(); };
+    while (!can_continue() && !stop_token.stop_requested()) {
+        RevokePoolMemory();
+        RevokeGrant(Clock::now());
+        if (ShouldConfine()) {
+            is_confined_ = true;
+            is_revoked_ = true;
+            break;
+        }
+        if (memory_.memory_released_.wait_for(lock, stop_token, kPollInterval, can_continue)) {
+            break;
+        }
+    }
+    wait_start_time_.reset();
     memory_.memory_released_.notify_all();
 }
 
+void OperatorMemory::Reservation::ReleaseRevokedMemory() {
+    const std::scoped_lock lock(memory_.mutex_);
+    is_confined_ &= IsShort() && !grant_time_;
+    if (is_confined_) {
+        required_bytes_ = memory_.pool_capacity_bytes_ / 100 * kConfinedPoolPercent;
+    } else if (grant_time_) {
+        required_bytes_ = memory_.grant_bytes_;
+    }
+    ReleaseMemory();
+    ++revocation_count_;
+    is_revoked_ = false;
+}
+
+uint64_t OperatorMemory::Reservation::GetSpillLimitBytes() const {
+    return is_confined_ && !grant_time_ ? memory_.pool_capacity_bytes_ / 100 * kConfinedSpillPercent
+                                        : memory_.grant_bytes_;
+}
+
+bool OperatorMemory::Reservation::TryEndConfinement() { return std::exchange(is_confined_, false); }
+
 bool OperatorMemory::Reservation::TryAdmit() {
-    if (shared_bytes_ <= memory_.shared_capacity_bytes_ / 4 &&
-        memory_.shared_used_bytes_ <= memory_.shared_capacity_bytes_) {
+    const bool fits_in_pool =
+        CanUsePool() && memory_.pool_used_bytes_ - pool_bytes_ + required_bytes_ <= memory_.pool_capacity_bytes_;
+    const bool prefers_pool = required_bytes_ <= kSmallTaskBytes ||
+                              (fits_in_pool && required_bytes_ <= memory_.pool_capacity_bytes_ / kPoolShareDivisor);
+    if (!prefers_pool && memory_.free_grant_count_ > 0 && IsNextForGrant()) {
+        ReleaseMemory();
+        --memory_.free_grant_count_;
+        grant_time_ = Clock::now();
         return true;
     }
-    if (memory_.free_grant_count_ == 0 || (!memory_.waiters_.empty() && memory_.waiters_.front() != this)) {
-        return false;
+    if (prefers_pool || fits_in_pool) {
+        memory_.pool_used_bytes_ += required_bytes_ - std::exchange(pool_bytes_, required_bytes_);
+        return true;
     }
-    --memory_.free_grant_count_;
-    memory_.shared_used_bytes_ -= std::exchange(shared_bytes_, 0);
-    has_grant_ = true;
-    return true;
+    return false;
+}
+
+void OperatorMemory::Reservation::ReleaseMemory() {
+    memory_.pool_used_bytes_ -= std::exchange(pool_bytes_, 0);
+    memory_.free_grant_count_ += std::exchange(grant_time_, std::nullopt) ? 1 : 0;
+    memory_.memory_released_.notify_all();
+}
+
+void OperatorMemory::Reservation::RevokePoolMemory() {
+    if (!IsShort() || !CanUsePool()) {
+        return;
+    }
+    uint64_t used_bytes = memory_.pool_used_bytes_ - pool_bytes_ + required_bytes_;
+    uint64_t revocable_bytes = 0;
+    std::vector<std::pair<uint64_t, Reservation*>> candidates;
+    for (Reservation* task : memory_.large_reservations_) {
+        if (task->is_revoked_) {
+            used_bytes -= task->pool_bytes_;
+        } else if (task->pool_bytes_ > 0 && task->query_ != nullptr && task->query_ != query_ &&
+                   (task->IsPaused() || !task->IsShort())) {
+            candidates.emplace_back(task->GetCpuMicroseconds(), task);
+            revocable_bytes += task->pool_bytes_;
+        }
+    }
+    std::ranges::sort(candidates);
+    const bool can_fit = used_bytes - revocable_bytes <= memory_.pool_capacity_bytes_;
+    for (; can_fit && used_bytes > memory_.pool_capacity_bytes_; candidates.pop_back()) {
+        used_bytes -= candidates.back().second->pool_bytes_;
+        candidates.back().second->Revoke();
+    }
+}
+
+void OperatorMemory::Reservation::RevokeGrant(Clock::time_point now) {
+    if (query_ == nullptr || memory_.free_grant_count_ > 0 ||
+        now - wait_start_time_.value_or(now) < memory_.quantum_ / 2) {
+        return;
+    }
+    Reservation* victim = nullptr;
+    for (Reservation* task : memory_.large_reservations_) {
+        if (!task->grant_time_ || task->query_ == nullptr) {
+            continue;
+        }
+        if (task->is_revoked_) {
+            return;
+        }
+        // The consecutive stages of one query count as one revocation.
+        const uint32_t revocation_count = task->last_revoker_ == query_ ? 0 : task->revocation_count_;
+        if (now - *task->grant_time_ >= memory_.quantum_ * std::pow(kRevocationFactor, revocation_count) &&
+            task->GetCpuMicroseconds() > kRevocationFactor * GetCpuMicroseconds() &&
+            (victim == nullptr || task->grant_time_ > victim->grant_time_)) {
+            victim = task;  // The latest holder loses the least work.
+        }
+    }
+    if (victim != nullptr) {
+        victim->last_revoker_ = query_;
+        victim->Revoke();
+    }
+}
+
+void OperatorMemory::Reservation::Revoke() {
+    is_revoked_ = true;
+    memory_.memory_released_.notify_all();
+    if (on_revoked_) {
+        on_revoked_();
+    }
+}
+
+bool OperatorMemory::Reservation::ShouldConfine() const {
+    const auto will_free_memory_soon = [this](const Reservation* task) {
+        return task->grant_time_ ? task->IsShort() || task->query_ == query_ || task->query_ == nullptr
+                                 : CanUsePool() && task->pool_bytes_ > 0 && (task->is_revoked_ || !task->IsPaused());
+    };
+    return revocation_count_ == 0 && IsShort() && IsPaused() &&
+           std::ranges::none_of(memory_.large_reservations_, will_free_memory_soon);
+}
+
+bool OperatorMemory::Reservation::IsPaused() const {
+    return wait_start_time_ && Clock::now() - *wait_start_time_ >= kPollInterval;
+}
+
+bool OperatorMemory::Reservation::IsShort() const {
+    return query_ != nullptr && query_->cpu_microseconds < memory_.max_short_cpu_microseconds_;
+}
+
+bool OperatorMemory::Reservation::CanUsePool() const {
+    return revocation_count_ < kMaxPoolRevocationCount &&
+           required_bytes_ <= memory_.pool_capacity_bytes_ / (IsShort() ? 1 : kPoolShareDivisor);
+}
+
+uint64_t OperatorMemory::Reservation::GetCpuMicroseconds() const {
+    return query_ == nullptr ? 0 : query_->cpu_microseconds.load();
+}
+
+bool OperatorMemory::Reservation::IsNextForGrant() const {
+    // Highest response ratio next: short queries go first, and a long one's wait is proportional to its CPU time.
+    const auto compute_priority = [now = Clock::now()](const Reservation& task) {
+        return std::chrono::duration<double>(now - task.wait_start_time_.value_or(now) + kPollInterval) /
+               (kPollInterval + std::chrono::microseconds(task.GetCpuMicroseconds()));
+    };
+    return std::ranges::none_of(memory_.large_reservations_, [&](const Reservation* task) {
+        return task != this && task->wait_start_time_ && !task->is_revoked_ &&
+               compute_priority(*task) > compute_priority(*this);
+    });
 }
 
 }  // namespace splitplan

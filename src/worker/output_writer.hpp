@@ -16,6 +16,8 @@ public:
     OutputWriter(const StageContext& stage, const proto::Task& task);
 
     void AppendChunk(duckdb::DataChunk& chunk);
+    /// Must not be called during or after FinishUnits.
+    [[nodiscard]] const BatchBuffer& GetBatches() const { return output_->batches; }
     /// Returns the units. Unless they are inline, they name `worker_address` and their content is added to `outputs`.
     google::protobuf::RepeatedPtrField<proto::Unit> FinishUnits(QueryOutputs& outputs,
                                                                 const std::string& worker_address);

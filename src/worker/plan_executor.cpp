@@ -68,7 +68,14 @@ void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks
     }
 }
 
-uint64_t PlanExecutor::GetUsedMemoryBytes() const { return database_->instance->GetBufferManager().GetUsedMemory(); }
+void PlanExecutor::SetMemoryLimit(uint64_t limit_bytes) {
+    if (duckdb::BufferManager& buffers = database_->instance->GetBufferManager();
+        buffers.GetMaxMemory() != limit_bytes) {
+        buffers.SetMemoryLimit(limit_bytes);
+    }
+}
+
+uint64_t PlanExecutor::GetSpilledBytes() const { return database_->instance->GetBufferManager().GetUsedSwap(); }
 
 void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     duckdb::ClientContext& context = *connection_->context;

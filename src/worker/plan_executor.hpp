@@ -37,7 +37,11 @@ public:
     /// Throws Error. All operator state is destroyed before the method returns or throws.
     void ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks,
                      SpillMode spill_mode = SpillMode::kAtLimit);
-    [[nodiscard]] uint64_t GetUsedMemoryBytes() const;
+    /// Sets the size at which the operators of the next plans spill.
+    void SetMemoryLimit(uint64_t limit_bytes);
+    /// Takes no lock, so a signal handler can call it during ExecutePlan.
+    [[nodiscard]] uint64_t GetSpilledBytes() const;
+    void PreventReuse() { is_reusable_ = false; }
     /// Returns false after an internal error, which can leave the instance in any state.
     [[nodiscard]] bool IsReusable() const { return is_reusable_; }
     /// After ExecutePlan throws, returns true if the plan reached the memory limit.

@@ -1,5 +1,6 @@
 #include "worker/task_runner.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -7,14 +8,14 @@
 #include "base/file.hpp"
 #include "base/memory_clearing.hpp"
 #include "storage/fault_point.hpp"
-#include "worker/allocation_hooks.hpp"
-#include "worker/heap_usage.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/indexed_join.hpp"
 #include "worker/operators/scan_binding.hpp"
 #include "worker/operators/shuffle_join_filter.hpp"
+#include "worker/operators/skewed_joins.hpp"
 #include "worker/output_writer.hpp"
+#include "worker/task_limits.hpp"
 #include "worker/task_profiler.hpp"
 
 namespace splitplan {
@@ -56,68 +57,110 @@ public:
           scheduled_task_(scheduled_task),
           profiler_(profiler),
           result_(result),
-          memory_(stage.worker.operator_memory),
+          limits_(stage, scheduled_task, [this] { return GetFootprint(); }),
           scan_task_{.column_cache = stage.worker.column_cache,
                      .scan = stage.request.stage().scan(),
                      .splits = task.splits(),
-                     .yield_cpu = [this] { YieldCpu(); },
-                     .run_blocking = profiler.MeasureIo(std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)),
-                     .build_scheduler = {.yield_cpu = [this] { YieldCpuWhileBuilding(); },
-                                         .run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &scheduled_task)},
+                     .yield_cpu = [this] { guard_->RunCheck(); },
+                     .run_blocking = profiler.MeasureIo(std::bind_front(&TaskExecution::RunBlocking, this)),
+                     .build_scheduler = {.yield_cpu = [this] { limits_.YieldCpuWhileBuilding(); },
+                                         .run_blocking = std::bind_front(&TaskExecution::RunBlocking, this)},
                      .get_load_priority = std::bind_front(&ScheduledTask::GetLoadPriority, &scheduled_task),
                      .statistics = *result.mutable_statistics()} {}
 
     void ExecuteTask() {
-        CheckCancellation();
-        executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()));
-        try {
-            ProduceUnitsWithinMemoryLimit();
-        } catch (const Error& error) {
-            // A spill can exhaust the disk cache's reserve before the cache shrinks.
-            const bool is_disk_full = error.GetCode() == ErrorCode::kUnavailable && IsDiskFullMessage(error.what());
-            const auto released_space = is_disk_full ? stage_.worker.column_cache.ReleaseDiskSpace() : nullptr;
-            if (!released_space) {
-                throw;
+        while (true) {
+            limits_.CheckCancellation();
+            try {
+                ProduceUnits();
+                return;
+            } catch (const Error& error) {
+                if (!PrepareRestart(error)) {
+                    throw;
+                }
             }
-            spdlog::warn("cleared the disk cache for a spill of query_id={}", stage_.request.query_id());
-            ProduceUnitsWithinMemoryLimit();
         }
     }
 
 private:
-    void ProduceUnitsWithinMemoryLimit() {
-        try {
-            ProduceUnits(SpillMode::kAtLimit);
-        } catch (const Error&) {
-            if (!executor_->HasExhaustedMemory()) {
-                throw;
-            }
-            ProduceUnits(SpillMode::kEager);
+    /// Returns true if another run can succeed where the last one failed with `error`.
+    bool PrepareRestart(const Error& error) {
+        if (limits_.TryReacquireMemory()) {
+            return true;
         }
+        if (error.GetCode() == ErrorCode::kLimitExceeded && has_exhausted_memory_) {
+            if (std::exchange(spill_mode_, SpillMode::kEager) == SpillMode::kAtLimit) {
+                return true;
+            }
+            spill_mode_ = SpillMode::kAtLimit;
+            return limits_.GetMemory().TryEndConfinement() || !std::exchange(spilling_error_, error);
+        }
+        if (error.GetCode() != ErrorCode::kUnavailable || !IsDiskFullMessage(error.what())) {
+            return false;
+        }
+        // A spill can exhaust the disk cache's reserve before the cache shrinks.
+        if (auto space = released_disk_space_ ? nullptr : stage_.worker.column_cache.ReleaseDiskSpace()) {
+            released_disk_space_ = std::move(space);
+            spdlog::warn("cleared the disk cache for a spill of query_id={}", stage_.request.query_id());
+            return true;
+        }
+        limits_.GetDisk().CheckFullDisk();
+        return false;
     }
 
-    void ProduceUnits(SpillMode spill_mode) {
-        OutputWriter output(stage_, task_);
-        executor_->ExecutePlan(stage_.request.settings(),
-                               {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
-                                .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &output),
-                                .yield_cpu = scan_task_.yield_cpu},
-                               spill_mode);
-        *result_.mutable_units() = output.FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
+    void ProduceUnits() {
+        executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()));
+        executor_->SetMemoryLimit(limits_.GetMemory().GetSpillLimitBytes());
+        output_.emplace(stage_, task_);
+        guard_.emplace(std::bind_front(&TaskLimits::CheckLimits, &limits_));
+        const absl::Cleanup end_run = [this] {
+            has_exhausted_memory_ = executor_->HasExhaustedMemory();
+            if (guard_->HasInterruptedCode()) {
+                executor_->PreventReuse();
+            }
+            executor_.reset();
+            guard_.reset();
+            output_.reset();
+        };
+        guard_->RunGuarded([this] {
+            executor_->ExecutePlan(stage_.request.settings(),
+                                   {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
+                                    .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &*output_),
+                                    .yield_cpu = scan_task_.yield_cpu},
+                                   spill_mode_);
+        });
+        *result_.mutable_units() = output_->FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
         profiler_.FinishPlan();
+    }
+
+    [[nodiscard]] TaskFootprint GetFootprint() const {
+        const BatchBuffer& batches = output_->GetBatches();
+        return {.output_memory_bytes = batches.GetByteCount() - batches.GetSpilledBytes(),
+                .disk_bytes = batches.GetSpilledBytes() + executor_->GetSpilledBytes()};
     }
 
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         profiler_.StartPlan(context);
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
+        if (spilling_error_) {
+            auto row_counts = CountPartitionedRows(task_);
+            for (const proto::TaskInput& input : stage_.request.complete_inputs()) {
+                row_counts[input.input_id()] = CountInputRows(input);
+            }
+            if (!RewriteSkewedJoin(plan, row_counts)) {
+                throw Error(*spilling_error_);
+            }
+        }
         if (stage_.request.stage().has_scan()) {
-            AcquireRelations();
-            plan = BindScan(context, std::move(plan), scan_task_);
-            initial_heap_bytes_ = GetThreadHeapBytes();  // Relations and their indexes have their own budget.
+            // Relations and their indexes are shared, and have their own budget.
+            ExecutionGuard::RunExempt([&] {
+                AcquireRelations();
+                plan = BindScan(context, std::move(plan), scan_task_);
+            });
         }
         const auto open_input = [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
             return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
-                YieldCpu();
+                guard_->RunCheck();
                 return read_chunk(chunk);
             };
         };
@@ -168,50 +211,26 @@ private:
                                                    : MakeDecodingReader(types, *position->second.batches);
     }
 
-    /// It must not wait for operator memory, whose holder can be waiting for the structure under construction.
-    void YieldCpuWhileBuilding() {
-        scheduled_task_.YieldCpu();
-        CheckCancellation();
-    }
-
-    void YieldCpu() {
-        if (scheduled_task_.YieldCpu()) {
-            EnforceMemoryBudget();
-        }
-        CheckCancellation();
-    }
-
-    void EnforceMemoryBudget() {
-        const auto heap_bytes = static_cast<uint64_t>(std::max<int64_t>(GetThreadHeapBytes() - initial_heap_bytes_, 0));
-        if (!memory_.UpdateUsage(executor_->GetUsedMemoryBytes() + heap_bytes)) {
-            scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
-        }
-        // The heap is counted twice, because a growing array needs room for its own copy.
-        const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
-        if (heap_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() &&
-            !TryShrinkResidentMemory(limit_bytes - std::min(heap_bytes, limit_bytes))) {
-            throw Error(ErrorCode::kLimitExceeded,
-                        "a task holds byte_count={} that cannot spill (as for mode, quantile or windows) and cannot "
-                        "grow within the worker's memory_limit_bytes={}; use smaller groups or raise that limit",
-                        heap_bytes, limit_bytes);
-        }
-    }
-
-    void CheckCancellation() const {
-        if (stop_token_.stop_requested()) {
-            throw Error(ErrorCode::kCancelled, "query_id={} was cancelled", stage_.request.query_id());
-        }
+    void RunBlocking(const std::function<void()>& operation) {
+        const ExecutionGuard::Suspension suspension(*guard_);
+        scheduled_task_.RunBlocking(operation);
     }
 
     const StageContext& stage_;
     const proto::Task& task_;
     ScheduledTask& scheduled_task_;
-    std::stop_token stop_token_ = scheduled_task_.GetStopToken();
     TaskProfiler& profiler_;
     proto::TaskResult& result_;
-    int64_t initial_heap_bytes_ = GetThreadHeapBytes();
-    OperatorMemory::Reservation memory_;
+    TaskLimits limits_;
+    // What the earlier runs of the task have changed.
+    SpillMode spill_mode_ = SpillMode::kAtLimit;
+    std::optional<Error> spilling_error_;  ///< Set once eager spilling has failed too.
+    bool has_exhausted_memory_ = false;
+    std::shared_ptr<void> released_disk_space_;
+    // The state of the current run.
     PlanExecutorPool::Lease executor_;
+    std::optional<OutputWriter> output_;
+    std::optional<ExecutionGuard> guard_;
     ScanTask scan_task_;
 };
 

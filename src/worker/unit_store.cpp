@@ -7,6 +7,7 @@ namespace splitplan {
 void QueryOutputs::AddOutput(const std::string& user, const proto::Unit& unit,
                              std::shared_ptr<const TaskOutput> output) {
     byte_count_ += output->batches.GetByteCount();
+    usage_.disk_bytes += output->batches.GetSpilledBytes();
     const std::scoped_lock lock(mutex_);
     outputs_[MakeKey(user, unit)] = std::move(output);
 }

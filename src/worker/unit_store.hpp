@@ -6,6 +6,7 @@
 #include "bridge/batch_buffer.hpp"
 #include "bridge/expiring_cache.hpp"
 #include "proto/task.pb.h"
+#include "worker/query_usage.hpp"
 
 namespace splitplan {
 
@@ -25,6 +26,7 @@ public:
     /// Returns nullptr if the attempt that produced `unit` stored no output for `user`.
     std::shared_ptr<const TaskOutput> FindOutput(const std::string& user, const proto::Unit& unit);
     [[nodiscard]] uint64_t GetByteCount() const { return byte_count_; }
+    QueryUsage& GetUsage() { return usage_; }
 
 private:
     using Key = std::tuple<std::string, uint32_t, uint32_t, uint32_t>;
@@ -34,12 +36,13 @@ private:
     std::mutex mutex_;
     std::map<Key, std::shared_ptr<const TaskOutput>> outputs_;
     std::atomic<uint64_t> byte_count_ = 0;
+    QueryUsage usage_;
 };
 
 /// Keeps a query's outputs until the query is released or has been unused for `ttl`. Thread-safe.
 class UnitStore {
 public:
-    explicit UnitStore(std::chrono::milliseconds ttl = std::chrono::minutes(30)) : queries_(UINT64_MAX, ttl) {}
+    explicit UnitStore(std::chrono::milliseconds ttl) : queries_(UINT64_MAX, ttl) {}
 
     /// Outputs that are added after the query's release are freed with the returned pointer.
     std::shared_ptr<QueryOutputs> OpenQuery(const std::string& query_id);

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kMinQueryMemoryBytes = 128 << 20;
 constexpr uint64_t kDefaultDiskCacheBytes = 64ULL << 30;
 constexpr uint64_t kDefaultExchangeDiskBytes = 32ULL << 30;
+constexpr uint64_t kDefaultMaxQueryDiskBytes = 64ULL << 30;
 
 // Shares of the memory that the column cache does not take. The remainder covers DuckDB instances, RPC buffers and
 // fragmentation.
@@ -23,6 +24,7 @@ proto::NodeConfig ApplyDefaults(proto::NodeConfig config) {
     worker.set_memory_limit_bytes(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 4 * 3);
     worker.set_disk_cache_bytes(kDefaultDiskCacheBytes);
     worker.set_exchange_disk_bytes(kDefaultExchangeDiskBytes);
+    worker.set_max_query_disk_bytes(kDefaultMaxQueryDiskBytes);
     worker.set_upload_ttl_seconds(std::chrono::seconds(kDefaultUploadTtl).count());
     worker.set_large_query_delay_factor(SchedulerOptions().large_query_delay_factor);
     worker.MergeFrom(config.worker());
@@ -74,6 +76,7 @@ WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectSto
                                   .disk_capacity_bytes = config.worker().disk_cache_bytes(),
                                   .thread_count = config.worker().thread_count()}),
       batch_storage(ResetSpillDirectory(config, "batches"), GetMemoryShare(config, kBatchPercent)),
+      units(std::chrono::seconds(config.worker().upload_ttl_seconds())),
       inputs(GetMemoryShare(config, kInputPercent), std::chrono::seconds(config.worker().upload_ttl_seconds())),
       operator_memory(GetMemoryShare(config, kOperatorPercent), config.worker().thread_count()),
       executors(operator_memory.GetTaskLimitBytes(), ResetSpillDirectory(config, "operators"),

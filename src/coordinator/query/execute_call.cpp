@@ -5,6 +5,7 @@
 
 #include "base/digest.hpp"
 #include "coordinator/execution/query_executor.hpp"
+#include "coordinator/query/planning_limits.hpp"
 #include "coordinator/query/query_profiler.hpp"
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
@@ -62,8 +63,7 @@ public:
                                                    principal_.user, batching_interval);
         profiler_.StartPhase(Phase::kPlanning);
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
-        PlannedQuery planned = environment_.planner.PlanQuery(start_, uploads, scans,
-                                                              environment_.worker_pool.ListRegisteredWorkers()->size());
+        PlannedQuery planned = PlanQuery(uploads, scans);
         redacted_plan_ = std::move(planned.redacted_plan);
         AnnouncePin(selected.pin);
         OpenResult(planned, scans, selected);
@@ -148,6 +148,20 @@ private:
             });
             uploads.AppendChunk(std::move(*request.mutable_upload()));
         }
+    }
+
+    PlannedQuery PlanQuery(const QueryUploads& uploads, ScanResolver& scans) {
+        const auto check_cancellation = [this] {
+            if (context_.IsCancelled()) {
+                ThrowDisconnected();
+            }
+            registration_.UpdateDescription([](const proto::QueryDescription&) {});
+        };
+        const size_t worker_count = environment_.worker_pool.ListRegisteredWorkers()->size();
+        PlannedQuery planned;
+        RunWithPlanningLimits(check_cancellation,
+                              [&] { planned = environment_.planner.PlanQuery(start_, uploads, scans, worker_count); });
+        return planned;
     }
 
     void AnnouncePin(const proto::Pin& pin) {
@@ -255,7 +269,8 @@ private:
     }
 
     void SendResponse() {
-        WaitForClient([&] { return stream_.Write(response_); });
+        WaitForClient(
+            [&] { return environment_.write_timeout.RunWrite(context_, [&] { return stream_.Write(response_); }); });
         registration_.UpdateDescription([&](proto::QueryDescription& description) {
             description.set_bytes_downloaded(description.bytes_downloaded() + response_.ByteSizeLong());
         });

@@ -10,6 +10,7 @@
 #include "coordinator/query/query_planner.hpp"
 #include "coordinator/query/query_registry.hpp"
 #include "coordinator/query/upload_service.hpp"
+#include "coordinator/query/write_timeout.hpp"
 #include "proto/query.grpc.pb.h"
 #include "rpc/event_delay_monitor.hpp"
 
@@ -31,6 +32,7 @@ struct QueryEnvironment {
     PeriodicTask timeout_check{"statement timeout check", std::chrono::milliseconds(100),
                                [this] { registry.CancelExpiredQueries(); }};
     QueryHistory history{database, limits.query_history_bytes};
+    WriteTimeout write_timeout{limits.unread_result_timeout};
     QueryPlanner planner{limits.planner_options};
     CacheWarmer cache_warmer{worker_pool};
     CommitPrefetcher commit_prefetcher{worker_pool};

@@ -22,6 +22,7 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.admission.queue_timeout, std::chrono::seconds(config.queue_timeout_seconds()));
     override_limit(limits.statement_timeout, std::chrono::seconds(config.statement_timeout_seconds()));
     override_limit(limits.query_history_bytes, config.query_history_bytes());
+    override_limit(limits.unread_result_timeout, std::chrono::seconds(config.unread_result_timeout_seconds()));
     override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));
     override_limit(limits.planner_options.max_broadcast_bytes, config.max_broadcast_bytes());
     override_limit(limits.planner_options.max_gather_rows, config.max_gather_rows());

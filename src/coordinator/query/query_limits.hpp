@@ -22,6 +22,8 @@ struct QueryLimits {
     /// The default of splitplan_statement_timeout_seconds.
     std::chrono::seconds statement_timeout = std::chrono::hours(1);
     uint64_t query_history_bytes = 16ULL << 20U;
+    /// Ends a call whose client reads nothing for this long, which frees the query's outputs. The client can resume.
+    std::chrono::seconds unread_result_timeout = std::chrono::minutes(5);
     uint32_t row_cost_factor = 1;
     StagePlannerOptions planner_options;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "containment/execution_guard.hpp"
 
 namespace splitplan {
 namespace {
@@ -30,6 +31,13 @@ void CheckSchema(const Snapshot& snapshot, const proto::TableSchema& bound) {
 }  // namespace
 
 const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
+    const ResolvedScan* resolved = nullptr;
+    // Manifests are shared between queries, and their size does not depend on the plan.
+    ExecutionGuard::RunExempt([&] { resolved = &FindOrPruneSegments(scan); });
+    return *resolved;
+}
+
+const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& scan) {
     principal_.RequireTableGrant(scan.table().name());
     const Snapshot& snapshot = GetSnapshot(scan);
     CheckSchema(snapshot, scan.table());

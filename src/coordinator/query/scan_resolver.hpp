@@ -27,6 +27,7 @@ public:
     void CheckSnapshotsRetained() const;
 
 private:
+    const ResolvedScan& FindOrPruneSegments(const proto::StageScan& scan);
     const Snapshot& GetSnapshot(const proto::StageScan& scan);
 
     Database& database_;

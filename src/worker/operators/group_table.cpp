@@ -8,8 +8,8 @@
 
 #include <algorithm>
 
+#include "containment/allocation_hooks.hpp"
 #include "planner/value_summaries.hpp"
-#include "worker/allocation_hooks.hpp"
 
 namespace splitplan {
 namespace {

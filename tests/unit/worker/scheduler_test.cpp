@@ -4,7 +4,6 @@
 
 #include "unit/error_matchers.hpp"
 #include "worker/cpu_scheduler.hpp"
-#include "worker/operator_memory.hpp"
 
 namespace splitplan {
 namespace {
@@ -109,19 +108,6 @@ TEST(CpuSchedulerTest, EvictsBlockedTaskOfLargeQueryAndRunsItAgain) {
     }
     EXPECT_GT(run_count, kMaxStartedTaskCount);
     EXPECT_EQ(finished_count, kMaxStartedTaskCount);
-}
-
-TEST(OperatorMemoryTest, PausesOnlyLargeTasksWhileTheGrantIsHeld) {
-    OperatorMemory memory(600 << 20, 1);
-    auto holder = std::make_unique<OperatorMemory::Reservation>(memory);
-    OperatorMemory::Reservation large(memory);
-    OperatorMemory::Reservation medium(memory);
-    EXPECT_TRUE(holder->UpdateUsage(300 << 20));
-    EXPECT_FALSE(large.UpdateUsage(60 << 20));
-    EXPECT_TRUE(medium.UpdateUsage(40 << 20));
-    const std::jthread release_grant([&] { holder.reset(); });
-    large.WaitForMemory({});
-    EXPECT_TRUE(large.UpdateUsage(300 << 20));
 }
 
 }  // namespace

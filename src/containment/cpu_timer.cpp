@@ -1,0 +1,126 @@
+#include "containment/cpu_timer.hpp"
+
+#include <execinfo.h>
+#include <link.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <csignal>
+#include <span>
+#include <system_error>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Its default action is none, and neither gRPC nor debuggers use it.
+constexpr int kTimerSignal = SIGURG;
+
+struct CodeRange {
+    [[nodiscard]] bool Contains(const void* address) const {
+        return reinterpret_cast<uintptr_t>(address) - start_address < byte_count;
+    }
+
+    std::string_view library_name;
+    uintptr_t start_address = 0;
+    size_t byte_count = 0;
+};
+
+// Written once, before the first timer starts.
+TickHandler tick_handler = nullptr;
+CodeRange duckdb_code{.library_name = "/libduckdb.so"};
+CodeRange c_library_code{.library_name = "/libc.so"};
+CodeRange math_library_code{.library_name = "/libm.so"};
+
+int RecordCodeRanges(dl_phdr_info* library, size_t /*size*/, void* /*data*/) {
+    for (CodeRange* range : {&duckdb_code, &c_library_code, &math_library_code}) {
+        for (const auto& header : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
+            if (header.p_type == PT_LOAD && (header.p_flags & PF_X) != 0 &&
+                std::string_view(library->dlpi_name).find(range->library_name) != std::string_view::npos) {
+                range->start_address = library->dlpi_addr + header.p_vaddr;
+                range->byte_count = header.p_memsz;
+            }
+        }
+    }
+    return 0;
+}
+
+bool IsSystemCode(const void* address) {
+    return c_library_code.Contains(address) || math_library_code.Contains(address);
+}
+
+bool InstallSignalHandler(TickHandler handle_tick) {
+    tick_handler = handle_tick;
+    dl_iterate_phdr(RecordCodeRanges, nullptr);
+    void* address = nullptr;
+    backtrace(&address, 1);  // The first call loads the unwinder, which a signal handler cannot do.
+    struct sigaction action{};
+    action.sa_flags = SA_SIGINFO | SA_RESTART;
+    action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* signal_context) {
+        const int saved_errno = errno;
+        tick_handler(signal_context);
+        errno = saved_errno;
+    };
+    return sigaction(kTimerSignal, &action, nullptr) == 0;
+}
+
+class ThreadTimer {
+public:
+    ThreadTimer() {
+        sigevent event{};
+        event.sigev_notify = SIGEV_THREAD_ID;
+        event.sigev_signo = kTimerSignal;
+        event._sigev_un._tid = gettid();
+        if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_) != 0) {
+            throw Error(ErrorCode::kOverloaded, "cannot create a CPU timer: {}; raise the limit on pending signals",
+                        std::generic_category().message(errno));
+        }
+        const timespec interval{.tv_sec = 0, .tv_nsec = std::chrono::nanoseconds(kCpuTimerInterval).count()};
+        const itimerspec schedule{.it_interval = interval, .it_value = interval};
+        timer_settime(timer_, 0, &schedule, nullptr);
+        UnblockCpuTimer();
+    }
+    ThreadTimer(const ThreadTimer&) = delete;
+    ThreadTimer& operator=(const ThreadTimer&) = delete;
+    ~ThreadTimer() { timer_delete(timer_); }
+
+private:
+    timer_t timer_{};
+};
+
+}  // namespace
+
+void StartCpuTimer([[maybe_unused]] TickHandler handle_tick) {
+#ifndef NDEBUG_SANITIZER
+    [[maybe_unused]] static const bool kIsInstalled = InstallSignalHandler(handle_tick);
+    thread_local const ThreadTimer kTimer;
+#endif
+}
+
+void UnblockCpuTimer() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, kTimerSignal);
+    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+bool HasInterruptedDuckDb(void* signal_context) {
+    const mcontext_t& registers = static_cast<ucontext_t*>(signal_context)->uc_mcontext;
+#ifdef __aarch64__
+    void* const instruction = std::bit_cast<void*>(registers.pc);
+#else
+    void* const instruction = std::bit_cast<void*>(registers.gregs[REG_RIP]);
+#endif
+    if (!IsSystemCode(instruction)) {
+        return duckdb_code.Contains(instruction);
+    }
+    std::array<void*, 12> addresses{};
+    const auto frames = std::span(addresses).first(backtrace(addresses.data(), addresses.size()));
+    const auto caller = std::find_if_not(std::ranges::find(frames, instruction), frames.end(), IsSystemCode);
+    return caller != frames.end() && duckdb_code.Contains(*caller);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,25 @@
+// Interrupts a thread at intervals of its own CPU time, so a sleeping thread receives no signal.
+#pragma once
+
+#include <chrono>
+
+namespace splitplan {
+
+/// The kernel checks CPU timers at its scheduler tick, which is 1 to 10 ms.
+constexpr std::chrono::milliseconds kCpuTimerInterval{4};
+
+/// Runs in a signal handler. `signal_context` is the ucontext_t of the interrupted code.
+using TickHandler = void (*)(void* signal_context);
+
+/// Starts the calling thread's timer, unless it has one, for the thread's lifetime. All threads must pass the same
+/// handler. Does nothing under a sanitizer, whose allocator the handler could interrupt. Throws OVERLOADED.
+void StartCpuTimer(TickHandler handle_tick);
+
+/// A handler must call this before it exits by a jump.
+void UnblockCpuTimer();
+
+/// Returns true if the interrupted code is DuckDB's, or the C library's on behalf of DuckDB. Other libraries, such as
+/// ICU and gRPC, can hold a lock that the whole process shares.
+bool HasInterruptedDuckDb(void* signal_context);
+
+}  // namespace splitplan

@@ -1,0 +1,62 @@
+#include "containment/duckdb_hooks.hpp"
+
+#include <dlfcn.h>
+#include <duckdb/execution/expression_executor.hpp>
+
+#include "base/error.hpp"
+#include "containment/allocation_hooks.hpp"
+#include "containment/execution_guard.hpp"
+
+namespace splitplan {
+namespace {
+
+/// In the Itanium ABI, a method is a function whose first parameter is the object.
+template <typename... Parameters>
+auto FindOriginal(const char* symbol) {
+    void* address = dlsym(RTLD_NEXT, symbol);
+    if (address == nullptr) {
+        throw Error(ErrorCode::kInternal, "libduckdb does not export symbol={}", symbol);
+    }
+    return reinterpret_cast<void (*)(Parameters...)>(address);
+}
+
+}  // namespace
+
+void LinkDuckDbHooks() {}
+
+}  // namespace splitplan
+
+namespace duckdb {
+
+void ExpressionExecutor::Execute(const Expression& expr, ExpressionState* state, const SelectionVector* sel,
+                                 idx_t count, Vector& result) {
+    static const auto kOriginal = splitplan::FindOriginal<ExpressionExecutor*, const Expression&, ExpressionState*,
+                                                          const SelectionVector*, idx_t, Vector&>(
+        "_ZN6duckdb18ExpressionExecutor7ExecuteERKNS_10ExpressionEPNS_15ExpressionStateEPKNS_15SelectionVectorEmRNS_"
+        "6VectorE");
+    const auto execute = [&] { kOriginal(this, expr, state, sel, count, result); };
+    splitplan::ExecutionGuard* guard = splitplan::ExecutionGuard::GetCurrent();
+    if (guard == nullptr || expr.GetExpressionClass() == ExpressionClass::BOUND_REF) {
+        execute();
+    } else {
+        guard->RunExpression(execute);
+    }
+}
+
+// Every operator that loops over stored rows, such as a nested loop join or a window frame, calls this for each chunk.
+void DataChunk::Reset() {
+    static const auto kOriginal = splitplan::FindOriginal<DataChunk*>("_ZN6duckdb9DataChunk5ResetEv");
+    if (splitplan::ExecutionGuard* guard = splitplan::ExecutionGuard::GetCurrent()) {
+        guard->HandleChunkBoundary();
+    }
+    kOriginal(this);
+}
+
+// The buffer manager calls this after a large eviction. It takes the locks of all arenas.
+void Allocator::FlushAll() {
+    static const auto kOriginal = splitplan::FindOriginal<>("_ZN6duckdb9Allocator8FlushAllEv");
+    const splitplan::AllocatorScope allocator_scope;
+    kOriginal();
+}
+
+}  // namespace duckdb

@@ -1,0 +1,227 @@
+#include "containment/execution_guard.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csetjmp>
+#include <optional>
+#include <utility>
+
+#include "containment/allocation_hooks.hpp"
+#include "containment/cpu_timer.hpp"
+#include "containment/duckdb_hooks.hpp"
+#include "containment/unwinding.hpp"
+
+namespace splitplan {
+
+/// A region with checks enabled: the guarded operation, or one expression inside it.
+struct GuardScope {
+    sigjmp_buf* abandon_target = nullptr;  ///< Set in an expression.
+};
+
+namespace {
+
+/// The first tick can come directly after a check; the second shows that a whole interval has passed.
+constexpr uint32_t kOverdueTickCount = 2;
+/// A call that has not used an allocator for this long is in a loop, not halfway through changing who owns a block.
+constexpr uint32_t kAbandonTickCount = 5;
+/// Smaller blocks can belong to lazily initialized static variables, so an abandoned call leaks them.
+constexpr size_t kMinTrackedBytes = 1024;
+/// A call that would leak more than this first gets half a second to finish.
+constexpr int64_t kMaxLeakedBytes = 1 << 20;
+constexpr uint32_t kLeakingAbandonTickCount = std::chrono::milliseconds(500) / kCpuTimerInterval;
+/// Outside expressions, code that holds a shared mutex makes smaller allocations, which therefore do not block.
+constexpr size_t kMinRefusableBytes = 16 << 10;
+
+}  // namespace
+
+ExecutionGuard::ExecutionGuard(LimitCheck check_limits)
+    : check_limits_(std::move(check_limits)),
+      initial_heap_bytes_(GetThreadAllocatedBytes()),
+      next_check_heap_bytes_(initial_heap_bytes_ + kMemoryStepBytes) {
+    LinkDuckDbHooks();
+    StartCpuTimer(HandleTimerTick);
+    current_guard = this;
+}
+
+ExecutionGuard::~ExecutionGuard() {
+    current_guard = nullptr;
+    if (has_abandoned_call_) {
+        for (const auto& [pointer, deallocate] : call_blocks_) {
+            deallocate(pointer);
+        }
+    }
+}
+
+void ExecutionGuard::RunGuarded(absl::FunctionRef<void()> operation) {
+    try {
+        GuardScope scope;
+        const Suspension restore_scope(*this);
+        handler_address_ = &scope;
+        scope_ = &scope;
+        operation();
+    } catch (...) {
+        ThrowIfFailed();
+        throw;
+    }
+    ThrowIfFailed();
+}
+
+void ExecutionGuard::RunCheck() {
+    CheckLimits(0);
+    unchecked_tick_count_ = 0;
+    ThrowIfFailed();
+}
+
+void ExecutionGuard::RunExempt(absl::FunctionRef<void()> operation) {
+    ExecutionGuard* guard = current_guard;
+    if (guard == nullptr) {
+        operation();
+        return;
+    }
+    const Suspension suspension(*guard);
+    const absl::Cleanup exclude_growth = [guard, heap_bytes = GetThreadAllocatedBytes()] {
+        guard->initial_heap_bytes_ += GetThreadAllocatedBytes() - heap_bytes;
+        guard->next_check_heap_bytes_ += GetThreadAllocatedBytes() - heap_bytes;
+    };
+    operation();
+}
+
+void ExecutionGuard::RunExpression(absl::FunctionRef<void()> execute) {
+    if (IsCheckOverdue()) {
+        CheckLimits(0);
+        unchecked_tick_count_ = 0;
+    }
+    if (failure_) {
+        has_interrupted_code_ = true;
+        ThrowIfFailed();
+    }
+    sigjmp_buf abandon_target;
+    GuardScope scope{.abandon_target = &abandon_target};
+    const Suspension restore_scope(*this);
+    ForgetCallMemory();
+    const absl::Cleanup end_call = [this] { ForgetCallMemory(); };
+    if (sigsetjmp(abandon_target, /*savemask=*/0) != 0) {  // NOLINT(cert-err52-cpp): see HandleTimerTick.
+        ThrowIfFailed();
+    }
+    std::atomic_signal_fence(std::memory_order_release);
+    scope_ = &scope;
+    execute();
+}
+
+void ExecutionGuard::HandleChunkBoundary() {
+    // After the first exception, DuckDB is handling the error.
+    if (scope_ != nullptr && IsCheckOverdue() && !has_thrown_ && std::uncaught_exceptions() == 0) {
+        CheckLimits(0);
+        unchecked_tick_count_ = 0;
+        InterruptIfFailed();
+    }
+}
+
+void ExecutionGuard::ApproveAllocation(size_t byte_count) {
+    const bool exceeds_step = std::cmp_greater(byte_count, next_check_heap_bytes_ - GetThreadAllocatedBytes());
+    if (scope_ == nullptr || (!exceeds_step && !failure_) || std::uncaught_exceptions() > 0) {
+        return;
+    }
+    if (scope_->abandon_target != nullptr || (byte_count >= kMinRefusableBytes && !has_thrown_)) {
+        CheckLimits(byte_count);
+        InterruptIfFailed();
+    }
+}
+
+void ExecutionGuard::RecordAllocation(void* pointer, size_t byte_count, Deallocator deallocate) {
+    quiet_tick_count_ = 0;
+    if (scope_ == nullptr || scope_->abandon_target == nullptr || has_abandoned_call_) {
+        return;
+    }
+    if (byte_count < kMinTrackedBytes) {
+        untracked_call_bytes_ += static_cast<int64_t>(byte_count);
+    } else {
+        call_blocks_.emplace(pointer, deallocate);
+    }
+}
+
+void ExecutionGuard::RecordDeallocation(void* pointer, size_t byte_count) {
+    quiet_tick_count_ = 0;
+    if (byte_count < kMinTrackedBytes) {
+        untracked_call_bytes_ -= static_cast<int64_t>(byte_count);
+    } else if (!call_blocks_.empty()) {
+        call_blocks_.erase(pointer);
+    }
+}
+
+void ExecutionGuard::HandleTimerTick(void* signal_context) {
+    ExecutionGuard* guard = current_guard;
+    if (guard == nullptr || guard->scope_ == nullptr) {
+        return;
+    }
+    guard->unchecked_tick_count_ = guard->unchecked_tick_count_ + 1;
+    guard->quiet_tick_count_ = guard->quiet_tick_count_ + 1;
+    if (guard->unchecked_tick_count_ < kOverdueTickCount || AllocatorScope::IsActive() ||
+        std::uncaught_exceptions() > 0 || !HasInterruptedDuckDb(signal_context)) {
+        return;
+    }
+    const uint32_t quiet_tick_count = guard->quiet_tick_count_;
+    guard->CheckLimits(0);
+    guard->quiet_tick_count_ = quiet_tick_count;  // The check's own allocations do not count.
+    if (guard->CanAbandonCall()) {
+        // An exception cannot start at an arbitrary instruction: the compiler provides cleanup code only for calls.
+        guard->has_abandoned_call_ = true;
+        guard->has_interrupted_code_ = true;
+        UnblockCpuTimer();
+        siglongjmp(*guard->scope_->abandon_target, 1);  // NOLINT(cert-err52-cpp)
+    }
+}
+
+void ExecutionGuard::CheckLimits(size_t pending_byte_count) noexcept {
+    if (failure_) {
+        return;
+    }
+    const Suspension suspension(*this);
+    // The thread can free blocks that others have allocated.
+    initial_heap_bytes_ = std::min(initial_heap_bytes_, GetThreadAllocatedBytes());
+    const int64_t heap_bytes =
+        GetThreadAllocatedBytes() + static_cast<int64_t>(std::min<size_t>(pending_byte_count, INT64_MAX / 2));
+    next_check_heap_bytes_ = heap_bytes + kMemoryStepBytes;
+    try {
+        check_limits_(heap_bytes - initial_heap_bytes_);
+    } catch (...) {
+        failure_ = std::current_exception();
+    }
+}
+
+void ExecutionGuard::ThrowIfFailed() {
+    if (failure_) {
+        has_thrown_ = true;
+        std::rethrow_exception(failure_);
+    }
+}
+
+void ExecutionGuard::InterruptIfFailed() {
+    if (failure_ && CanUnwindTo(handler_address_)) {
+        has_interrupted_code_ = true;
+        ThrowIfFailed();
+    }
+}
+
+void ExecutionGuard::ForgetCallMemory() {
+    quiet_tick_count_ = 0;
+    untracked_call_bytes_ = 0;
+    if (!call_blocks_.empty() && !has_abandoned_call_) {
+        const AllocatorScope allocator_scope;
+        call_blocks_.clear();
+    }
+}
+
+bool ExecutionGuard::IsCheckOverdue() const {
+    return failure_ || unchecked_tick_count_ >= kOverdueTickCount || GetThreadAllocatedBytes() > next_check_heap_bytes_;
+}
+
+bool ExecutionGuard::CanAbandonCall() const {
+    return failure_ && scope_->abandon_target != nullptr &&
+           quiet_tick_count_ >=
+               (untracked_call_bytes_ > kMaxLeakedBytes ? kLeakingAbandonTickCount : kAbandonTickCount);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,83 @@
+#include "worker/operators/skewed_joins.hpp"
+
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+
+#include "planner/plan_leaves.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kBuildSide = staging::kRightSide;
+
+void RemoveDuplicateRows(OperatorPointer& plan) {
+    auto distinct =
+        duckdb::make_uniq<duckdb::LogicalDistinct>(MakeOutputReferences(*plan), duckdb::DistinctType::DISTINCT);
+    distinct->SetEstimatedCardinality(plan->estimated_cardinality);
+    distinct->AddChild(std::move(plan));
+    plan = std::move(distinct);
+}
+
+void SwapSidesKeepingColumnOrder(OperatorPointer& plan) {
+    const BindingList bindings = plan->GetColumnBindings();
+    auto& join = plan->Cast<duckdb::LogicalComparisonJoin>();
+    staging::SwapJoinSides(join);
+    join.filter_pushdown.reset();
+    join.join_stats.clear();
+    // Unlike a projection, a filter without a predicate reorders columns and keeps their bindings.
+    auto reordering = duckdb::make_uniq<duckdb::LogicalFilter>();
+    const BindingList swapped_bindings = join.GetColumnBindings();
+    for (const duckdb::ColumnBinding binding : bindings) {
+        reordering->projection_map.push_back(std::ranges::find(swapped_bindings, binding) - swapped_bindings.begin());
+    }
+    reordering->AddChild(std::move(plan));
+    plan = std::move(reordering);
+}
+
+uint64_t CountInputRows(duckdb::LogicalOperator& plan, const std::map<uint32_t, uint64_t>& row_counts) {
+    uint64_t row_count = 0;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node); input && row_counts.contains(input->input_id)) {
+            row_count += row_counts.at(input->input_id);
+        } else if (node.children.empty()) {
+            row_count += node.estimated_cardinality;
+        }
+    });
+    return row_count;
+}
+
+void ListHashJoins(OperatorPointer& plan, std::vector<OperatorPointer*>& joins) {
+    if (plan->type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
+        joins.push_back(&plan);
+    }
+    for (OperatorPointer& child : plan->children) {
+        ListHashJoins(child, joins);
+    }
+}
+
+}  // namespace
+
+bool RewriteSkewedJoin(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts) {
+    std::vector<OperatorPointer*> joins;
+    ListHashJoins(plan, joins);
+    if (joins.empty()) {
+        return false;
+    }
+    OperatorPointer& join = *std::ranges::max(joins, {}, [&](OperatorPointer* candidate) {
+        return CountInputRows(*(*candidate)->children[kBuildSide], row_counts);
+    });
+    using enum duckdb::JoinType;
+    const duckdb::JoinType type = staging::GetJoinType(*join);
+    if (type == SEMI || type == ANTI || type == MARK) {
+        RemoveDuplicateRows(join->children[kBuildSide]);
+    } else if (type != SINGLE && !join->Cast<duckdb::LogicalComparisonJoin>().predicate) {
+        SwapSidesKeepingColumnOrder(join);
+    } else {
+        return false;
+    }
+    plan->ResolveOperatorTypes();
+    return true;
+}
+
+}  // namespace splitplan

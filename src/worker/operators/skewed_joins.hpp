@@ -1,0 +1,15 @@
+// A hash join spills by partitioning on its key, so it fails if the build rows of a single key exceed its memory.
+#pragma once
+
+#include <map>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+
+/// Rewrites the hash join with the largest build side, so that it does not hold all rows of that side's frequent keys:
+/// a join that only tests for matches removes duplicates first, and any other builds on its other side. The result's
+/// rows and column order stay the same. `row_counts` is by input_id. Returns false if it has changed nothing.
+bool RewriteSkewedJoin(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts);
+
+}  // namespace splitplan

@@ -1,0 +1,15 @@
+// What one query uses on one worker.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace splitplan {
+
+/// Summed over the query's tasks. Thread-safe.
+struct QueryUsage {
+    std::atomic<uint64_t> cpu_microseconds = 0;
+    std::atomic<uint64_t> disk_bytes = 0;  ///< Operator spill files and task outputs.
+};
+
+}  // namespace splitplan

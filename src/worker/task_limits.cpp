@@ -1,0 +1,84 @@
+#include "worker/task_limits.hpp"
+
+#include "base/thread.hpp"
+#include "worker/heap_usage.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Covers the vectors and I/O buffers of an ordinary task.
+constexpr uint64_t kVectorBytes = 32 << 20;
+
+}  // namespace
+
+TaskLimits::TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task,
+                       std::function<TaskFootprint()> get_footprint)
+    : stage_(stage),
+      scheduled_task_(scheduled_task),
+      stop_token_(scheduled_task.GetStopToken()),
+      get_footprint_(std::move(get_footprint)),
+      memory_(stage.worker.operator_memory, &stage.outputs->GetUsage(),
+              [&scheduled_task] { scheduled_task.PromoteTask(); }),
+      disk_(stage.worker, stage.outputs->GetUsage()),
+      charged_cpu_time_(GetThreadCpuTime()) {}
+
+void TaskLimits::CheckLimits(uint64_t memory_bytes) {
+    // A task that must exit keeps its slot, which it may have received only for that purpose.
+    CheckCancellation();
+    if (scheduled_task_.YieldCpu() || memory_bytes >= checked_memory_bytes_ + ExecutionGuard::kMemoryStepBytes) {
+        checked_memory_bytes_ = memory_bytes;
+        ChargeCpuTime();
+        const TaskFootprint footprint = get_footprint_();
+        disk_.UpdateUsage(footprint.disk_bytes);
+        ReserveMemory(memory_bytes - std::min(memory_bytes, footprint.output_memory_bytes));
+        CheckCancellation();
+    }
+}
+
+void TaskLimits::YieldCpuWhileBuilding() {
+    scheduled_task_.YieldCpu();
+    CheckCancellation();
+}
+
+void TaskLimits::CheckCancellation() const {
+    if (stop_token_.stop_requested() || memory_.IsRevoked()) {
+        throw Error(ErrorCode::kCancelled, "query_id={} was cancelled", stage_.request.query_id());
+    }
+}
+
+bool TaskLimits::TryReacquireMemory() {
+    if (!memory_.IsRevoked()) {
+        return false;
+    }
+    checked_memory_bytes_ = 0;
+    disk_.UpdateUsage(0);
+    memory_.ReleaseRevokedMemory();
+    scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
+    return true;
+}
+
+void TaskLimits::ChargeCpuTime() {
+    const auto cpu_time = GetThreadCpuTime();
+    stage_.outputs->GetUsage().cpu_microseconds +=
+        (cpu_time - std::exchange(charged_cpu_time_, cpu_time)) / std::chrono::microseconds(1);
+}
+
+void TaskLimits::ReserveMemory(uint64_t memory_bytes) {
+    // Beyond a grant, and as much again for what cannot spill, a task borrows memory that the process is not using.
+    // The excess is counted twice, because it can be allocated but not yet resident, and other tasks must grow too.
+    const uint64_t grant_bytes = stage_.worker.operator_memory.GetTaskLimitBytes();
+    const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
+    if (memory_bytes > (2 * grant_bytes) + kVectorBytes &&
+        !TryShrinkResidentMemory(limit_bytes - std::min(memory_bytes - grant_bytes, limit_bytes))) {
+        throw Error(ErrorCode::kLimitExceeded,
+                    "a task needs byte_count={} that cannot spill (as for large strings or lists, mode, quantile or "
+                    "windows) and cannot grow within the worker's memory_limit_bytes={}; use smaller values or groups, "
+                    "or raise that limit",
+                    memory_bytes, limit_bytes);
+    }
+    if (!memory_.UpdateUsage(memory_bytes)) {
+        scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
+    }
+}
+
+}  // namespace splitplan

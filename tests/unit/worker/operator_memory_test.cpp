@@ -1,0 +1,91 @@
+#include "worker/operator_memory.hpp"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "base/polling.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+using Reservation = OperatorMemory::Reservation;
+
+/// A pool of 200 MiB and one grant of 400 MiB.
+constexpr uint64_t kCapacityBytes = 600 << 20;
+constexpr uint64_t kLongCpuMicroseconds = 1ULL << 40;
+
+std::future<void> StartWaiting(Reservation& reservation) {
+    return std::async(std::launch::async, [&] { reservation.WaitForMemory({}); });
+}
+
+TEST(OperatorMemoryTest, PausesOnlyLargeTasksWhileTheGrantIsHeld) {
+    OperatorMemory memory(600 << 20, 1);
+    auto holder = std::make_unique<OperatorMemory::Reservation>(memory);
+    OperatorMemory::Reservation large(memory);
+    OperatorMemory::Reservation medium(memory);
+    EXPECT_TRUE(holder->UpdateUsage(300 << 20));
+    EXPECT_FALSE(large.UpdateUsage(60 << 20));
+    EXPECT_TRUE(medium.UpdateUsage(40 << 20));
+    const std::jthread release_grant([&] { holder.reset(); });
+    large.WaitForMemory({});
+    EXPECT_TRUE(large.UpdateUsage(300 << 20));
+}
+
+TEST(OperatorMemoryTest, ShortQueryRevokesThePoolMemoryOfALongOne) {
+    OperatorMemory memory(kCapacityBytes, 1, 1h);
+    const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
+    const QueryUsage short_query;
+    Reservation grant_holder(memory, &long_query);
+    Reservation pool_holder(memory, &long_query);
+    Reservation task(memory, &short_query);
+    ASSERT_TRUE(grant_holder.UpdateUsage(300 << 20));
+    ASSERT_TRUE(pool_holder.UpdateUsage(50 << 20));
+    EXPECT_TRUE(task.UpdateUsage(140 << 20));
+    EXPECT_FALSE(task.UpdateUsage(180 << 20));
+    auto wait = StartWaiting(task);
+    EXPECT_TRUE(WaitUntil([&] { return pool_holder.IsRevoked(); }, 60s));
+    pool_holder.ReleaseRevokedMemory();
+    wait.get();
+    EXPECT_FALSE(task.IsRevoked() || grant_holder.IsRevoked());
+}
+
+TEST(OperatorMemoryTest, ShortQueryThatOutgrowsThePoolSpillsInsteadOfWaiting) {
+    OperatorMemory memory(kCapacityBytes, 1, 1h);
+    const QueryUsage long_query{.cpu_microseconds = kLongCpuMicroseconds};
+    const QueryUsage short_query;
+    Reservation grant_holder(memory, &long_query);
+    Reservation task(memory, &short_query);
+    ASSERT_TRUE(grant_holder.UpdateUsage(300 << 20));
+    ASSERT_FALSE(task.UpdateUsage(250 << 20));
+    task.WaitForMemory({});
+    ASSERT_TRUE(task.IsRevoked());
+    task.ReleaseRevokedMemory();
+    task.WaitForMemory({});
+    EXPECT_LT(task.GetSpillLimitBytes(), 150 << 20);
+    EXPECT_TRUE(task.UpdateUsage(task.GetSpillLimitBytes()));
+    EXPECT_TRUE(task.TryEndConfinement());
+    EXPECT_EQ(task.GetSpillLimitBytes(), memory.GetTaskLimitBytes());
+}
+
+TEST(OperatorMemoryTest, GrantIsRevokedOnlyForAFarShorterQuery) {
+    OperatorMemory memory(kCapacityBytes, 1, 1ms);
+    const QueryUsage holder_query{.cpu_microseconds = kLongCpuMicroseconds};
+    QueryUsage waiting_query{.cpu_microseconds = kLongCpuMicroseconds / 2};
+    Reservation grant_holder(memory, &holder_query);
+    Reservation task(memory, &waiting_query);
+    ASSERT_TRUE(grant_holder.UpdateUsage(300 << 20));
+    ASSERT_FALSE(task.UpdateUsage(300 << 20));
+    auto wait = StartWaiting(task);
+    EXPECT_FALSE(WaitUntil([&] { return grant_holder.IsRevoked(); }, 200ms));
+    waiting_query.cpu_microseconds = kLongCpuMicroseconds / 8;
+    EXPECT_TRUE(WaitUntil([&] { return grant_holder.IsRevoked(); }, 60s));
+    grant_holder.ReleaseRevokedMemory();
+    wait.get();
+    EXPECT_FALSE(grant_holder.UpdateUsage(300 << 20));
+}
+
+}  // namespace
+}  // namespace splitplan
