@@ -117,7 +117,7 @@ def warm_cluster(cluster: LocalCluster, workload: Workload, run_count: int) -> N
     wait_for_idle_cluster(cluster)
 
 
-def wait_for_idle_cluster(cluster: LocalCluster) -> None:
+def wait_for_idle_cluster(cluster: LocalCluster, timeout_seconds: float = 600) -> None:
     max_cpu_share = MAX_IDLE_CPU_SHARE + MAX_IDLE_CPU_SHARE_PER_WORKER * len(cluster.list_pids("worker"))
 
     def is_cluster_idle() -> bool:
@@ -125,7 +125,7 @@ def wait_for_idle_cluster(cluster: LocalCluster) -> None:
         time.sleep(1)
         return get_cpu_seconds(cluster.list_pids()) - start_cpu_seconds < max_cpu_share
 
-    wait_until(is_cluster_idle, timeout_seconds=600)
+    wait_until(is_cluster_idle, timeout_seconds)
 
 
 def load_cluster(cluster: LocalCluster, workload: Workload, is_clustered: bool) -> None:

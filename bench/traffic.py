@@ -43,6 +43,8 @@ from harness.cluster import connect_warehouse, quote_literal
 
 # Lets the runaway queries occupy the workers before the traffic starts.
 RUNAWAY_LEAD_SECONDS = 5
+# Cancelled runaway queries that outlast this fail the benchmark, because they would slow the next round.
+CANCELLATION_TIMEOUT_SECONDS = 30
 
 
 @dataclass
@@ -103,9 +105,10 @@ class TrafficBenchmark:
             time.sleep(RUNAWAY_LEAD_SECONDS)
             summary = self._measure_system(system, self._limit_duration(arrivals))
             end_time = time.monotonic()
-        wait_for_idle_cluster(cluster)
-        print_summary({"runaway_outcomes": outcomes, "seconds_until_idle": round(time.monotonic() - end_time, 1)})
         self._delete_new_files(arrivals)
+        print_summary({"runaway_outcomes": outcomes})
+        wait_for_idle_cluster(cluster, CANCELLATION_TIMEOUT_SECONDS)
+        print_summary({"seconds_until_idle": round(time.monotonic() - end_time, 1)})
         return summary
 
     def run_steady_round(self, arrival_rate: float, includes_peer: bool) -> list[Summary]:
@@ -306,7 +309,7 @@ def create_traffic_parser(description: str | None) -> argparse.ArgumentParser:
         help="the peer runs each round once with each: its threads, the queries that it runs at once, and the long "
         "ones among them; with LONG_LIMIT, it admits short queries first",
     )
-    parser.add_argument("--runaways", action="store_true", help="follow each peak round by one with runaway queries")
+    parser.add_argument("--runaways", action="store_true", help="repeat the peak rounds beside runaway queries")
     parser.add_argument("--skip-peer", action="store_true", help="measure only the cluster")
     parser.add_argument("--steady-seconds", type=float, default=30, help="duration of an open-loop round")
     parser.add_argument(
@@ -330,10 +333,8 @@ def main() -> None:
     options = create_traffic_parser(__doc__).parse_args()
     with create_testbed(options, includes_peer=not options.skip_peer) as testbed, ExitStack() as stack:
         benchmark = TrafficBenchmark(testbed, options, stack)
-        peak_rounds, summaries = [], []
-        for _ in range(options.round_count):
-            peak_rounds.append(benchmark.run_peak_round())
-            summaries += peak_rounds[-1] + ([benchmark.run_runaway_round()] if options.runaways else [])
+        peak_rounds = [benchmark.run_peak_round() for _ in range(options.round_count)]
+        summaries = list(itertools.chain(*peak_rounds))
         cluster_rate, *peer_rates = (
             statistics.median(summary["queries_per_second"] for summary in rounds)
             for rounds in zip(*peak_rounds, strict=True)
@@ -345,6 +346,8 @@ def main() -> None:
             summaries.append(benchmark.run_five_minute_round())
         if options.unloaded_commit_count:
             benchmark.run_unloaded_commits()
+        if options.runaways:
+            summaries += [benchmark.run_runaway_round() for _ in range(options.round_count)]
         print_table(summaries)
 
 

@@ -1,0 +1,81 @@
+# A second benchmark, and a fairer peer
+
+## Problem
+
+The scheduler's constants and the planner's rules had been chosen on the ten freight queries. Those have one shape: a key set
+against a table clustered on that key. The published ratios were also against a peer that admits queries in arrival order,
+while the cluster delays long queries. So two things were unknown: how the product behaves on another workload, and how much of its lead
+is the peer's queue.
+
+## The varied benchmark
+
+The schema and the 72 templates were written by a model that had read the manual and `bench/`, but neither `src/` nor this journal.
+The first version of every template was kept; none was changed after its timing was known.
+
+| Decision | Reason |
+|---|---|
+| A template's label says what an analyst expects | `SELECT count(*), max(started_at)` and a filter with `strftime` are short, whatever they cost. A label from measured cost would hide the queries that a row estimate misjudges. |
+| Playbacks are clustered by account, and most templates do not filter on it | Freight joins on its clustering key in every query. |
+| Two halves with the same mix of kinds | A gain on the tuning half that is missing on the validation half was fitted to the templates. The validation half costs more: 202 against 168 ms of CPU per query at `ad3ebeb`. |
+| Every result has a total order, and no sort key is a floating-point sum | Answers can be compared row by row, also under `LIMIT`. |
+| One `Workload` class for freight, varied and TPC-H | Traffic, writer, reference and peer exist once, so a rule cannot differ between benchmarks by accident. |
+
+The writer appends to one of the two fact tables, because a snapshot is identified by one row count.
+
+## The peer's configuration
+
+All figures here are from an otherwise idle machine of 32 AMD EPYC cores: 10 million rows, seed 4101, 8 server cores, 150 in flight, and 4,000
+requests of which latencies omit the first 800. A second benchmark ran on the other 16 cores. Tuning half; one run each unless a range is given.
+
+| Threads | Admitted | Long ones admitted | Queries per second | Short p50, ms | Short p99, ms | Long p99, s |
+|---|---|---|---|---|---|---|
+| 1 per query | 8 | Arrival order | 57.3 | 2,447 | 3,598 | 5.0 |
+| 1 per query | 16 | 8 | 49.8 to 55.6 | 31 to 35 | 271 to 320 | 16.0 to 17.9 |
+| 1 per query | 8 | 8 | 51.5 | 37 | 230 | 16.9 |
+| 1 per query | 32 | 7 | 53.1 | 24 | 210 | 16.3 |
+| 1 per query | 16 | 6 | 46.0 | 20 | 180 | 18.2 |
+| 8 shared | 16 | 4 | 51.6 | 32 | 203 | 15.9 |
+| **8 shared** | **8** | **2** | **51.9** | **24** | **124** | **15.6** |
+
+The first guess was one thread per query. It gains little throughput: on the validation half, 57 to 60 queries per second against 51 to 56
+for 8 shared threads in arrival order. And a short query then cannot be faster than its CPU time, which put the validation half's short p99 at 841 to 904 ms.
+Two long queries on eight shared threads keep every core busy and leave short ones their parallelism, so that is the default.
+
+Admitting short queries first lowers the short p99 about 30-fold and triples the long p99. That is a property of the closed loop: long queries
+accumulate until they are nearly all of the 150 in flight, and short ones then find no queue. The peer also knows each query's label, which the cluster
+must infer. So the short p99 at peak means little without the long p99 and the steady load beside it.
+
+The accumulation takes about 1,000 requests on the varied mix, and more on freight, where a tenth of the requests are long. A round of 900 requests
+gave the peer a short p50 of 346 ms (on a busy machine), against 35 ms with 4,000. `--ramp-up-share` exists for that reason.
+
+## Earlier commits
+
+Three alternating runs in the same setting.
+
+| Half | System | Queries per second | Failed | Short p50, ms | Short p99, s | Long p99, s | CPU per request, ms |
+|---|---|---|---|---|---|---|---|
+| Tuning | `6ee051b` | 22.7, 24.9, 27.2 | 13 to 14% | 209, 197, 209 | Failures | Failures | 298, 271, 247 |
+| Tuning | `ad3ebeb` | 44.7, 47.6, 47.0 | 0 | 937, 883, 904 | 11.2, 10.4, 10.8 | 11.8, 11.5, 11.0 | 176, 166, 168 |
+| Validation | `6ee051b` | 18.1, 21.1, 24.6 | 19 to 20% | 1,983, 1,202, 760 | Failures | 113, 107, 107 | 333, 292, 249 |
+| Validation | `ad3ebeb` | 36.6, 39.5, 39.4 | 0 | 1,168, 1,174, 1,116 | 13.5, 13.4, 12.8 | 14.3, 14.2, 13.8 | 217, 202, 202 |
+| Validation | Peer, 8 shared threads, arrival order | 51.2, 53.7, 55.8 | 0 | 2,774, 2,642, 2,547 | 4.3, 4.3, 3.8 | 4.9, 4.8, 4.5 | 153, 146, 140 |
+| Validation | Peer, 1 thread, 16 admitted, 8 long | 57.4, 59.1, 59.8 | 0 | 40, 39, 39 | 0.90, 0.84, 0.90 | 15.6, 15.0, 14.7 | 135, 131, 129 |
+
+Every sampled answer was right: 927 of `ad3ebeb` and 684 of `6ee051b`. The short p99 of `ad3ebeb` equals its long p99, as it would if some short templates were classed as large.
+`6ee051b` fails several templates outright, among them some whose plans it cannot deserialize; a failure has infinite latency and does not count as throughput. It ran with one token for all sessions,
+with its default worker memory, and with the harness's setting for the result cache removed. Four of its six rounds stopped issuing requests after 120 s.
+
+## TPC-H at `ad3ebeb`
+
+Scale factor 3, three runs, each the median of two executions. Peer / ours, as geometric means:
+
+| Placement | Latency | Server CPU time | Largest gaps in latency, ours against the peer's, ms |
+|---|---|---|---|
+| Remote | 0.63, 0.71, 0.69 | 1.57, 1.68, 1.60 | q18 2,774 and 140; q21 313 and 119; q13 334 and 140; q10 265 and 117 |
+| Hybrid | 0.57, 0.53, 0.55 | 1.96, 1.91, 1.91 | q18 2,601 and 142; q19 244 and 38; q10 590 and 115; q21 458 and 112 |
+
+The cluster used less CPU time and still took longer: most queries kept 1.2 to 2 of its 8 cores busy, against the peer's 3 to 6.
+One run's q04 took 1.2 s instead of 78 to 94 ms; the cause is unknown.
+
+On a machine with a load average of 90, the same remote placement gave a latency ratio of 1.97, nearly three times the quiet one. Contention removes
+the peer's parallelism, so latency ratios from a busy machine cannot be used.
