@@ -242,4 +242,4 @@ WITH RECURSIVE keys(key) AS (SELECT site_id FROM tags UNION SELECT key + 1 FROM 
 -- client_column_below_join_with_unordered_limit
 SELECT count(code), count(h) FROM (SELECT event_id, code, client_hash(event_id) h FROM wh.events) JOIN (SELECT event_id FROM wh.events LIMIT 5) USING (event_id);
 -- cte_whose_readers_are_eliminated
-WITH c AS MATERIALIZED (SELECT event_id, code FROM wh.events) SELECT max(code) FROM (SELECT *, 1 AS low FROM c) JOIN (SELECT event_id, 1 AS high FROM wh.events) e USING (event_id) WHERE low < high;
+WITH c AS MATERIALIZED (SELECT event_id, code FROM wh.events) SELECT max(code) FROM (SELECT *, 1 AS low FROM c) JOIN (SELECT event_id, 1 AS high FROM wh.events) e USING (event_id) WHERE low < high UNION ALL SELECT min(name) FROM wh.sites;
