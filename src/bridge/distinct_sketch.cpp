@@ -27,7 +27,7 @@ std::optional<uint64_t> EstimateDistinctCount(std::string_view sketch) {
     HyperLogLog decoded;
     for (size_t index = 0; index < sketch.size(); ++index) {
         const auto value = static_cast<uint8_t>(sketch[index]);
-        if (value > HyperLogLog::Q) {
+        if (value > HyperLogLog::Q + 1) {  // The hash of 0 is 0, which has this rank.
             return std::nullopt;
         }
         decoded.Update(index, value);

@@ -3,6 +3,8 @@
 #include <duckdb/common/error_data.hpp>
 
 #include <algorithm>
+#include <cstring>
+#include <ranges>
 
 namespace splitplan {
 namespace {
@@ -302,20 +304,52 @@ private:
     const KeyIndex& index_;
 };
 
+/// Returns those of the consecutive `codes` that stand for NULL or in whose entry an occurrence of `text` starts.
+std::vector<uint32_t> FindEntries(const EncodedColumn& column, RowSelection codes, std::string_view text) {
+    const auto null_code = static_cast<uint32_t>(column.GetFrame().null_code);
+    const auto last_code = static_cast<uint32_t>(codes.rows[0] + codes.count - 1);
+    const uint32_t end_code = std::min(null_code, last_code + 1);
+    const auto get_entry_end = [&](uint32_t code) { return std::to_address(column.GetHeapEntry(code).end()); };
+    std::vector<uint32_t> found_codes;
+    for (uint32_t code = codes.rows[0]; code < end_code; ++code) {
+        // The entries are adjacent in memory.
+        const char* begin = std::to_address(column.GetHeapEntry(code).begin());
+        const auto* match =
+            static_cast<const char*>(memmem(begin, get_entry_end(end_code - 1) - begin, text.data(), text.size()));
+        if (match == nullptr) {
+            break;
+        }
+        code = *std::ranges::upper_bound(std::views::iota(code, end_code), match, {}, get_entry_end);
+        found_codes.push_back(code);
+    }
+    if (last_code == null_code) {
+        found_codes.push_back(null_code);
+    }
+    return found_codes;
+}
+
 class DictionaryPredicateFilter final : public DictionaryFilter {
 public:
-    explicit DictionaryPredicateFilter(ValuePredicate predicate) : predicate_(std::move(predicate)) {}
+    DictionaryPredicateFilter(ValuePredicate predicate, std::optional<RequiredSubstring> substring)
+        : predicate_(std::move(predicate)), substring_(std::move(substring)) {}
 
 protected:
     bool TryFindMatches(const EncodedColumn& column, uint64_t code_count) override try {
-        if (code_count * kMinRowsPerEntry > column.GetRowCount()) {
+        if (!substring_ && code_count * kMinRowsPerEntry > column.GetRowCount()) {
             return false;
         }
         EvaluateCodes(code_count, [&](RowSelection codes, uint32_t* results) {
-            duckdb::DataChunk values;
-            column.ReadDictionary({codes.rows, codes.count}, values.data.emplace_back(column.GetType()));
-            values.SetCardinality(codes.count);
-            predicate_(values, results);
+            if (!substring_) {
+                EvaluateEntries(column, {codes.rows, codes.count}, results);
+                return;
+            }
+            const auto found_codes = FindEntries(column, codes, substring_->text);
+            VectorArray<uint32_t> found_results;
+            EvaluateEntries(column, found_codes, found_results.data());
+            std::fill_n(results, codes.count, substring_->passes_other_strings ? 0 : kNoMatch);
+            for (size_t index = 0; index < found_codes.size(); ++index) {
+                results[found_codes[index] - codes.rows[0]] = found_results[index];
+            }
         });
         return true;
     } catch (const duckdb::Exception& exception) {
@@ -327,7 +361,17 @@ protected:
     }
 
 private:
+    void EvaluateEntries(const EncodedColumn& column, std::span<const uint32_t> codes, uint32_t* results) const {
+        if (!codes.empty()) {
+            duckdb::DataChunk values;
+            column.ReadDictionary(codes, values.data.emplace_back(column.GetType()));
+            values.SetCardinality(codes.size());
+            predicate_(values, results);
+        }
+    }
+
     ValuePredicate predicate_;
+    std::optional<RequiredSubstring> substring_;
 };
 
 }  // namespace
@@ -347,8 +391,9 @@ std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index) {
     return std::make_unique<DictionaryKeyFilter>(index);
 }
 
-std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate) {
-    return std::make_unique<DictionaryPredicateFilter>(std::move(predicate));
+std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate,
+                                                     std::optional<RequiredSubstring> substring) {
+    return std::make_unique<DictionaryPredicateFilter>(std::move(predicate), std::move(substring));
 }
 
 }  // namespace splitplan

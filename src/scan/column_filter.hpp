@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "scan/encoded_column.hpp"
@@ -50,8 +52,15 @@ std::unique_ptr<ColumnFilter> CreateKeyFilter(const KeyIndex& index);
 /// Writes kNoMatch for the rows of the one-column chunk that fail, and any other number for those that pass.
 using ValuePredicate = std::function<void(duckdb::DataChunk& values, uint32_t* results)>;
 
+/// States that a predicate has the same result for all strings that do not contain `text`.
+struct RequiredSubstring {
+    std::string text;
+    bool passes_other_strings = false;
+};
+
 /// Evaluates `predicate` once per dictionary entry and for NULL. Applies only to small dictionaries on which it does
-/// not throw.
-std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate);
+/// not throw. With `substring`, it applies at any size, and evaluates only the entries that one search finds.
+std::unique_ptr<ColumnFilter> CreateDictionaryFilter(ValuePredicate predicate,
+                                                     std::optional<RequiredSubstring> substring = std::nullopt);
 
 }  // namespace splitplan

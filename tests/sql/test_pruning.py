@@ -282,3 +282,29 @@ def test_replacement_deletes_exactly_the_matching_rows(cluster, client, request,
     expected = client.execute(f"SELECT id FROM wh.{table} WHERE ({predicate}) IS NOT TRUE ORDER BY id").fetchall()
     cluster.load_query(table, f"{sql} LIMIT 0", "--replace-where", predicate)
     assert client.execute(f"SELECT id FROM wh.{table} ORDER BY id").fetchall() == expected
+
+
+def test_string_filters_on_large_dictionaries(cluster, client, plain_duckdb):
+    """Covers substrings that span adjacent dictionary entries, and filters that are bound within a row group."""
+    sql = """SELECT range AS id, hash(range) % 100 AS bucket,
+        left(md5((range % 20000)::VARCHAR), range % 9) || if(range % 97 > 0, ['', 'é'][range % 2 + 1], NULL) AS note
+        FROM range(60000)"""
+    cluster.load_query("notes", sql, "--create")
+    plain_duckdb.execute(f"ATTACH ':memory:' AS wh; CREATE TABLE wh.notes AS {sql}")
+    patterns = ["%abc%", "%a1b%2%", "%0_123", "%1aé", "%é12%", "%xyz%"]
+    predicates = [f"note {operator} '{pattern}'" for pattern in patterns for operator in ("LIKE", "NOT LIKE")]
+    predicates.append("note IN (SELECT left(md5(range::VARCHAR), 5) FROM range(5000))")
+    for predicate in predicates:
+        for condition in ("true", "bucket < 90", "bucket = 7", "id < 100"):
+            query = f"SELECT count(*), sum(id) FROM wh.notes WHERE {condition} AND {predicate}"
+            assert client.execute(query).fetchall() == plain_duckdb.execute(query).fetchall(), query
+
+
+def test_join_order_uses_distinct_counts(cluster, client):
+    """By row counts alone, the join on `region` seems to be the smallest, although it yields 2 million rows."""
+    cluster.load_query("buyers", "SELECT range AS buyer, range % 2 AS region FROM range(4000)", "--create")
+    cluster.load_query("sellers", "SELECT range AS seller, range % 2 AS region FROM range(1000)", "--create")
+    cluster.load_query("trades", "SELECT range % 4000 AS buyer, range % 1000 AS seller FROM range(20000)", "--create")
+    client.execute("""EXPLAIN ANALYZE SELECT count(*) FROM wh.buyers b, wh.sellers s, wh.trades t
+        WHERE b.region = s.region AND t.buyer = b.buyer AND t.seller = s.seller""").fetchall()
+    assert client.execute("SELECT max(row_count) FROM splitplan_last_profile()").fetchall() == [(20000,)]

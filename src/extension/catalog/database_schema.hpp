@@ -11,7 +11,7 @@
 
 namespace splitplan {
 
-/// Immutable. The optimizer gets the tables' row counts but no value statistics, which could be of another snapshot.
+/// Immutable. The optimizer gets the tables' row and distinct counts but no bounds, which could be of another snapshot.
 class DatabaseSchema {
 public:
     /// `at_snapshot_id` is set for the tables of an AT clause.

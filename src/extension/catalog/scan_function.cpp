@@ -3,6 +3,8 @@
 #include <duckdb/common/serializer/deserializer.hpp>
 #include <duckdb/common/serializer/serializer.hpp>
 
+#include <utility>
+
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -43,6 +45,20 @@ duckdb::unique_ptr<duckdb::FunctionData> DeserializeScan(duckdb::Deserializer& d
     return data;
 }
 
+/// Returns a distinct count for the join order, and no bounds: it can be of another snapshot than the query's.
+duckdb::unique_ptr<duckdb::BaseStatistics> EstimateColumn(duckdb::ClientContext& /*context*/,
+                                                          const duckdb::FunctionData* data, duckdb::column_t index) {
+    const auto& table = data->Cast<RemoteTable>();
+    const auto& counts = table.description.distinct_counts();
+    if (std::cmp_greater_equal(index, counts.size()) || counts[static_cast<int>(index)] == 0) {
+        return nullptr;
+    }
+    const auto& type = table.catalog_entry->GetColumn(duckdb::LogicalIndex(index)).Type();
+    auto statistics = duckdb::BaseStatistics::CreateUnknown(type).ToUnique();
+    statistics->SetDistinctCount(counts[static_cast<int>(index)]);
+    return statistics;
+}
+
 }  // namespace
 
 duckdb::TableFunction MakeRemoteScanFunction() {
@@ -61,6 +77,7 @@ duckdb::TableFunction MakeRemoteScanFunction() {
     function.cardinality = [](duckdb::ClientContext&, const duckdb::FunctionData* data) {
         return duckdb::make_uniq<duckdb::NodeStatistics>(data->Cast<RemoteTable>().description.row_count());
     };
+    function.statistics = EstimateColumn;
     function.get_bind_info = [](duckdb::optional_ptr<duckdb::FunctionData> data) {
         return duckdb::BindInfo(*data->Cast<RemoteTable>().catalog_entry);
     };

@@ -188,7 +188,7 @@ private:
 
 void HideLocalStatistics(duckdb::LogicalOperator& plan) {
     VisitOperators(plan, [](duckdb::LogicalOperator& node) {
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET) {
+        if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET && FindRemoteTable(node) == nullptr) {
             auto& function = node.Cast<duckdb::LogicalGet>().function;
             function.statistics = nullptr;
             function.late_materialization = false;

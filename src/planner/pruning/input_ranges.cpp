@@ -129,9 +129,9 @@ public:
             rows_.size() > inputs_.max_separate_row_count) {
             return extract_ranges(std::nullopt);
         }
-        std::vector<RangeList> alternatives;
+        std::vector<RangeList> alternatives(rows_.size());
         for (size_t row = 0; row < rows_.size(); ++row) {
-            alternatives.push_back(extract_ranges(row));
+            alternatives[row] = extract_ranges(row);
         }
         return UniteRanges(alternatives);
     }

@@ -1,5 +1,6 @@
 #include "worker/operators/filter_fusion.hpp"
 
+#include <absl/strings/str_split.h>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
@@ -151,6 +152,37 @@ std::optional<Slot> FindOnlySlot(const Expression& expression) {
     return slots.size() == 1 ? std::optional(*slots.begin()) : std::nullopt;
 }
 
+/// Matches `column [NOT] LIKE pattern`, also in the forms that DuckDB's optimizer gives it.
+std::optional<RequiredSubstring> MatchSubstring(const Expression& predicate) {
+    constexpr size_t kMinSubstringBytes = 3;  // A shorter one occurs in too many strings.
+    if (predicate.GetExpressionType() == duckdb::ExpressionType::OPERATOR_NOT) {
+        auto substring = MatchSubstring(*predicate.Cast<duckdb::BoundOperatorExpression>().children[0]);
+        if (substring) {
+            substring->passes_other_strings = !substring->passes_other_strings;
+        }
+        return substring;
+    }
+    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&predicate);
+    if (call == nullptr || call->children.size() != 2 ||
+        call->children[0]->GetExpressionClass() != ExpressionClass::BOUND_REF ||
+        call->children[0]->return_type != duckdb::LogicalType::VARCHAR ||
+        call->children[1]->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+        return std::nullopt;
+    }
+    const duckdb::Value& constant = call->children[1]->Cast<duckdb::BoundConstantExpression>().value;
+    const std::string pattern = constant.IsNull() ? "" : constant.ToString();
+    const std::string& name = call->function.name;
+    RequiredSubstring substring{.passes_other_strings = name == "!~~"};
+    if (name == "contains" || name == "suffix") {
+        substring.text = pattern;
+    } else if (name == "~~" || name == "!~~") {
+        for (const std::string_view literal : absl::StrSplit(pattern, absl::ByAnyChar("%_"))) {
+            substring.text = literal.size() > substring.text.size() ? literal : substring.text;
+        }
+    }
+    return substring.text.size() >= kMinSubstringBytes ? std::optional(substring) : std::nullopt;
+}
+
 void TestBooleans(duckdb::DataChunk& booleans, uint32_t* results) {
     duckdb::Vector& values = booleans.data[0];
     for (size_t index = 0; index < booleans.size(); ++index) {
@@ -172,7 +204,7 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
     if (const auto keys = MatchKeyCondition(pipeline, predicate); keys && pipeline.IsScannedColumn(keys->slot)) {
         return pipeline.GetSelector().AddKeyFilter(keys->slot, *keys->index);
     }
-    return TryAddDictionaryFilter(pipeline, predicate.Copy(), TestBooleans);
+    return TryAddDictionaryFilter(pipeline, predicate.Copy(), TestBooleans, MatchSubstring(predicate));
 }
 
 void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
@@ -206,7 +238,8 @@ ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::un
 }
 
 const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> expression,
-                                            const ValuePredicate& test_results) {
+                                            const ValuePredicate& test_results,
+                                            std::optional<RequiredSubstring> substring) {
     const auto slot = FindOnlySlot(*expression);
     if (!slot || !pipeline.IsScannedColumn(*slot)) {
         return nullptr;
@@ -221,7 +254,7 @@ const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::uniq
         computed.Flatten();
         test_results(computed, results);
     };
-    return &pipeline.GetSelector().AddFilter(*slot, CreateDictionaryFilter(test_values));
+    return &pipeline.GetSelector().AddFilter(*slot, CreateDictionaryFilter(test_values, std::move(substring)));
 }
 
 void FusePredicates(ScanPipeline& pipeline, const duckdb::vector<duckdb::unique_ptr<Expression>>& predicates) {

@@ -8,7 +8,8 @@ namespace splitplan {
 /// If `expression` reads one scanned column, adds a filter that passes its results for that column's dictionary to
 /// `test_results`. Returns the filter's outcome for the current row group, or nullptr.
 const FilterOutcome* TryAddDictionaryFilter(ScanPipeline& pipeline, duckdb::unique_ptr<duckdb::Expression> expression,
-                                            const ValuePredicate& test_results);
+                                            const ValuePredicate& test_results,
+                                            std::optional<RequiredSubstring> substring = std::nullopt);
 
 /// `predicate` refers to slots.
 ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<duckdb::Expression> predicate);

@@ -8,6 +8,17 @@ namespace {
 /// `rows` must ascend.
 bool IsContiguous(const uint32_t* rows, size_t count) { return count > 0 && rows[count - 1] - rows[0] == count - 1; }
 
+uint64_t CountRows(const std::vector<RowRun>& runs) {
+    uint64_t row_count = 0;
+    for (const RowRun& run : runs) {
+        row_count += run.end - run.begin;
+    }
+    return row_count;
+}
+
+/// A filter on a dictionary of up to this size is cheap to bind, and can rule out the row group.
+constexpr double kMaxEagerEntryCount = 1024;
+
 }  // namespace
 
 RowSelector::RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& task)
@@ -70,42 +81,68 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     active_filters_.clear();
     run_filter_ = nullptr;
     remaining_runs_ = {};
+    deferred_filters_.clear();
+    passed_row_count_ = 0;
     for (Filter& filter : filters_) {
-        filter.outcome = cursor_.DoAllRowsPass(filter.slot)
-                             ? FilterOutcome::kAllRows
-                             : filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
-        if (filter.outcome == FilterOutcome::kNoRows) {
+        if (cursor_.DoAllRowsPass(filter.slot)) {
+            filter.outcome = FilterOutcome::kAllRows;
+        } else if (batch_.GetStorage(filter.slot).GetEncoding() == ColumnEncoding::kDictionary) {
+            filter.outcome = FilterOutcome::kNotApplicable;
+            deferred_filters_.push_back(&filter);
+        } else if (!BindFilter(filter)) {
             return;
-        }
-        if (filter.outcome == FilterOutcome::kSomeRows) {
-            active_filters_.push_back(&filter);
         }
     }
     runs_ = {{.begin = 0, .end = row_count}};
-    if (task_.options.use_run_index) {
+    ChooseRunFilter();
+    if (!deferred_filters_.empty()) {
+        const auto candidate_count = static_cast<double>(CountRows(runs_));
+        double pass_rate = 1;
+        for (const Filter* filter : active_filters_) {
+            pass_rate *= filter == run_filter_ ? 1 : filter->GetPassRate();
+        }
+        if (!BindDeferredFilters(candidate_count * pass_rate, candidate_count)) {
+            return;
+        }
         ChooseRunFilter();
+    }
+    std::erase(active_filters_, run_filter_);
+    if (task_.options.use_run_index) {
         SplitRunsByKey(row_count);
     }
     remaining_runs_ = runs_;
 }
 
+bool RowSelector::BindFilter(Filter& filter) {
+    filter.outcome = filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
+    if (filter.outcome == FilterOutcome::kSomeRows) {
+        active_filters_.push_back(&filter);
+    }
+    return filter.outcome != FilterOutcome::kNoRows;
+}
+
+bool RowSelector::BindDeferredFilters(double row_count, double candidate_count) {
+    bool has_rows = true;
+    std::erase_if(deferred_filters_, [&](Filter* filter) {
+        const EncodedColumn& column = batch_.GetStorage(filter->slot);
+        // A filter with a run index saves the other filters' tests too.
+        const bool is_worthwhile =
+            static_cast<double>(column.GetFrame().null_code) <=
+            std::max(kMaxEagerEntryCount, std::max(row_count, column.HasRunIndex() ? candidate_count : 0));
+        has_rows = has_rows && (!is_worthwhile || BindFilter(*filter));
+        return is_worthwhile;
+    });
+    return has_rows;
+}
+
 void RowSelector::ChooseRunFilter() {
-    uint64_t minimum_row_count = UINT64_MAX;
     for (const Filter* filter : active_filters_) {
-        if (!TryFindRuns(*filter)) {
-            continue;
-        }
-        uint64_t row_count = 0;
-        for (const RowRun& run : candidate_runs_) {
-            row_count += run.end - run.begin;
-        }
-        if (row_count < minimum_row_count) {
-            minimum_row_count = row_count;
+        if (task_.options.use_run_index && filter != run_filter_ && TryFindRuns(*filter) &&
+            (run_filter_ == nullptr || CountRows(candidate_runs_) < CountRows(runs_))) {
             run_filter_ = filter;
             runs_.swap(candidate_runs_);
         }
     }
-    std::erase(active_filters_, run_filter_);
 }
 
 bool RowSelector::TryFindRuns(const Filter& filter) {
@@ -135,6 +172,9 @@ void RowSelector::SplitRunsByKey(uint32_t row_count) {
 bool RowSelector::ReadBatch() {
     uint32_t* rows = batch_.GetRows(kRowGroupSource);
     size_t row_count = 0;
+    if (!remaining_runs_.empty() && !BindDeferredFilters(2 * static_cast<double>(passed_row_count_), 0)) {
+        remaining_runs_ = {};
+    }
     while (row_count < kVectorSize / 2 && !remaining_runs_.empty()) {
         task_.yield_cpu();
         const size_t candidate_count = ExpandRuns(remaining_runs_, kVectorSize - row_count, rows + row_count,
@@ -142,6 +182,7 @@ bool RowSelector::ReadBatch() {
         task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + candidate_count);
         row_count += FilterCandidates(row_count, candidate_count);
     }
+    passed_row_count_ += row_count;
     batch_.SetRowCount(row_count, IsContiguous(rows, row_count));
     return row_count > 0;
 }

@@ -9,7 +9,8 @@
 namespace splitplan {
 
 /// The filter that selects the fewest rows through a run index supplies the candidates. The others test them, in
-/// ascending order of their observed pass rates. Not thread-safe.
+/// ascending order of their observed pass rates. A filter on a dictionary evaluates every entry, so it is left to the
+/// later steps until the rows that pass the other filters are expected to outnumber the entries. Not thread-safe.
 class RowSelector final : public ScanStep {
 public:
     /// The source of `batch` that holds the row numbers within the row group.
@@ -52,6 +53,10 @@ private:
         }
     };
 
+    /// Returns false if no row of the row group passes.
+    bool BindFilter(Filter& filter);
+    /// Binds those that pay off if `row_count` of `candidate_count` rows reach them. Returns false as BindFilter does.
+    bool BindDeferredFilters(double row_count, double candidate_count);
     void ChooseRunFilter();
     /// Sets `candidate_runs_`.
     bool TryFindRuns(const Filter& filter);
@@ -64,6 +69,8 @@ private:
     ScanTask& task_;
     std::deque<Filter> filters_;
     std::vector<Filter*> active_filters_;
+    std::vector<Filter*> deferred_filters_;
+    uint64_t passed_row_count_ = 0;  ///< In the current row group.
     Filter key_id_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;
