@@ -203,23 +203,24 @@ ExpressionPointer AggregateDecomposer::SumPartials(const Aggregate& source, cons
 
 ExpressionPointer AggregateDecomposer::DecomposeCount(const Aggregate& source) {
     auto total = SumPartials(source, source.children.empty() ? "count_star" : "count");
-    auto count =
-        duckdb::make_uniq<duckdb::BoundOperatorExpression>(ExpressionType::OPERATOR_COALESCE, LogicalTypeId::BIGINT);
-    count->children =
+    return MakeCoalesce(
         MakeExpressionList(BoundCastExpression::AddCastToType(context_, std::move(total), LogicalTypeId::BIGINT),
-                           MakeConstant(Value::BIGINT(0)));
-    return count;
+                           MakeConstant(Value::BIGINT(0))));
+}
+
+ExpressionPointer MakeAverage(duckdb::ClientContext& context, const duckdb::LogicalType& argument_type,
+                              ExpressionPointer sum, ExpressionPointer count) {
+    auto arguments = MakeExpressionList(std::move(sum), std::move(count));
+    if (argument_type.InternalType() == duckdb::PhysicalType::DOUBLE) {
+        return BindScalarCall(context, "/", std::move(arguments));
+    }
+    arguments.push_back(MakeConstant(Value::BOOLEAN(argument_type.InternalType() != duckdb::PhysicalType::INT16)));
+    return BindScalarCall(context, kFinalizeAverageName, std::move(arguments));
 }
 
 ExpressionPointer AggregateDecomposer::DecomposeAverage(const Aggregate& source) {
-    auto arguments = MakeExpressionList(SumPartials(source, "sum"));
-    arguments.push_back(DecomposeCount(source));
-    const auto argument_type = source.children[0]->return_type.InternalType();
-    if (argument_type == duckdb::PhysicalType::DOUBLE) {
-        return BindScalarCall(context_, "/", std::move(arguments));
-    }
-    arguments.push_back(MakeConstant(Value::BOOLEAN(argument_type != duckdb::PhysicalType::INT16)));
-    return BindScalarCall(context_, kFinalizeAverageName, std::move(arguments));
+    auto sum = SumPartials(source, "sum");
+    return MakeAverage(context_, source.children[0]->return_type, std::move(sum), DecomposeCount(source));
 }
 
 ExpressionPointer AggregateDecomposer::DecomposeFirst(const Aggregate& source) {

@@ -16,6 +16,10 @@ bool IsDecomposableOverDisjointValues(const duckdb::Expression& expression);
 /// without any further column, or an empty string.
 std::string GetMergeFunctionName(const duckdb::Expression& expression);
 
+/// Returns the value of `avg` from the sum and the count of its argument, rounded as DuckDB rounds it.
+ExpressionPointer MakeAverage(duckdb::ClientContext& context, const duckdb::LogicalType& argument_type,
+                              ExpressionPointer sum, ExpressionPointer count);
+
 /// Accumulates the expressions of a partial and a merging aggregate operator. Equal aggregates are computed once.
 /// Results are bit-exact, except for the summation order of floating-point arguments. A partial row that a join repeats
 /// counts once per repetition, and an all-NULL partial row counts as an empty subset.

@@ -109,6 +109,13 @@ ExpressionPointer MakeIsNotNull(ExpressionPointer operand) {
                              std::move(operand));
 }
 
+ExpressionPointer MakeCoalesce(ExpressionList operands) {
+    auto coalesce = duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_COALESCE,
+                                                                       operands[0]->return_type);
+    coalesce->children = std::move(operands);
+    return coalesce;
+}
+
 ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value) {
     auto null = MakeConstant(duckdb::Value(value->return_type));
     return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));

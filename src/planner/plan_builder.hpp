@@ -41,6 +41,7 @@ ExpressionPointer MakeComparison(duckdb::ExpressionType type, ExpressionPointer 
 ExpressionPointer MakeUnaryOperator(duckdb::ExpressionType type, const duckdb::LogicalType& return_type,
                                     ExpressionPointer operand);
 ExpressionPointer MakeIsNotNull(ExpressionPointer operand);
+ExpressionPointer MakeCoalesce(ExpressionList operands);
 /// Returns `CASE WHEN condition THEN value END`.
 ExpressionPointer MakeValueOrNull(ExpressionPointer condition, ExpressionPointer value);
 

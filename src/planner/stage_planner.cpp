@@ -53,7 +53,7 @@ proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<d
             run_pass(builder, plan);
         }
         const auto result_columns = plan->GetColumnBindings();
-        return builder.FinishPlan(staging::DistributeOperator(builder, std::move(plan), result_columns));
+        return builder.FinishPlan(staging::DistributeResult(builder, std::move(plan), result_columns));
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kInvalidPlan, "cannot divide the plan into stages: {}",
                     duckdb::ErrorData(exception).RawMessage());

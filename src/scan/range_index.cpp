@@ -17,6 +17,10 @@ using enum duckdb::ExpressionType;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 duckdb::Vector MakeSortKeys(duckdb::Vector& values, size_t count) {
+    values.Flatten(count);
+    if (values.GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
+        return duckdb::Vector(values);
+    }
     duckdb::Vector keys(duckdb::LogicalTypeId::BLOB);
     duckdb::CreateSortKeyHelpers::CreateSortKey(
         values, count, {duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST}, keys);
@@ -25,6 +29,9 @@ duckdb::Vector MakeSortKeys(duckdb::Vector& values, size_t count) {
 }
 
 std::string_view GetSortKey(duckdb::Vector& keys, size_t index) {
+    if (duckdb::FlatVector::IsNull(keys, index)) {
+        return {};
+    }
     const duckdb::string_t& key = duckdb::FlatVector::GetData<duckdb::string_t>(keys)[index];
     return {key.GetData(), key.GetSize()};
 }
@@ -58,7 +65,6 @@ void RangeIndex::Coder::EncodeValues(duckdb::Vector& values, size_t count, Integ
         TryWidenVector(values, count, codes);
     } else {
         duckdb::Vector keys = MakeSortKeys(values, count);
-        values.Flatten(count);
         codes.has_null_flags = true;
         for (size_t index = 0; index < count; ++index) {
             const auto position = std::ranges::lower_bound(sort_keys, GetSortKey(keys, index), std::less<>());

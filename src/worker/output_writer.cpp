@@ -12,11 +12,14 @@ namespace {
 constexpr uint64_t kMaxPendingRowCount = 512 << 10;
 
 /// DuckDB's hash tables take their bucket, radix partition and salt from the bits of the same hash. Mixing it first
-/// keeps all those bits uniform within one partition. Multiplying `partition_count` by k divides each partition into k
-/// consecutive ones, which a two-hop shuffle relies on.
-uint64_t GetPartitionIndex(duckdb::hash_t hash, uint64_t partition_count) {
+/// keeps all those bits uniform within one partition.
+void HashKeys(duckdb::DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns, uint32_t* positions) {
     constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-    return (((hash * kGoldenRatio) >> 32) * partition_count) >> 32;
+    duckdb::Vector hashes(duckdb::LogicalType::HASH);
+    chunk.Hash(key_columns, hashes);
+    hashes.Flatten(chunk.size());
+    std::ranges::transform(std::span(duckdb::FlatVector::GetData<duckdb::hash_t>(hashes), chunk.size()), positions,
+                           [](duckdb::hash_t hash) { return (hash * kGoldenRatio) >> 32; });
 }
 
 }  // namespace
@@ -78,14 +81,19 @@ google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryO
 }
 
 void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
-    duckdb::Vector hash_vector(duckdb::LogicalType::HASH);
-    chunk.Hash(partition_column_indexes_, hash_vector);
-    hash_vector.Flatten(chunk.size());
-    const auto* hashes = duckdb::FlatVector::GetData<duckdb::hash_t>(hash_vector);
-    for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {
-        row_indexes_[GetPartitionIndex(hashes[row_index], partition_count_)].push_back(row_index);
+    VectorArray<uint32_t> hashed_positions;
+    const uint32_t* positions = hashed_positions.data();
+    if (!request_.stage().is_range_partitioned()) {
+        HashKeys(chunk, partition_column_indexes_, hashed_positions.data());
     }
     chunk.Flatten();
+    if (request_.stage().is_range_partitioned()) {
+        positions = duckdb::FlatVector::GetData<uint32_t>(chunk.data[partition_column_indexes_[0]]);
+    }
+    // Multiplying the partition count by k divides each partition into k consecutive ones, as a two-hop shuffle needs.
+    for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {
+        row_indexes_[(uint64_t{positions[row_index]} * partition_count_) >> 32].push_back(row_index);
+    }
     for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
         if (!row_indexes_[partition_index].empty()) {
             AppendToPartition(partition_index, chunk);

@@ -11,6 +11,7 @@
 #include "planner/aggregate_decomposition.hpp"
 #include "planner/determinism.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "planner/staging/range_partitioning.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -46,12 +47,7 @@ OperatorPointer RewriteDistinctSetOperation(StageBuilder& builder, OperatorPoint
 
 /// With its optimizer off, DuckDB would buffer and sort every row of each group.
 OperatorPointer RewriteOrderedDistinct(StageBuilder& builder, duckdb::LogicalDistinct& distinct) {
-    ExpressionList sort_arguments;
-    for (auto& order : distinct.order_by->orders) {
-        sort_arguments.push_back(std::move(order.expression));
-        sort_arguments.push_back(MakeConstant(duckdb::Value(order.GetOrderModifier())));
-    }
-    const auto sort_key = BindScalarCall(builder.GetContext(), "create_sort_key", std::move(sort_arguments));
+    const auto sort_key = MakeSortKey(builder.GetContext(), distinct.order_by->orders);
     const auto aggregate_index = builder.AllocateTableIndex();
     auto grouping = MakeGrouping(builder.AllocateTableIndex(), aggregate_index, std::move(distinct.distinct_targets));
     grouping->children = std::move(distinct.children);

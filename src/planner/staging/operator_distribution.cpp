@@ -3,6 +3,7 @@
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
 #include <duckdb/planner/operator/logical_sample.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
@@ -13,7 +14,9 @@
 #include "planner/staging/join_properties.hpp"
 #include "planner/staging/outer_join_limit.hpp"
 #include "planner/staging/plan_normalization.hpp"
+#include "planner/staging/range_partitioning.hpp"
 #include "planner/staging/scan_constraints.hpp"
+#include "planner/staging/window_distribution.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -146,6 +149,9 @@ Fragment DistributeSetOperation(StageBuilder& builder, OperatorPointer node, con
     return ApplyOperator(builder.GetContext(), std::move(node), std::move(inputs), required);
 }
 
+using DistributionRule = Fragment (*)(StageBuilder&, OperatorPointer, const BindingList&);
+
+template <DistributionRule DistributeBody>
 Fragment DistributeCte(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
     std::vector<double> distinct_counts;
     for (auto& column : MakeOutputReferences(*node->children[0])) {
@@ -156,16 +162,14 @@ Fragment DistributeCte(StageBuilder& builder, OperatorPointer node, const Bindin
     auto body = std::move(node->children[1]);
     ReplaceCteReferences(builder.GetContext(), body, node->Cast<duckdb::LogicalMaterializedCTE>().table_index, *input);
     DeriveKeyFilters(*body);
-    return DistributeOperator(builder, std::move(body), required);
+    return DistributeBody(builder, std::move(body), required);
 }
 
 bool SamplesRowsIndependently(const duckdb::SampleOptions& options) {
     return options.is_percentage && options.method != duckdb::SampleMethod::RESERVOIR_SAMPLE && !options.seed.IsValid();
 }
 
-using DistributionRule = Fragment (*)(StageBuilder&, OperatorPointer, const BindingList&);
-
-DistributionRule GetDistributionRule(LogicalOperator& node) {
+DistributionRule GetDistributionRule(const StageBuilder& builder, LogicalOperator& node) {
     switch (node.type) {
         case LOGICAL_PROJECTION:
         case LOGICAL_FILTER:
@@ -182,7 +186,9 @@ DistributionRule GetDistributionRule(LogicalOperator& node) {
         case LOGICAL_INTERSECT:
             return DistributeSetOperation;
         case LOGICAL_MATERIALIZED_CTE:
-            return DistributeCte;
+            return DistributeCte<DistributeOperator>;
+        case LOGICAL_WINDOW:
+            return ShouldDistributeWindow(builder, node) ? DistributeWindow : RunAfterExchange;
         default:
             if (node.children.size() == 1) {
                 return RunAfterExchange;
@@ -198,10 +204,29 @@ Fragment DistributeOperator(StageBuilder& builder, OperatorPointer plan, const B
     if (plan->children.empty() || !IsDistributed(*plan)) {
         return SelectColumns(MakeFragment(std::move(plan), row_count), required);
     }
-    const auto distribute = GetDistributionRule(*plan);
+    const auto distribute = GetDistributionRule(builder, *plan);
     auto fragment = distribute(builder, std::move(plan), required);
     fragment.row_count = row_count;
     return fragment;
+}
+
+Fragment DistributeResult(StageBuilder& builder, OperatorPointer plan, const BindingList& required) {
+    if (plan->type == LOGICAL_MATERIALIZED_CTE && IsDistributed(*plan)) {
+        return DistributeCte<DistributeResult>(builder, std::move(plan), required);
+    }
+    if (plan->type == LOGICAL_PROJECTION && IsDistributed(*plan)) {
+        const auto columns = GetRequiredChildColumns(*plan, 0, required);
+        auto rows = DistributeResult(builder, std::move(plan->children[0]), columns);
+        return ApplyOperator(builder.GetContext(), std::move(plan), std::move(rows), required);
+    }
+    if (plan->type != LOGICAL_ORDER_BY || HasVolatileExpression(*plan) || !IsProbablyLarge(builder, *plan->children[0])) {
+        return DistributeOperator(builder, std::move(plan), required);
+    }
+    auto rows = DistributeChild(builder, *plan, 0, required);
+    if (!rows.IsComplete()) {
+        rows = PartitionByRanges(builder, std::move(rows), plan->Cast<duckdb::LogicalOrder>().orders);
+    }
+    return ApplyOperator(builder.GetContext(), std::move(plan), std::move(rows), required);
 }
 
 Fragment DistributeChild(StageBuilder& builder, LogicalOperator& node, size_t child_index,

@@ -12,4 +12,7 @@ Fragment DistributeOperator(StageBuilder& builder, OperatorPointer plan, const B
 Fragment DistributeChild(StageBuilder& builder, duckdb::LogicalOperator& node, size_t child_index,
                          const BindingList& required);
 
+/// Like DistributeOperator, for the plan of the last stage, whose tasks' rows reach the client in the tasks' order.
+Fragment DistributeResult(StageBuilder& builder, OperatorPointer plan, const BindingList& required);
+
 }  // namespace splitplan::staging

@@ -359,6 +359,18 @@ Fragment StageBuilder::ShuffleRows(Fragment fragment, const KeyList& keys, const
     return MergeBranches(std::move(fragment));
 }
 
+Fragment StageBuilder::ShuffleRanges(Fragment fragment) {
+    const int first_stage_id = stage_plan_.stages_size();
+    auto key = std::move(fragment.MakeReferences().back());
+    fragment = ShuffleRows(std::move(fragment), {&key});
+    for (int stage_id = first_stage_id; stage_id < stage_plan_.stages_size(); ++stage_id) {
+        proto::Stage& stage = *stage_plan_.mutable_stages(stage_id);
+        stage.set_is_range_partitioned(!stage.partition_column_indexes().empty());
+    }
+    fragment.partition_columns.clear();
+    return fragment;
+}
+
 Fragment StageBuilder::ColocateRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger) {
     if (IsColocated(fragment, keys)) {
         return fragment;

@@ -51,6 +51,9 @@ public:
     /// Returns a fragment that is hash-partitioned by `keys`, which are materialized first.
     Fragment ShuffleRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 
+    /// Shuffles by the last column, a UINTEGER, so that its values ascend with the indexes of the consumer's tasks.
+    Fragment ShuffleRanges(Fragment fragment);
+
     /// Returns a fragment in which rows with equal `keys` are in one task, by the cheapest exchange, if any.
     Fragment ColocateRows(Fragment fragment, const KeyList& keys, const PartialMerger& merger = {});
 

@@ -180,6 +180,9 @@ private:
                 for (const auto column_index : stage.partition_column_indexes()) {
                     hash = (hash * 31) + row[column_index].Hash();
                 }
+                if (stage.is_range_partitioned()) {
+                    hash = (row[stage.partition_column_indexes(0)].GetValue<uint64_t>() * partitions.size()) >> 32;
+                }
                 partitions[hash % partitions.size()].push_back(std::move(row));
             }
         }

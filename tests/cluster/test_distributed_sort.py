@@ -1,0 +1,76 @@
+"""Sorts and windows without PARTITION BY, which run in several tasks on ranges of their order."""
+
+import json
+
+import pytest
+
+from harness.cluster import run_cluster
+from harness.results import assert_results_equal, fetch_result
+
+ROWS = """
+    SELECT i AS id, nullif(hash(i, 1) % 500, 0)::INTEGER AS amount, (hash(i, 2) % 9000 / 100)::DECIMAL(9, 2) AS price,
+           ['a', 'B', 'b', 'A long name with a common prefix ' || i % 97, NULL, ''][1 + i % 6] AS name,
+           ['nan', '-inf', '-0.0', '0.0', (i % 1000)::VARCHAR][least(1 + i % 20, 5)]::DOUBLE AS real,
+           DATE '2024-01-01' + (i // 40)::INTEGER AS day, if(i % 10 = 0, i, 7) AS skewed
+    FROM range(12000) source(i)"""
+SETTINGS = {"max_gather_rows": 1, "row_cost_factor": 1000}
+
+
+@pytest.fixture(scope="module", params=[SETTINGS, {**SETTINGS, "max_fan_out": 2}], ids=["direct", "relays"])
+def client(tmp_path_factory, request):
+    settings_path = tmp_path_factory.mktemp("settings") / "settings.json"
+    settings_path.write_text(json.dumps({"coordinator": request.param}))
+    arguments = ("--workers", 4, "--worker-threads", 2, "--settings", settings_path)
+    with run_cluster(tmp_path_factory.mktemp("cluster"), *arguments) as cluster, cluster.connect_client() as connection:
+        cluster.load_query("sales", ROWS, "--create", "--partition-by", "id // 3000")
+        connection.execute(f"CREATE TABLE memory.sales AS {ROWS}")
+        yield connection
+
+
+def assert_equal_to_local_result(client, sql, is_ordered=True):
+    """`{0}` in `sql` stands for the table."""
+    expected = fetch_result(client, sql.format("memory.sales"))
+    assert_results_equal(fetch_result(client, sql.format("wh.sales")), expected, is_ordered)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM {0} ORDER BY amount, id",
+        "SELECT id, name FROM {0} ORDER BY name DESC NULLS FIRST, real NULLS FIRST, id DESC",
+        "SELECT id FROM {0} ORDER BY name COLLATE NOCASE, id",
+        "SELECT id FROM {0} ORDER BY [amount, skewed] DESC, to_hours(amount) - to_days(id % 9), id",
+        "SELECT skewed FROM {0} ORDER BY skewed",
+        "SELECT 1 + amount FROM {0} WHERE id % 5000 = 1 ORDER BY amount",
+        "SELECT id FROM {0} WHERE id % 2 = 2 ORDER BY amount",
+        "SELECT amount, day, count(*) FROM {0} GROUP BY ALL ORDER BY 3 DESC, 1, 2",
+        "SELECT id FROM {0} UNION ALL SELECT -id FROM {0} WHERE amount < 9 ORDER BY 1 DESC",
+        "SELECT a.id, b.id FROM {0} a FULL JOIN {0} b ON a.id = b.skewed * 2 ORDER BY 2, 1",
+        "WITH s AS MATERIALIZED (SELECT DISTINCT id FROM {0}) SELECT id FROM s WHERE id + 5 IN (FROM s) ORDER BY -id",
+        "SELECT list(id) FROM (FROM {0} ORDER BY amount, id)",
+    ],
+)
+def test_sorted_result_equals_duckdb(client, sql):
+    assert_equal_to_local_result(client, sql)
+
+
+@pytest.mark.parametrize(
+    "functions",
+    [
+        "row_number() OVER (ORDER BY name, id), ntile(7) OVER (ORDER BY name, id), ntile(50000) OVER (ORDER BY name, id)",
+        "rank() OVER by_name, dense_rank() OVER by_name, percent_rank() OVER by_name, cume_dist() OVER by_name",
+        "rank() OVER (ORDER BY name COLLATE NOCASE), dense_rank() OVER (ORDER BY real DESC), rank() OVER (ORDER BY skewed)",
+        "sum(price) OVER by_amount, sum(amount) OVER by_amount, count(amount) OVER by_amount, count(*) OVER by_amount",
+        "avg(price) OVER by_amount, avg(amount) OVER by_amount, avg(id::DOUBLE) OVER by_amount, avg(amount) OVER ()",
+        "min(day) OVER by_amount, max(real) OVER by_amount, min(real) OVER by_amount, max(amount) OVER by_amount",
+        "sum(price) FILTER (amount > 300) OVER by_amount, count(*) FILTER (amount = 9) OVER by_amount",
+        "sum(amount) OVER (ORDER BY day, id ROWS UNBOUNDED PRECEDING), sum(amount) OVER (), count(*) OVER ()",
+        "rank() OVER by_amount, lag(id) OVER (PARTITION BY day ORDER BY id), max(id) OVER (PARTITION BY amount % 7)",
+        "lag(amount, 2) OVER (ORDER BY day, id), sum(amount) OVER (ORDER BY day, id ROWS 3 PRECEDING)",
+    ],
+)
+@pytest.mark.parametrize("predicate", ["true", "id % 5000 = 1", "id % 20000 = 1", "id % 2 = 2"])
+def test_window_equals_duckdb(client, functions, predicate):
+    windows = "by_name AS (ORDER BY name DESC, day), by_amount AS (ORDER BY amount NULLS FIRST)"
+    sql = f"SELECT id, {functions} FROM {{0}} WHERE {predicate} WINDOW {windows} ORDER BY id"
+    assert_equal_to_local_result(client, sql)
