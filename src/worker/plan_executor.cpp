@@ -81,7 +81,7 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     duckdb::ClientContext& context = *connection_->context;
     context.config.get_result_collector = [&](duckdb::ClientContext&,
                                               duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
-        ReplaceHashAggregates(context, *statement.physical_plan, callbacks.yield_cpu);
+        ReplaceHashAggregates(context, *statement.physical_plan, callbacks.is_partial, callbacks.yield_cpu);
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.

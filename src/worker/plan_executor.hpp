@@ -21,6 +21,7 @@ struct PlanCallbacks {
     std::function<void(duckdb::DataChunk& chunk)> consume_chunk;
     /// Runs between execution steps.
     std::function<void()> yield_cpu;
+    bool is_partial = false;  ///< As in proto::Stage.
 };
 
 enum class SpillMode : uint8_t {

@@ -11,6 +11,7 @@
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/indexed_join.hpp"
+#include "worker/operators/rank_filter.hpp"
 #include "worker/operators/scan_binding.hpp"
 #include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/operators/skewed_joins.hpp"
@@ -126,7 +127,8 @@ private:
             executor_->ExecutePlan(stage_.request.settings(),
                                    {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
                                     .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &*output_),
-                                    .yield_cpu = scan_task_.yield_cpu},
+                                    .yield_cpu = scan_task_.yield_cpu,
+                                    .is_partial = stage_.request.stage().is_partial()},
                                    spill_mode_);
         });
         *result_.mutable_units() = output_->FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
@@ -170,6 +172,7 @@ private:
                                       .yield_cpu = scan_task_.yield_cpu});
         BindInputs(plan, open_input);
         ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu});
+        AddRankFilters(context, plan, stage_.request.stage().is_partial());
         return plan;
     }
 

@@ -15,6 +15,7 @@
 #include "planner/staging/outer_join_limit.hpp"
 #include "planner/staging/plan_normalization.hpp"
 #include "planner/staging/range_partitioning.hpp"
+#include "planner/staging/rank_limit.hpp"
 #include "planner/staging/scan_constraints.hpp"
 #include "planner/staging/window_distribution.hpp"
 
@@ -128,6 +129,26 @@ Fragment RunAfterExchange(StageBuilder& builder, OperatorPointer node, const Bin
     return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
 }
 
+/// Distributes a filter on the ranks of a window. Each task first discards the rows that its own rows outrank.
+Fragment DistributeRankLimit(StageBuilder& builder, OperatorPointer filter, const BindingList& required) {
+    auto& context = builder.GetContext();
+    const RankLimit limit = FindRankLimit(*filter).value_or(RankLimit());
+    const auto window_columns = GetRequiredChildColumns(*filter, 0, required);
+    auto window = std::move(filter->children[0]);
+    auto rows = DistributeChild(builder, *window, 0, window_columns);
+    window->children.clear();
+    const auto keys = GetPartitionKeys(*window);
+    if (!IsColocated(rows, keys)) {
+        const auto keep_first_rows = [&](Fragment candidates) {
+            return KeepFirstRanks(builder, std::move(candidates),
+                                  window->expressions[limit.rank_column.column_index]->Copy(), limit.max_rank);
+        };
+        rows = builder.ColocateRows(keep_first_rows(std::move(rows)), keys, keep_first_rows);
+    }
+    rows = ApplyOperator(context, std::move(window), std::move(rows), window_columns);
+    return ApplyOperator(context, std::move(filter), std::move(rows), required);
+}
+
 /// Distributes UNION ALL, EXCEPT ALL or INTERSECT ALL.
 Fragment DistributeSetOperation(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
     std::vector<Fragment> inputs;
@@ -171,8 +192,9 @@ bool SamplesRowsIndependently(const duckdb::SampleOptions& options) {
 
 DistributionRule GetDistributionRule(const StageBuilder& builder, LogicalOperator& node) {
     switch (node.type) {
-        case LOGICAL_PROJECTION:
         case LOGICAL_FILTER:
+            return FindRankLimit(node) ? DistributeRankLimit : RunInEveryTask;
+        case LOGICAL_PROJECTION:
         case LOGICAL_UNNEST:
         case LOGICAL_PIVOT:
             return RunInEveryTask;

@@ -39,7 +39,7 @@ bool IsSupportedAggregate(const BoundWindowExpression& function) {
 }
 
 /// Collects three lists of calls: window functions within a range, aggregates of each range, and window functions that
-/// merge those aggregates over the ranges. The result of a function is an expression of the first and the last.
+/// merge those aggregates over the ranges. A result is an expression of the first and of the last.
 class RangeWindowBuilder {
 public:
     RangeWindowBuilder(StageBuilder& builder, ExpressionPointer range_id)
@@ -57,13 +57,16 @@ public:
         const auto total_columns = grouping->GetColumnBindings();
         auto totals = ApplyOperator(context_, std::move(grouping), CopyFragment(context_, rows), total_columns);
         totals.row_count = 1;
-        totals = builder_.BroadcastRows(ApplyWindow(builder_.GatherRows(std::move(totals)), merge_index_, std::move(merges_)));
+        totals = ApplyWindow(builder_.GatherRows(std::move(totals)), merge_index_, std::move(merges_));
+        auto range_id = AddRangeValue(MakeGroupReference());
+        const auto value_columns = duckdb::LogicalOperator::GenerateColumnBindings(value_index_, range_values_.size());
+        totals = builder_.BroadcastRows(ProjectFragment(context_, builder_.AllocateTableIndex(), std::move(totals), std::move(range_values_), value_columns));
         rows = ApplyWindow(std::move(rows), local_index_, std::move(local_calls_));
 
         auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(duckdb::JoinType::INNER);
-        join->conditions.push_back(MakeJoinCondition(COMPARE_EQUAL, range_id_->Copy(), MakeGroupReference()));
+        join->conditions.push_back(MakeJoinCondition(COMPARE_EQUAL, range_id_->Copy(), std::move(range_id)));
         auto columns = rows.columns;
-        columns.insert(columns.end(), totals.columns.begin() + std::ssize(total_columns), totals.columns.end());
+        columns.insert(columns.end(), value_columns.begin(), value_columns.end());
         return ApplyOperator(context_, std::move(join), std::move(rows), std::move(totals), columns);
     }
 
@@ -81,6 +84,10 @@ private:
 
     [[nodiscard]] ExpressionPointer MakeGroupReference() const {
         return MakeColumnReference(range_id_->return_type, {group_index_, 0});
+    }
+
+    ExpressionPointer AddRangeValue(ExpressionPointer value) {
+        return AddOutputColumn(range_values_, value_index_, std::move(value));
     }
 
     ExpressionPointer Cast(ExpressionPointer value, const duckdb::LogicalType& type) {
@@ -114,8 +121,12 @@ private:
         return AddLocalCall(std::move(call), function);
     }
 
-    /// Returns the result of `aggregate` over the rows of `ranges`.
     ExpressionPointer AddTotal(const duckdb::BoundAggregateExpression& aggregate, Ranges ranges) {
+        return AddRangeValue(MergeTotals(aggregate, ranges));
+    }
+
+    /// Returns the result of `aggregate` over the rows of `ranges`, as an argument for AddRangeValue.
+    ExpressionPointer MergeTotals(const duckdb::BoundAggregateExpression& aggregate, Ranges ranges) {
         const bool is_count = aggregate.function.name.starts_with("count");
         auto merge = MakeWindowAggregate(context_, is_count ? "sum" : aggregate.function.name,
                                          AddOutputColumn(range_totals_, total_index_, aggregate.Copy()));
@@ -171,12 +182,12 @@ private:
                               AddTotal(*row_count, Ranges::kAll));
             case WINDOW_NTILE: {
                 // The first `total % tile_count` tiles have one more row than the others.
-                const auto total = AddTotal(*row_count, Ranges::kAll);
+                const auto total = MergeTotals(*row_count, Ranges::kAll);
                 const auto tile_count = Call("least", Cast(function.children[0]->Copy(), LogicalTypeId::BIGINT), total);
                 const auto tile_size = Call("//", total, tile_count);
                 const auto index = Call("-", add_rank(WINDOW_ROW_NUMBER, *row_count), one);
-                return Call("+", one, Call("greatest", Call("//", index, Call("+", tile_size, one)),
-                                 Call("//", Call("-", index, Call("%", total, tile_count)), tile_size)));
+                return Call("+", one, Call("greatest", Call("//", index, AddRangeValue(Call("+", tile_size, one))),
+                                 Call("//", Call("-", index, AddRangeValue(Call("%", total, tile_count))), AddRangeValue(tile_size->Copy()))));
             }
             default:
                 return add_rank(function.type, *row_count);
@@ -190,9 +201,11 @@ private:
     duckdb::idx_t group_index_ = builder_.AllocateTableIndex();
     duckdb::idx_t total_index_ = builder_.AllocateTableIndex();
     duckdb::idx_t merge_index_ = builder_.AllocateTableIndex();
+    duckdb::idx_t value_index_ = builder_.AllocateTableIndex();
     ExpressionList local_calls_;
     ExpressionList range_totals_;
     ExpressionList merges_;
+    ExpressionList range_values_;  ///< Over `merges_`. They are joined to the rows.
 };
 
 }  // namespace

@@ -276,6 +276,7 @@ void StageBuilder::AddOutputMerger(const proto::Stage& stage, LogicalInput& leaf
 proto::Stage& StageBuilder::AddExchange(const Fragment& fragment, Branch& branch, const BindingList& partition_columns,
                                         const PartialMerger& merger) {
     auto& stage = CutBranch(fragment, branch, partition_columns);
+    stage.set_is_partial(merger != nullptr);
     auto& leaf = dynamic_cast<LogicalInput&>(*branch.plan);
     if (merger && options_.output_mergers != nullptr && stage.has_scan() && stage.is_deterministic()) {
         AddOutputMerger(stage, leaf, merger);

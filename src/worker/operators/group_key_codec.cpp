@@ -1,6 +1,7 @@
 #include "worker/operators/group_key_codec.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace splitplan {
 namespace {
@@ -26,27 +27,50 @@ void DispatchFieldType(PhysicalType type, const Function& function) {
     }
 }
 
-void NumberStrings(StringTable& table, duckdb::Vector& values, bool adds_strings, std::span<uint32_t> numbers) {
-    const auto get_bytes = [strings = duckdb::FlatVector::GetData<duckdb::string_t>(values),
-                            &validity = duckdb::FlatVector::Validity(values)](size_t index) {
-        return validity.RowIsValid(index) ? std::string_view(strings[index].GetData(), strings[index].GetSize()) : "";
+}  // namespace
+
+void GroupKeyCodec::NumberStrings(duckdb::Vector& values, bool adds_strings, std::span<uint32_t> numbers) {
+    constexpr size_t kMinCacheSize = 256;
+    constexpr size_t kMaxCacheSize = 1 << 15;
+    constexpr size_t kPrefetchRowCount = 64;
+    cached_strings_.resize(std::clamp(std::bit_ceil(4 * GetStringCount()), kMinCacheSize, kMaxCacheSize));
+    const auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(values);
+    const auto& validity = duckdb::FlatVector::Validity(values);
+    const auto get_words = [&](size_t index) { return std::bit_cast<std::array<uint64_t, 2>>(strings[index]); };
+    const auto get_entry = [&, entries = std::span(cached_strings_)](size_t index) -> CachedString& {
+        const auto [first, second] = get_words(index);
+        return entries[duckdb::MurmurHash64(first + std::rotl(second, 13)) & (entries.size() - 1)];
     };
+    const auto get_bytes = [&](size_t index) { return std::string_view(strings[index].GetData(), strings[index].GetSize()); };
+
+    VectorArray<uint32_t> missed_indexes;
+    size_t miss_count = 0;
     for (size_t index = 0; index < numbers.size(); ++index) {
-        numbers[index] = StringTable::HashBytes(get_bytes(index));
+        const CachedString& entry = get_entry(index);
+        const auto [first, second] = get_words(index);
+        numbers[index] = entry.number;
+        missed_indexes[miss_count] = index;
+        miss_count += ((entry.words[0] ^ first) | (entry.words[1] ^ second)) != 0 && validity.RowIsValid(index) ? 1 : 0;
     }
-    for (size_t index = 0; index < numbers.size(); ++index) {
-        constexpr size_t kPrefetchRowCount = 64;
-        if (index % kPrefetchRowCount == 0) {
-            table.PrefetchEntries(numbers.subspan(index, std::min(kPrefetchRowCount, numbers.size() - index)));
+    VectorArray<uint32_t> hashes;
+    for (size_t miss = 0; miss < miss_count; ++miss) {
+        hashes[miss] = StringTable::HashBytes(get_bytes(missed_indexes[miss]));
+    }
+    for (size_t miss = 0; miss < miss_count; ++miss) {
+        if (miss % kPrefetchRowCount == 0) {
+            strings_.PrefetchEntries(std::span(hashes).subspan(miss, std::min(kPrefetchRowCount, miss_count - miss)));
         }
-        numbers[index] = adds_strings ? table.InsertEntry(get_bytes(index), numbers[index])
-                                      : table.FindEntry(get_bytes(index), numbers[index]);
+        const size_t index = missed_indexes[miss];
+        numbers[index] = adds_strings ? strings_.InsertEntry(get_bytes(index), hashes[miss])
+                                      : strings_.FindEntry(get_bytes(index), hashes[miss]);
+        if (strings[index].IsInlined() && numbers[index] != kNoMatch) {
+            get_entry(index) = {.words = get_words(index), .number = numbers[index]};
+        }
     }
 }
 
-}  // namespace
-
 GroupKeyCodec::GroupKeyCodec(const duckdb::vector<duckdb::LogicalType>& types) {
+    strings_.InsertEntry("", StringTable::HashBytes(""));  // A NULL has the number 0.
     for (const duckdb::LogicalType& type : types) {
         Column& column = columns_.emplace_back(type.InternalType());
         const size_t bit_count = 8 * GetValueBytes(column.type);
@@ -74,7 +98,7 @@ void GroupKeyCodec::EncodeColumn(size_t column_index, duckdb::Vector& values, si
     const uint8_t* bytes = values.GetData();
     VectorArray<uint32_t> string_numbers;
     if (column.type == PhysicalType::VARCHAR) {
-        NumberStrings(strings_, values, adds_strings, {string_numbers.data(), row_count});
+        NumberStrings(values, adds_strings, {string_numbers.data(), row_count});
         bytes = duckdb::const_data_ptr_cast(string_numbers.data());
     }
     const auto& validity = duckdb::FlatVector::Validity(values);

@@ -1,6 +1,8 @@
 // Converts the group columns of a hash aggregate to keys of a fixed number of 64-bit words, and back.
 #pragma once
 
+#include <array>
+
 #include "scan/string_table.hpp"
 
 namespace splitplan {
@@ -13,6 +15,7 @@ public:
     explicit GroupKeyCodec(const duckdb::vector<duckdb::LogicalType>& types);
 
     [[nodiscard]] size_t GetWordCount() const { return used_bit_counts_.size(); }
+    [[nodiscard]] size_t GetStringCount() const { return strings_.GetEntryCount(); }
 
     /// Adds a column to the consecutive, initially zero `keys`. Unless `adds_strings` is set, all new strings get one
     /// number that no earlier string has.
@@ -33,11 +36,19 @@ private:
         BitField null_field;
     };
 
+    /// A string of up to 12 bytes, which a string_t holds inline, and its number.
+    struct CachedString {
+        std::array<uint64_t, 2> words{UINT64_MAX, 0};
+        uint32_t number = 0;
+    };
+
     BitField AllocateField(size_t bit_count);
+    void NumberStrings(duckdb::Vector& values, bool adds_strings, std::span<uint32_t> numbers);
 
     std::vector<Column> columns_;
     std::vector<size_t> used_bit_counts_;  ///< By word.
     StringTable strings_;
+    std::vector<CachedString> cached_strings_;  ///< Direct-mapped. It grows with `strings_`, up to a limit.
 };
 
 }  // namespace splitplan

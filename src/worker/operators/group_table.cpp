@@ -1,5 +1,6 @@
 #include "worker/operators/group_table.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <hwy/cache_control.h>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
@@ -94,6 +95,45 @@ size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) 
     is_full_ |=
         std::cmp_greater(state_memory_.AllocationSize() + slots_.size_bytes(), memory_limit_bytes_ - allocated_bytes_);
     return skipped_count;
+}
+
+void GroupTable::AddAllRows(duckdb::DataChunk& input) {
+    is_full_ = false;
+    AddRows(input, /*skipped_indexes=*/nullptr);
+}
+
+void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output) {
+    const size_t row_count = input.size();
+    temporary_rows_.resize(kVectorSize * row_word_count_);
+    VectorArray<uint64_t*> rows;
+    for (size_t index = 0; index < row_count; ++index) {
+        rows[index] = temporary_rows_.data() + (index * row_word_count_);
+    }
+    size_t column_index = 0;
+    for (const duckdb::idx_t key_column : key_columns_) {
+        output.data[column_index++].Reference(input.data[key_column]);
+    }
+    for (const Call& call : calls_) {
+        const duckdb::AggregateFunction& function = call.expression->function;
+        const auto get_state = [&](uint64_t* row) { return duckdb::data_ptr_cast(row + call.state_offset); };
+        for (uint64_t* row : std::span(rows).first(row_count)) {
+            function.initialize(function, get_state(row));
+        }
+        duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
+        const auto select_states = [&] {
+            std::transform(rows.data(), rows.data() + row_count, duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_), get_state);
+        };
+        const absl::Cleanup destroy_states = [&] {
+            if (function.destructor != nullptr) {
+                select_states();
+                function.destructor(states_, data, row_count);
+            }
+        };
+        UpdateStates(call, input, rows.data());
+        select_states();
+        function.finalize(states_, data, output.data[column_index++], row_count, 0);
+    }
+    output.SetCardinality(row_count);
 }
 
 bool GroupTable::TryAddAllRows(duckdb::DataChunk& input) {

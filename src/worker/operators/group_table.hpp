@@ -25,6 +25,11 @@ public:
     /// Aggregates a chunk of the aggregate's input. If the table was full, it skips the rows of absent groups, writes
     /// their indexes and returns their count.
     size_t AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes);
+    /// Like AddRows, but it exceeds the memory limit instead of skipping rows.
+    void AddAllRows(duckdb::DataChunk& input);
+    /// Fills `output` with the result of each row of `input` as a group of its own. Requires one grouping set.
+    void ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output);
+    [[nodiscard]] size_t GetGroupCount() const { return group_count_; }
     /// Like AddRows, for states that grow with their input. Returns false once several groups exceed the memory limit;
     /// the table must then be discarded.
     bool TryAddAllRows(duckdb::DataChunk& input);
@@ -76,6 +81,7 @@ private:
     uint32_t group_count_ = 0;
     uint32_t read_group_count_ = 0;
     std::vector<uint64_t> keys_;
+    std::vector<uint64_t> temporary_rows_;  ///< For ConvertRows.
     duckdb::Vector states_{duckdb::LogicalTypeId::POINTER};
 };
 

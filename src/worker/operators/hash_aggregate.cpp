@@ -147,44 +147,69 @@ private:
     };
 };
 
-/// Emits all groups whenever the table is full, so a group can occur several times. This bounds the memory of partial
-/// aggregates whose states grow with their input.
-class FlushingAggregate final : public AggregateReplacement {
+/// Emits all groups whenever the table is full, so a group can occur several times. While few rows find their group in
+/// the table, most chunks bypass it, and each of their rows becomes a group.
+class PartialAggregate final : public AggregateReplacement {
 public:
-    using AggregateReplacement::AggregateReplacement;
+    PartialAggregate(duckdb::PhysicalPlan& plan, PhysicalHashAggregate& aggregate, bool can_bypass)
+        : AggregateReplacement(plan, aggregate), can_bypass_(can_bypass) {}
 
     [[nodiscard]] bool RequiresFinalExecute() const override { return true; }
 
     duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(ExecutionContext& context) const override {
-        return duckdb::make_uniq<TableState>();
+        auto state = duckdb::make_uniq<TableState>();
+        state->table = std::make_unique<GroupTable>(context.client, GetAggregate());
+        if (HasGroupingSets(GetAggregate())) {
+            state->table->AddGrandTotals();
+        }
+        return state;
     }
 
     duckdb::OperatorResultType Execute(ExecutionContext& context, DataChunk& input, DataChunk& chunk,
                                        duckdb::GlobalOperatorState& /*global_state*/,
-                                       duckdb::OperatorState& state) const override {
-        auto& table = state.Cast<TableState>().table;
-        if (table && table->IsFull() && table->ReadGroups(chunk)) {
-            return duckdb::OperatorResultType::HAVE_MORE_OUTPUT;
+                                       duckdb::OperatorState& operator_state) const override {
+        // With uniform keys, a bypass starts if there are over 8 times kMinGroupCount of them.
+        constexpr size_t kMinGroupCount = 1 << 16;
+        constexpr size_t kMaxRowsPerHit = 8;
+        constexpr size_t kBypassedChunkCount = 15;
+
+        auto& state = operator_state.Cast<TableState>();
+        if (state.table->IsFull()) {
+            if (state.table->ReadGroups(chunk)) {
+                return duckdb::OperatorResultType::HAVE_MORE_OUTPUT;
+            }
+            state.table = std::make_unique<GroupTable>(context.client, GetAggregate());
         }
-        if (!table || table->IsFull()) {
-            table = std::make_unique<GroupTable>(context.client, GetAggregate());
+        GroupTable& table = *state.table;
+        if (state.bypassed_chunk_count > 0) {
+            --state.bypassed_chunk_count;
+            table.ConvertRows(input, chunk);
+            return duckdb::OperatorResultType::NEED_MORE_INPUT;
         }
-        table->AddRows(input, /*skipped_indexes=*/nullptr);
+        const size_t group_count = table.GetGroupCount();
+        ExpandGroupingSets(GetAggregate(), input,
+                           [&](const duckdb::GroupingSet& /*set*/, DataChunk& rows) { table.AddAllRows(rows); });
+        if (can_bypass_ && group_count >= kMinGroupCount &&
+            (group_count + input.size() - table.GetGroupCount()) * kMaxRowsPerHit < input.size()) {
+            state.bypassed_chunk_count = kBypassedChunkCount;
+        }
         return duckdb::OperatorResultType::NEED_MORE_INPUT;
     }
 
     duckdb::OperatorFinalizeResultType FinalExecute(ExecutionContext& context, DataChunk& chunk,
                                                     duckdb::GlobalOperatorState& /*global_state*/,
                                                     duckdb::OperatorState& state) const override {
-        const auto& table = state.Cast<TableState>().table;
-        return table && table->ReadGroups(chunk) ? duckdb::OperatorFinalizeResultType::HAVE_MORE_OUTPUT
-                                                 : duckdb::OperatorFinalizeResultType::FINISHED;
+        return state.Cast<TableState>().table->ReadGroups(chunk) ? duckdb::OperatorFinalizeResultType::HAVE_MORE_OUTPUT
+                                                                 : duckdb::OperatorFinalizeResultType::FINISHED;
     }
 
 private:
     struct TableState final : duckdb::OperatorState {
         std::unique_ptr<GroupTable> table;
+        size_t bypassed_chunk_count = 0;  ///< Before the next chunk that tests the table.
     };
+
+    bool can_bypass_;
 };
 
 /// Merges value summaries in memory. If they do not fit, it fails so that the task is repeated with force_external,
@@ -240,9 +265,9 @@ private:
 };
 
 PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root,
-                                   const std::function<void()>& yield_cpu) {
+                                   bool is_partial, const std::function<void()>& yield_cpu) {
     for (auto& child : root.children) {
-        child = ReplaceInSubtree(context, plan, child, yield_cpu);
+        child = ReplaceInSubtree(context, plan, child, is_partial && root.type == duckdb::PhysicalOperatorType::PROJECTION, yield_cpu);
     }
     auto* aggregate = dynamic_cast<PhysicalHashAggregate*>(&root);
     if (aggregate == nullptr || !GroupTable::SupportsAggregate(*aggregate)) {
@@ -254,24 +279,18 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
     if (summary != calls.end() && !IsPartialSummary(**summary)) {
         return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
     }
-    if (HasGroupingSets(*aggregate)) {
-        return root;
+    const bool has_sets = HasGroupingSets(*aggregate);
+    if (is_partial || (summary != calls.end() && !has_sets)) {
+        return plan.Make<PartialAggregate>(*aggregate, /*can_bypass=*/summary == calls.end() && !has_sets);
     }
-    if (summary != calls.end()) {
-        return plan.Make<FlushingAggregate>(*aggregate);
-    }
-    // With many distinct strings, DuckDB's table is faster; see journal/hash-aggregate.md.
-    const bool has_string_key = std::ranges::any_of(
-        aggregate->grouped_aggregate_data.group_types,
-        [](const duckdb::LogicalType& type) { return type.InternalType() == duckdb::PhysicalType::VARCHAR; });
     // With force_external, the task has already run out of memory once.
-    return has_string_key || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
+    return has_sets || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
 }
 
 }  // namespace
 
-void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan, const std::function<void()>& yield_cpu) {
-    plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), yield_cpu));
+void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan, bool is_partial, const std::function<void()>& yield_cpu) {
+    plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), is_partial, yield_cpu));
 }
 
 }  // namespace splitplan

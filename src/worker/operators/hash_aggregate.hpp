@@ -6,8 +6,8 @@
 namespace splitplan {
 
 /// Replaces the hash aggregates of `plan` for which a GroupTable is faster or bounds memory. The plan must then run
-/// on one thread.
-void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan,
+/// on one thread. `is_partial` is that of its proto::Stage.
+void ReplaceHashAggregates(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan, bool is_partial,
                            const std::function<void()>& yield_cpu);
 
 }  // namespace splitplan
