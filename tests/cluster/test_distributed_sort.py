@@ -67,10 +67,55 @@ def test_sorted_result_equals_duckdb(client, sql):
         "sum(amount) OVER (ORDER BY day, id ROWS UNBOUNDED PRECEDING), sum(amount) OVER (), count(*) OVER ()",
         "rank() OVER by_amount, lag(id) OVER (PARTITION BY day ORDER BY id), max(id) OVER (PARTITION BY amount % 7)",
         "lag(amount, 2) OVER (ORDER BY day, id), sum(amount) OVER (ORDER BY day, id ROWS 3 PRECEDING)",
+        "lead(name, 100, 'none') OVER by_id, lag(price) OVER by_id, lag(id, -3) OVER by_id, lead(id, 0) OVER by_id",
+        "list(amount) OVER (by_id ROWS BETWEEN 2 PRECEDING AND 5 FOLLOWING EXCLUDE CURRENT ROW), count(*) OVER ()",
+        "row_number() OVER by_id, nth_value(id, 2) OVER (by_id ROWS BETWEEN 60 FOLLOWING AND 70 FOLLOWING)",
+        "lag(amount IGNORE NULLS) OVER by_id, lag(id, 101) OVER by_id, sum(id) OVER (ORDER BY day RANGE INTERVAL 2 DAY PRECEDING)",
     ],
 )
 @pytest.mark.parametrize("predicate", ["true", "id % 5000 = 1", "id % 20000 = 1", "id % 2 = 2"])
 def test_window_equals_duckdb(client, functions, predicate):
     windows = "by_name AS (ORDER BY name DESC, day), by_amount AS (ORDER BY amount NULLS FIRST)"
+    windows += ", by_id AS (ORDER BY name NULLS FIRST, id DESC)"
     sql = f"SELECT id, {functions} FROM {{0}} WHERE {predicate} WINDOW {windows} ORDER BY id"
     assert_equal_to_local_result(client, sql)
+
+
+@pytest.mark.parametrize("key", ["amount", "skewed", "id % 2"])
+def test_windows_agree_on_the_order_of_ties(client, key):
+    source = f"(SELECT id, {{}} FROM wh.sales WINDOW w AS (ORDER BY {key}))"
+    for functions in ("lag(id) OVER w AS previous, lead(id) OVER w AS next", "lag(id) OVER w, row_number() OVER w"):
+        rows = client.execute(f"FROM {source.format(functions)}").fetchall()
+        if "row_number" in functions:
+            rows.sort(key=lambda row: row[2])
+            assert [row[1] for row in rows] == [None, *(row[0] for row in rows[:-1])]
+        else:
+            assert {(previous, id) for id, previous, _ in rows if previous is not None} == {
+                (id, following) for id, _, following in rows if following is not None
+            }
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "row_number() OVER (PARTITION BY name ORDER BY amount DESC, id) <= 3",
+        "row_number() OVER (PARTITION BY amount % 7, real ORDER BY name NULLS FIRST, id DESC) = 2",
+        "rank() OVER (PARTITION BY name COLLATE NOCASE ORDER BY skewed) BETWEEN 1 AND 5 AND amount > 100",
+        "rank() OVER (PARTITION BY day ORDER BY name, real) < 4",
+        "rank() OVER (ORDER BY day DESC) <= 41",
+        "rank() OVER (PARTITION BY id ORDER BY day) < 1",
+        "dense_rank() OVER (PARTITION BY name ORDER BY day) <= 2",
+        "rank() OVER (PARTITION BY day ORDER BY price) <= 2 AND count(*) OVER (PARTITION BY day) = 40",
+        "rank() OVER (PARTITION BY day ORDER BY price) <= 9 AND rank() OVER (PARTITION BY day ORDER BY id) <= 9",
+    ],
+)
+def test_top_rows_per_group_equal_duckdb(client, predicate):
+    assert_equal_to_local_result(client, f"FROM {{0}} QUALIFY {predicate} ORDER BY id")
+
+
+@pytest.mark.parametrize("key", ["NULL", "id % 2 = 0", "amount"])
+@pytest.mark.parametrize("predicate", ["true", "id % 2 = 2"])
+def test_several_distinct_arguments_equal_duckdb(client, key, predicate):
+    calls = """count(DISTINCT name), count(DISTINCT amount), sum(DISTINCT price) FILTER (id > 9000), count(*), avg(price),
+               count(DISTINCT name) FILTER (amount = 5), list_sort(list(DISTINCT amount % 3)), max(day)"""
+    assert_equal_to_local_result(client, f"SELECT {key}, {calls} FROM {{0}} WHERE {predicate} GROUP BY ALL ORDER BY 1")

@@ -1,5 +1,6 @@
 #include "planner/staging/aggregate_distribution.hpp"
 
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 
 #include <algorithm>
@@ -22,6 +23,8 @@ using duckdb::BoundAggregateExpression;
 using duckdb::LogicalAggregate;
 using AggregatePointer = duckdb::unique_ptr<LogicalAggregate>;
 using AggregatePredicate = bool (*)(const duckdb::Expression&);
+
+constexpr size_t kMaxGroupingArgumentCount = 63;
 
 /// The operators that replace one aggregate, from bottom to top. An exchange follows `partial`.
 struct AggregateSteps {
@@ -159,10 +162,55 @@ ExpressionPointer FindCommonDistinctArgument(const LogicalAggregate& aggregate) 
     return argument;
 }
 
+/// Gives the arguments of each DISTINCT aggregate a grouping set of its own in the partial step, so that a partition by
+/// all of them keeps equal values of each together. Returns those arguments, or none if this is not possible.
+ExpressionList SeparateDistinctArguments(StageBuilder& builder, AggregateSteps& steps) {
+    auto& partial = *steps.partial;
+    auto& merge = *steps.merge;
+    if (merge.grouping_sets.size() > 1 || partial.groups.size() > kMaxGroupingArgumentCount ||
+        !std::ranges::all_of(merge.expressions,
+                             [](const auto& call) { return IsDecomposableOverDisjointValues(*call); })) {
+        return {};
+    }
+    const auto add_group = [&](const ExpressionPointer& column, duckdb::GroupingSet& set) {
+        set.insert(column->Cast<duckdb::BoundColumnRefExpression>().binding.column_index);
+    };
+    partial.groupings_index = builder.AllocateTableIndex();
+    auto& all_groups = partial.grouping_functions.emplace_back(partial.groups.size());
+    std::iota(all_groups.begin(), all_groups.end(), 0);
+    ExpressionList arguments;
+    for (auto& expression : merge.expressions) {
+        auto& call = expression->Cast<BoundAggregateExpression>();
+        duckdb::GroupingSet set;
+        for (const auto& group : merge.groups) {
+            add_group(group, set);
+        }
+        if (call.IsDistinct()) {
+            add_group(arguments.emplace_back(call.children[0]->Copy()), set);
+            if (call.filter) {
+                add_group(call.filter, set);
+            }
+        }
+        int64_t grouping_value = 0;
+        for (const auto index : all_groups) {
+            grouping_value = (2 * grouping_value) + (set.contains(index) ? 0 : 1);
+        }
+        auto is_own_set =
+            MakeComparison(duckdb::ExpressionType::COMPARE_EQUAL,
+                           MakeColumnReference(duckdb::LogicalTypeId::BIGINT, {partial.groupings_index, 0}),
+                           MakeConstant(duckdb::Value::BIGINT(grouping_value)));
+        call.filter =
+            call.filter ? MakeValueOrNull(std::move(is_own_set), std::move(call.filter)) : std::move(is_own_set);
+        if (std::ranges::count(partial.grouping_sets, set) == 0) {
+            partial.grouping_sets.push_back(std::move(set));
+        }
+    }
+    return arguments;
+}
+
 /// Returns true if the grouping sets of `aggregate` have no common key, but its partial results can be partitioned by
 /// set.
 bool CanExpandGroupingSets(LogicalAggregate& aggregate) {
-    constexpr size_t kMaxGroupingArgumentCount = 63;
     const auto& sets = aggregate.grouping_sets;
     return sets.size() > 1 && GetPartitionKeys(aggregate).empty() &&
            aggregate.groups.size() <= kMaxGroupingArgumentCount &&
@@ -197,17 +245,24 @@ Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragm
 Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, double group_count) {
     const bool groups_by_arguments = steps.partial->groups.size() > steps.merge->groups.size();
     const bool has_same_groups = steps.partial->groups.size() == steps.merge->groups.size();
+    const auto max_gather_rows = static_cast<double>(builder.GetOptions().max_gather_rows);
+    ExpressionList distinct_arguments;
+    if (auto argument = FindCommonDistinctArgument(*steps.merge)) {
+        distinct_arguments.push_back(std::move(argument));
+    } else if (groups_by_arguments && rows.row_count > max_gather_rows && group_count <= max_gather_rows &&
+               steps.window->expressions.empty() && steps.partial->grouping_sets.empty()) {
+        distinct_arguments = SeparateDistinctArguments(builder, steps);
+    }
     const auto merger = MakePartialAggregateMerger(builder, *steps.partial);
     rows = ApplyAggregate(builder, std::move(steps.partial), std::move(rows));
     if (!groups_by_arguments) {
         rows.row_count = group_count;
     }
-    auto distinct_argument = FindCommonDistinctArgument(*steps.merge);
-    const bool is_large = rows.row_count > static_cast<double>(builder.GetOptions().max_gather_rows);
-    if (is_large && distinct_argument) {
+    const bool is_large = rows.row_count > max_gather_rows;
+    if (is_large && !distinct_arguments.empty()) {
         // Partitioning by the argument as well balances the tasks even if there is only one group.
         auto keys = GetPartitionKeys(*steps.merge);
-        keys.push_back(&distinct_argument);
+        std::ranges::copy(MakeKeyList(distinct_arguments), std::back_inserter(keys));
         rows = builder.ShuffleRows(std::move(rows), keys, merger);
         rows = ApplySteps(builder, SplitAggregate(builder, *steps.merge, IsDecomposableOverDisjointValues),
                           std::move(rows), group_count);

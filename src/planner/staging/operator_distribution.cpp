@@ -241,7 +241,8 @@ Fragment DistributeResult(StageBuilder& builder, OperatorPointer plan, const Bin
         auto rows = DistributeResult(builder, std::move(plan->children[0]), columns);
         return ApplyOperator(builder.GetContext(), std::move(plan), std::move(rows), required);
     }
-    if (plan->type != LOGICAL_ORDER_BY || HasVolatileExpression(*plan) || !IsProbablyLarge(builder, *plan->children[0])) {
+    if (plan->type != LOGICAL_ORDER_BY || HasVolatileExpression(*plan) ||
+        !IsProbablyLarge(builder, *plan->children[0])) {
         return DistributeOperator(builder, std::move(plan), required);
     }
     auto rows = DistributeChild(builder, *plan, 0, required);

@@ -60,8 +60,9 @@ Fragment SampleSortKeys(StageBuilder& builder, Fragment rows, const OrderList& o
         OrderList hash_order;
         hash_order.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, hash->Copy());
         const auto required = candidates.columns;
-        candidates = ApplyOperator(context, duckdb::make_uniq<duckdb::LogicalTopN>(std::move(hash_order), sample_row_count, 0),
-                                   std::move(candidates), required);
+        candidates =
+            ApplyOperator(context, duckdb::make_uniq<duckdb::LogicalTopN>(std::move(hash_order), sample_row_count, 0),
+                          std::move(candidates), required);
         candidates.row_count = static_cast<double>(sample_row_count);
         return candidates;
     };
@@ -84,7 +85,8 @@ Fragment ChooseRanges(StageBuilder& builder, Fragment rows, const OrderList& ord
 
     auto quantile = MakeWindowCall(duckdb::ExpressionType::WINDOW_CUME_DIST, LogicalTypeId::DOUBLE, {});
     quantile->orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, key->Copy());
-    sample = AppendWindowColumns(builder, std::move(sample), MakeExpressionList(ExpressionPointer(std::move(quantile))));
+    sample =
+        AppendWindowColumns(builder, std::move(sample), MakeExpressionList(ExpressionPointer(std::move(quantile))));
     const auto multiply = [&](ExpressionPointer value, duckdb::Value factor) {
         return BindScalarCall(context, "*", MakeExpressionList(std::move(value), MakeConstant(std::move(factor))));
     };
@@ -106,8 +108,8 @@ Fragment ChooseRanges(StageBuilder& builder, Fragment rows, const OrderList& ord
 
 bool IsProbablyLarge(const StageBuilder& builder, LogicalOperator& plan) {
     constexpr double kMinGatherCount = 2;
-    return IsDistributed(plan) &&
-           EstimateLowRowCount(builder, plan) > kMinGatherCount * static_cast<double>(builder.GetOptions().max_gather_rows);
+    return IsDistributed(plan) && EstimateLowRowCount(builder, plan) >
+                                      kMinGatherCount * static_cast<double>(builder.GetOptions().max_gather_rows);
 }
 
 ExpressionPointer MakeSortKey(duckdb::ClientContext& context, const OrderList& orders) {
@@ -136,7 +138,8 @@ Fragment PartitionByRanges(StageBuilder& builder, Fragment rows, const OrderList
     columns.push_back(ranges.columns[0]);
     rows = ApplyOperator(context, std::move(lookup), std::move(rows), std::move(ranges), columns);
     auto values = rows.MakeReferences();
-    values.back() = MakeCoalesce(MakeExpressionList(std::move(values.back()), MakeConstant(duckdb::Value::UINTEGER(0))));
+    values.back() =
+        MakeCoalesce(MakeExpressionList(std::move(values.back()), MakeConstant(duckdb::Value::UINTEGER(0))));
     columns.back() = {builder.AllocateTableIndex(), 0};
     return builder.ShuffleRanges(
         ProjectFragment(context, builder.AllocateTableIndex(), std::move(rows), std::move(values), columns));

@@ -13,7 +13,7 @@ using OrderList = duckdb::vector<duckdb::BoundOrderByNode>;
 /// that filters, joins and groupings are selective, because a wrong `false` only leaves the rows to one task.
 bool IsProbablyLarge(const StageBuilder& builder, duckdb::LogicalOperator& plan);
 
-/// Returns a BLOB whose binary order is that of `orders`.
+/// Returns a BLOB, or a BIGINT if it fits, whose order is that of `orders`.
 ExpressionPointer MakeSortKey(duckdb::ClientContext& context, const OrderList& orders);
 
 /// Shuffles `rows`, and appends a UINTEGER column that identifies the range of each. Rows with equal sort keys are in

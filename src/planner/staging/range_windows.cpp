@@ -60,7 +60,8 @@ public:
         totals = ApplyWindow(builder_.GatherRows(std::move(totals)), merge_index_, std::move(merges_));
         auto range_id = AddRangeValue(MakeGroupReference());
         const auto value_columns = duckdb::LogicalOperator::GenerateColumnBindings(value_index_, range_values_.size());
-        totals = builder_.BroadcastRows(ProjectFragment(context_, builder_.AllocateTableIndex(), std::move(totals), std::move(range_values_), value_columns));
+        totals = builder_.BroadcastRows(ProjectFragment(context_, builder_.AllocateTableIndex(), std::move(totals),
+                                                        std::move(range_values_), value_columns));
         rows = ApplyWindow(std::move(rows), local_index_, std::move(local_calls_));
 
         auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(duckdb::JoinType::INNER);
@@ -99,7 +100,8 @@ private:
     }
 
     ExpressionPointer Divide(ExpressionPointer dividend, ExpressionPointer divisor) {
-        return Call("/", Cast(std::move(dividend), LogicalTypeId::DOUBLE), Cast(std::move(divisor), LogicalTypeId::DOUBLE));
+        return Call("/", Cast(std::move(dividend), LogicalTypeId::DOUBLE),
+                    Cast(std::move(divisor), LogicalTypeId::DOUBLE));
     }
 
     ExpressionPointer AddLocalCall(WindowPointer call, const BoundWindowExpression& function) {
@@ -131,7 +133,8 @@ private:
         auto merge = MakeWindowAggregate(context_, is_count ? "sum" : aggregate.function.name,
                                          AddOutputColumn(range_totals_, total_index_, aggregate.Copy()));
         if (ranges == Ranges::kPreceding) {
-            merge->orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, MakeGroupReference());
+            merge->orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST,
+                                       MakeGroupReference());
             merge->end = WindowBoundary::CURRENT_ROW_RANGE;
             merge->exclude_clause = duckdb::WindowExcludeMode::GROUP;
         }
@@ -143,7 +146,8 @@ private:
     ExpressionPointer AddAggregate(const BoundWindowExpression& function, const std::string& name) {
         if (name == "avg") {
             auto sum = AddAggregate(function, "sum");
-            return MakeAverage(context_, function.children[0]->return_type, std::move(sum), AddAggregate(function, "count"));
+            return MakeAverage(context_, function.children[0]->return_type, std::move(sum),
+                               AddAggregate(function, "count"));
         }
         auto aggregate = BindAggregateCall(context_, name == "count" && function.children.empty() ? "count_star" : name,
                                            CopyExpressions(function.children));
@@ -169,7 +173,8 @@ private:
         };
         switch (function.type) {
             case WINDOW_RANK_DENSE: {
-                auto key_count = BindAggregateCall(context_, "count", MakeExpressionList(MakeSortKey(context_, function.orders)));
+                auto key_count =
+                    BindAggregateCall(context_, "count", MakeExpressionList(MakeSortKey(context_, function.orders)));
                 key_count->aggr_type = duckdb::AggregateType::DISTINCT;
                 return add_rank(function.type, *key_count);
             }
@@ -186,8 +191,10 @@ private:
                 const auto tile_count = Call("least", Cast(function.children[0]->Copy(), LogicalTypeId::BIGINT), total);
                 const auto tile_size = Call("//", total, tile_count);
                 const auto index = Call("-", add_rank(WINDOW_ROW_NUMBER, *row_count), one);
-                return Call("+", one, Call("greatest", Call("//", index, AddRangeValue(Call("+", tile_size, one))),
-                                 Call("//", Call("-", index, AddRangeValue(Call("%", total, tile_count))), AddRangeValue(tile_size->Copy()))));
+                return Call("+", one,
+                            Call("greatest", Call("//", index, AddRangeValue(Call("+", tile_size, one))),
+                                 Call("//", Call("-", index, AddRangeValue(Call("%", total, tile_count))),
+                                      AddRangeValue(tile_size->Copy()))));
             }
             default:
                 return add_rank(function.type, *row_count);
@@ -243,7 +250,8 @@ Fragment EvaluateByRanges(StageBuilder& builder, Fragment rows, const Expression
         outputs.push_back(calls.AddFunction(function->Cast<BoundWindowExpression>()));
     }
     rows = calls.ApplyCalls(std::move(rows));
-    return ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows), std::move(outputs), columns);
+    return ProjectFragment(builder.GetContext(), builder.AllocateTableIndex(), std::move(rows), std::move(outputs),
+                           columns);
 }
 
 }  // namespace splitplan::staging

@@ -21,7 +21,8 @@ bool HasOnlyRanks(duckdb::LogicalOperator& window) {
     return !HasVolatileExpression(window) && std::ranges::all_of(window.expressions, [&](const auto& expression) {
         const auto& call = expression->template Cast<duckdb::BoundWindowExpression>();
         return (call.type == WINDOW_ROW_NUMBER || call.type == WINDOW_RANK) && !call.orders.empty() &&
-               call.arg_orders.empty() && duckdb::Expression::ListEquals(call.partitions, first.partitions) && call.KeysAreCompatible(first);
+               call.arg_orders.empty() && duckdb::Expression::ListEquals(call.partitions, first.partitions) &&
+               call.KeysAreCompatible(first);
     });
 }
 
@@ -66,8 +67,9 @@ std::optional<RankLimit> FindRankLimit(duckdb::LogicalOperator& node) {
 Fragment KeepFirstRanks(StageBuilder& builder, Fragment rows, ExpressionPointer rank, int64_t max_rank) {
     const auto columns = rows.columns;
     rows = AppendWindowColumns(builder, std::move(rows), MakeExpressionList(std::move(rank)));
-    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(MakeComparison(
-        COMPARE_LESSTHANOREQUALTO, std::move(rows.MakeReferences().back()), MakeConstant(duckdb::Value::BIGINT(max_rank))));
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(
+        MakeComparison(COMPARE_LESSTHANOREQUALTO, std::move(rows.MakeReferences().back()),
+                       MakeConstant(duckdb::Value::BIGINT(max_rank))));
     return ApplyOperator(builder.GetContext(), std::move(filter), std::move(rows), columns);
 }
 

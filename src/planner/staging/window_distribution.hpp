@@ -6,7 +6,8 @@
 namespace splitplan::staging {
 
 /// Returns true if `window` has no common key and a large input, and DistributeWindow supports its functions. Those
-/// without PARTITION BY must be ranking functions, or running or grand totals by count, sum, avg, min or max.
+/// without PARTITION BY must be ranking functions, sliding windows, or running or grand totals by count, sum, avg, min
+/// or max.
 bool ShouldDistributeWindow(const StageBuilder& builder, duckdb::LogicalOperator& window);
 
 /// Evaluates each set of functions with equal keys after an exchange of its own. A function without PARTITION BY is

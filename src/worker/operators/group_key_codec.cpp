@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "bridge/string_construction.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -41,7 +43,9 @@ void GroupKeyCodec::NumberStrings(duckdb::Vector& values, bool adds_strings, std
         const auto [first, second] = get_words(index);
         return entries[duckdb::MurmurHash64(first + std::rotl(second, 13)) & (entries.size() - 1)];
     };
-    const auto get_bytes = [&](size_t index) { return std::string_view(strings[index].GetData(), strings[index].GetSize()); };
+    const auto get_bytes = [&](size_t index) {
+        return std::string_view(strings[index].GetData(), strings[index].GetSize());
+    };
 
     VectorArray<uint32_t> missed_indexes;
     size_t miss_count = 0;
@@ -135,7 +139,9 @@ void GroupKeyCodec::DecodeColumn(size_t column_index, const uint64_t* keys, size
         auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
         for (size_t index = 0; index < row_count; ++index) {
             const std::string_view entry = strings_.GetEntry(read_field(index, column.value_fields[0]));
-            strings[index] = duckdb::StringVector::AddStringOrBlob(output, entry.data(), entry.size());
+            strings[index] = entry.size() <= duckdb::string_t::INLINE_LENGTH
+                                 ? MakeString(entry.data(), entry.size(), std::to_address(strings_.GetHeap().end()))
+                                 : duckdb::StringVector::AddStringOrBlob(output, entry.data(), entry.size());
         }
         return;
     }

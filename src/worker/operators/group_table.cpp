@@ -22,6 +22,9 @@ constexpr size_t kSlotsPerGroup = 2;
 /// Smaller tables stay in the CPU cache.
 constexpr size_t kMinPrefetchedSlotCount = 1 << 16;
 constexpr size_t kPrefetchRowCount = 16;
+/// With uniform keys, the hit rate is low if their number exceeds the product of these.
+constexpr size_t kMaxCachedGroupCount = 1 << 16;
+constexpr size_t kMaxRowsPerHit = 8;
 
 size_t GetColumnIndex(const duckdb::Expression& reference) {
     return reference.Cast<duckdb::BoundReferenceExpression>().index;
@@ -82,7 +85,10 @@ size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) 
         ReserveSlots(group_count_ + input.size());
     }
     HashKeys(input, hashes.data());
+    const size_t initial_group_count = group_count_;
     FindRows({hashes.data(), input.size()}, rows.data());
+    const size_t hit_count = input.size() - (group_count_ - initial_group_count);
+    has_low_hit_rate_ = initial_group_count >= kMaxCachedGroupCount && hit_count * kMaxRowsPerHit < input.size();
     for (const Call& call : calls_) {
         UpdateStates(call, input, rows.data());
     }
@@ -121,7 +127,8 @@ void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output
         }
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
         const auto select_states = [&] {
-            std::transform(rows.data(), rows.data() + row_count, duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_), get_state);
+            std::transform(rows.data(), rows.data() + row_count,
+                           duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_), get_state);
         };
         const absl::Cleanup destroy_states = [&] {
             if (function.destructor != nullptr) {

@@ -22,6 +22,10 @@ public:
 
     /// Once true, it remains true.
     [[nodiscard]] bool IsFull() const { return is_full_; }
+    /// Makes IsFull true.
+    void StopAddingGroups() { is_full_ = true; }
+    /// Returns true if the table has outgrown the CPU cache, and yet most rows of the last chunk added a group.
+    [[nodiscard]] bool HasLowHitRate() const { return has_low_hit_rate_; }
     /// Aggregates a chunk of the aggregate's input. If the table was full, it skips the rows of absent groups, writes
     /// their indexes and returns their count.
     size_t AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes);
@@ -29,7 +33,6 @@ public:
     void AddAllRows(duckdb::DataChunk& input);
     /// Fills `output` with the result of each row of `input` as a group of its own. Requires one grouping set.
     void ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output);
-    [[nodiscard]] size_t GetGroupCount() const { return group_count_; }
     /// Like AddRows, for states that grow with their input. Returns false once several groups exceed the memory limit;
     /// the table must then be discarded.
     bool TryAddAllRows(duckdb::DataChunk& input);
@@ -73,6 +76,7 @@ private:
     int64_t memory_limit_bytes_;
     int64_t allocated_bytes_ = 0;  ///< Excludes `state_memory_` and `slots_`.
     bool is_full_ = false;
+    bool has_low_hit_rate_ = false;
     duckdb::ArenaAllocator state_memory_;
     std::vector<duckdb::AllocatedData> block_memory_;
     std::vector<uint64_t*> blocks_;  ///< Each has kVectorSize rows.

@@ -48,103 +48,58 @@ public:
     [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override { return GetAggregate().SourceOrder(); }
 };
 
-/// The groups that occur before the table is full are computed in it. The rows of all other groups go to DuckDB's
-/// operator, which can spill. The result is the concatenation of both.
+/// The groups that occur while the table is open are computed in it. The rows of all other groups are partitioned, so
+/// that they can spill and each partition's table fits in the CPU cache. The result is the concatenation of both.
 class HybridAggregate final : public BlockingAggregate {
 public:
-    using BlockingAggregate::BlockingAggregate;
+    HybridAggregate(duckdb::PhysicalPlan& plan, PhysicalHashAggregate& aggregate, std::function<void()> yield_cpu)
+        : BlockingAggregate(plan, aggregate), yield_cpu_(std::move(yield_cpu)) {}
 
     duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
-        GetAggregate().sink_state.reset();  // A recursive CTE runs the operator repeatedly.
-        return duckdb::make_uniq<SinkState>(context, GetAggregate());
-    }
-
-    duckdb::unique_ptr<duckdb::LocalSinkState> GetLocalSinkState(ExecutionContext& context) const override {
-        return duckdb::make_uniq<OverflowSink>();
+        auto state = duckdb::make_uniq<SinkState>();
+        state->table = std::make_unique<GroupTable>(context, GetAggregate());
+        return state;
     }
 
     duckdb::SinkResultType Sink(ExecutionContext& context, DataChunk& chunk,
                                 duckdb::OperatorSinkInput& input) const override {
+        auto& state = sink_state->Cast<SinkState>();
         VectorArray<uint32_t> indexes;
-        const size_t skipped_count = sink_state->Cast<SinkState>().table.AddRows(chunk, indexes.data());
-        if (skipped_count == 0) {
-            return duckdb::SinkResultType::NEED_MORE_INPUT;
+        const size_t skipped_count = state.table->AddRows(chunk, indexes.data());
+        if (state.table->HasLowHitRate()) {
+            state.table->StopAddingGroups();
         }
-        PhysicalHashAggregate& aggregate = GetAggregate();
-        if (!aggregate.sink_state) {
-            aggregate.sink_state = aggregate.GetGlobalSinkState(context.client);
+        if (skipped_count > 0) {
+            if (!state.partitions) {
+                state.partitions = std::make_unique<PartitionedGroupTable>(context.client, GetAggregate());
+            }
+            state.partitions->AddRows(chunk, {indexes.data(), skipped_count});
         }
-        auto& local_state = input.local_state.Cast<OverflowSink>().local_state;
-        if (!local_state) {
-            local_state = aggregate.GetLocalSinkState(context);
-        }
-        DataChunk skipped_rows;
-        skipped_rows.InitializeEmpty(chunk.GetTypes());
-        skipped_rows.Slice(chunk, duckdb::SelectionVector(indexes.data()), skipped_count);
-        duckdb::OperatorSinkInput overflow{.global_state = *aggregate.sink_state,
-                                           .local_state = *local_state,
-                                           .interrupt_state = input.interrupt_state};
-        return aggregate.Sink(context, skipped_rows, overflow);
-    }
-
-    duckdb::SinkCombineResultType Combine(ExecutionContext& context,
-                                          duckdb::OperatorSinkCombineInput& input) const override {
-        const auto& local_state = input.local_state.Cast<OverflowSink>().local_state;
-        if (!local_state) {
-            return duckdb::SinkCombineResultType::FINISHED;
-        }
-        duckdb::OperatorSinkCombineInput overflow{.global_state = *GetAggregate().sink_state,
-                                                  .local_state = *local_state,
-                                                  .interrupt_state = input.interrupt_state};
-        return GetAggregate().Combine(context, overflow);
-    }
-
-    duckdb::SinkFinalizeType Finalize(duckdb::Pipeline& pipeline, duckdb::Event& event, ClientContext& context,
-                                      duckdb::OperatorSinkFinalizeInput& input) const override {
-        if (const auto& global_state = GetAggregate().sink_state) {
-            GetAggregate().FinalizeInternal(pipeline, event, context, *global_state, /*check_distinct=*/false);
-        }
-        return duckdb::SinkFinalizeType::READY;
-    }
-
-    duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(ClientContext& context) const override {
-        return duckdb::make_uniq<OverflowSource>();
+        return duckdb::SinkResultType::NEED_MORE_INPUT;
     }
 
     duckdb::SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
                                      duckdb::OperatorSourceInput& input) const override {
-        if (sink_state->Cast<SinkState>().table.ReadGroups(chunk)) {
-            return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
+        auto& state = sink_state->Cast<SinkState>();
+        if (state.table && !state.table->ReadGroups(chunk)) {
+            state.table.reset();
         }
-        if (!GetAggregate().sink_state) {
-            return duckdb::SourceResultType::FINISHED;
+        while (chunk.size() == 0) {
+            yield_cpu_();
+            if (!state.partitions || !state.partitions->ReadGroups(chunk)) {
+                return duckdb::SourceResultType::FINISHED;
+            }
         }
-        auto& source = input.global_state.Cast<OverflowSource>();
-        if (!source.global_state) {
-            source.global_state = GetAggregate().GetGlobalSourceState(context.client);
-            source.local_state = GetAggregate().GetLocalSourceState(context, *source.global_state);
-        }
-        duckdb::OperatorSourceInput overflow{.global_state = *source.global_state,
-                                             .local_state = *source.local_state,
-                                             .interrupt_state = input.interrupt_state};
-        return GetAggregate().GetData(context, chunk, overflow);
+        return duckdb::SourceResultType::HAVE_MORE_OUTPUT;
     }
 
 private:
     struct SinkState final : duckdb::GlobalSinkState {
-        SinkState(ClientContext& context, const PhysicalHashAggregate& aggregate) : table(context, aggregate) {}
-
-        GroupTable table;
+        std::unique_ptr<GroupTable> table;
+        std::unique_ptr<PartitionedGroupTable> partitions;
     };
 
-    // These hold the states of DuckDB's operator, which exist only once it has received a row.
-    struct OverflowSink final : duckdb::LocalSinkState {
-        duckdb::unique_ptr<duckdb::LocalSinkState> local_state;
-    };
-    struct OverflowSource final : duckdb::GlobalSourceState {
-        duckdb::unique_ptr<duckdb::GlobalSourceState> global_state;
-        duckdb::unique_ptr<duckdb::LocalSourceState> local_state;
-    };
+    std::function<void()> yield_cpu_;
 };
 
 /// Emits all groups whenever the table is full, so a group can occur several times. While few rows find their group in
@@ -168,9 +123,6 @@ public:
     duckdb::OperatorResultType Execute(ExecutionContext& context, DataChunk& input, DataChunk& chunk,
                                        duckdb::GlobalOperatorState& /*global_state*/,
                                        duckdb::OperatorState& operator_state) const override {
-        // With uniform keys, a bypass starts if there are over 8 times kMinGroupCount of them.
-        constexpr size_t kMinGroupCount = 1 << 16;
-        constexpr size_t kMaxRowsPerHit = 8;
         constexpr size_t kBypassedChunkCount = 15;
 
         auto& state = operator_state.Cast<TableState>();
@@ -186,11 +138,9 @@ public:
             table.ConvertRows(input, chunk);
             return duckdb::OperatorResultType::NEED_MORE_INPUT;
         }
-        const size_t group_count = table.GetGroupCount();
         ExpandGroupingSets(GetAggregate(), input,
                            [&](const duckdb::GroupingSet& /*set*/, DataChunk& rows) { table.AddAllRows(rows); });
-        if (can_bypass_ && group_count >= kMinGroupCount &&
-            (group_count + input.size() - table.GetGroupCount()) * kMaxRowsPerHit < input.size()) {
+        if (can_bypass_ && table.HasLowHitRate()) {
             state.bypassed_chunk_count = kBypassedChunkCount;
         }
         return duckdb::OperatorResultType::NEED_MORE_INPUT;
@@ -235,7 +185,7 @@ public:
         ExpandGroupingSets(GetAggregate(), chunk, [&](const duckdb::GroupingSet& /*set*/, DataChunk& rows) {
             yield_cpu_();
             if (state.partitions) {
-                state.partitions->AddRows(rows);
+                state.partitions->AddAllRows(rows);
             } else if (!state.table->TryAddAllRows(rows)) {
                 throw duckdb::OutOfMemoryException("the value summaries do not fit in memory");
             }
@@ -267,7 +217,8 @@ private:
 PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root,
                                    bool is_partial, const std::function<void()>& yield_cpu) {
     for (auto& child : root.children) {
-        child = ReplaceInSubtree(context, plan, child, is_partial && root.type == duckdb::PhysicalOperatorType::PROJECTION, yield_cpu);
+        child = ReplaceInSubtree(context, plan, child,
+                                 is_partial && root.type == duckdb::PhysicalOperatorType::PROJECTION, yield_cpu);
     }
     auto* aggregate = dynamic_cast<PhysicalHashAggregate*>(&root);
     if (aggregate == nullptr || !GroupTable::SupportsAggregate(*aggregate)) {
@@ -284,12 +235,13 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
         return plan.Make<PartialAggregate>(*aggregate, /*can_bypass=*/summary == calls.end() && !has_sets);
     }
     // With force_external, the task has already run out of memory once.
-    return has_sets || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate);
+    return has_sets || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate, yield_cpu);
 }
 
 }  // namespace
 
-void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan, bool is_partial, const std::function<void()>& yield_cpu) {
+void ReplaceHashAggregates(ClientContext& context, duckdb::PhysicalPlan& plan, bool is_partial,
+                           const std::function<void()>& yield_cpu) {
     plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), is_partial, yield_cpu));
 }
 

@@ -28,14 +28,20 @@ void PartitionedGroupTable::OpenPartitions(int hash_bit_count) {
     }
 }
 
-void PartitionedGroupTable::AddRows(duckdb::DataChunk& input) {
+void PartitionedGroupTable::AddAllRows(duckdb::DataChunk& input) {
+    VectorArray<uint32_t> rows;
+    FillSequence(0, input.size(), rows.data());
+    AddRows(input, {rows.data(), input.size()});
+}
+
+void PartitionedGroupTable::AddRows(duckdb::DataChunk& input, std::span<const uint32_t> rows) {
     duckdb::Vector hashes(duckdb::LogicalTypeId::UBIGINT);
     input.Flatten();
     input.Hash(key_columns_, hashes);
     hashes.Flatten(input.size());
     const int shift = writers_[0].partition.hash_bit_count - kBitsPerLevel;
     std::array<std::vector<uint32_t>, kPartitionCount> partition_rows;
-    for (uint32_t row = 0; row < input.size(); ++row) {
+    for (const uint32_t row : rows) {
         partition_rows[(duckdb::FlatVector::GetData<duckdb::hash_t>(hashes)[row] >> shift) % kPartitionCount].push_back(
             row);
     }
@@ -99,7 +105,7 @@ bool PartitionedGroupTable::ReadGroups(duckdb::DataChunk& output) {
     }
     auto& batches = partitions_.back().batches;
     if (next_batch_index_ < batches.size() && is_dividing_) {
-        VisitChunks(batches[next_batch_index_++], std::bind_front(&PartitionedGroupTable::AddRows, this));
+        VisitChunks(batches[next_batch_index_++], std::bind_front(&PartitionedGroupTable::AddAllRows, this));
     } else if (next_batch_index_ < batches.size()) {
         AggregateBatch();
     } else if (std::exchange(is_dividing_, false) || !table_->ReadGroups(output)) {

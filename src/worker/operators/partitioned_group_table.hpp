@@ -1,4 +1,4 @@
-// Out-of-core aggregation for states that DuckDB cannot spill.
+// Out-of-core aggregation, also for states that DuckDB cannot spill.
 #pragma once
 
 #include <duckdb/storage/buffer_manager.hpp>
@@ -18,7 +18,8 @@ public:
     PartitionedGroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate);
 
     /// `input` is a chunk of ExpandGroupingSets.
-    void AddRows(duckdb::DataChunk& input);
+    void AddAllRows(duckdb::DataChunk& input);
+    void AddRows(duckdb::DataChunk& input, std::span<const uint32_t> rows);
     /// Does one step of the aggregation, which can leave `output` empty. Returns false after the last.
     bool ReadGroups(duckdb::DataChunk& output);
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <hwy/base.h>
+#include <hwy/cache_control.h>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
@@ -24,10 +25,24 @@ using KeyPrefix = hwy::uint128_t;
 
 /// Applies to the buffered rows, and again to the partitions.
 constexpr uint64_t kMaxMemoryBytes = 16 << 20;
+constexpr size_t kPrefetchRowCount = 32;
 
-KeyPrefix MakePrefix(const duckdb::string_t& key) {
+/// A sort key of up to 8 bytes is a BIGINT, and any other a BLOB.
+std::string_view GetKeyBytes(duckdb::Vector& keys, size_t index) {
+    if (keys.GetType().InternalType() == duckdb::PhysicalType::INT64) {
+        return {duckdb::const_char_ptr_cast(keys.GetData()) + (index * sizeof(int64_t)), sizeof(int64_t)};
+    }
+    const duckdb::string_t& key = duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(keys)[index];
+    return {key.GetData(), key.GetSize()};
+}
+
+KeyPrefix GetPrefix(duckdb::Vector& keys, size_t index) {
+    const std::string_view bytes = GetKeyBytes(keys, index);
     std::array<uint64_t, 2> words{};
-    std::memcpy(words.data(), key.GetData(), std::min<size_t>(key.GetSize(), sizeof(words)));
+    std::memcpy(words.data(), bytes.data(), std::min(bytes.size(), sizeof(words)));
+    if (keys.GetType().InternalType() == duckdb::PhysicalType::INT64) {
+        return {.lo = 0, .hi = words[0] ^ (uint64_t{1} << 63)};
+    }
     return {.lo = __builtin_bswap64(words[1]), .hi = __builtin_bswap64(words[0])};
 }
 
@@ -39,7 +54,7 @@ public:
     RankFilterState(duckdb::ClientContext& context, const ExpressionList& keys, size_t max_rank,
                     const duckdb::vector<duckdb::LogicalType>& types)
         : executor_(context, keys), max_rank_(max_rank), rows_(context, types) {
-        keys_.Initialize(context, {duckdb::LogicalTypeId::BLOB, duckdb::LogicalTypeId::BLOB});
+        keys_.Initialize(context, {keys[0]->return_type, keys[1]->return_type});
     }
 
     [[nodiscard]] bool IsFull() const {
@@ -51,17 +66,13 @@ public:
         keys_.Reset();
         executor_.Execute(input, keys_);
         keys_.Flatten();
-        const auto* partition_keys = duckdb::FlatVector::GetData<duckdb::string_t>(keys_.data[0]);
-        const auto* order_keys = duckdb::FlatVector::GetData<duckdb::string_t>(keys_.data[1]);
+        VectorArray<uint32_t> partitions;
+        FindPartitions({partitions.data(), input.size()});
         duckdb::SelectionVector selection(input.size());
         size_t count = 0;
         for (size_t index = 0; index < input.size(); ++index) {
-            const std::string_view key(partition_keys[index].GetData(), partition_keys[index].GetSize());
-            const Candidate candidate{.prefix = MakePrefix(order_keys[index]),
-                                      .partition = partitions_.InsertEntry(key, StringTable::HashBytes(key))};
-            if (candidate.partition == heaps_.size()) {
-                heaps_.emplace_back();
-            }
+            hwy::Prefetch(&heaps_[partitions[std::min(index + kPrefetchRowCount, input.size() - 1)]]);
+            const Candidate candidate{.prefix = GetPrefix(keys_.data[1], index), .partition = partitions[index]};
             if (CanQualify(candidate)) {
                 InsertPrefix(candidate);
                 candidates_.push_back(candidate);
@@ -110,6 +121,20 @@ private:
         uint32_t partition;
     };
 
+    void FindPartitions(std::span<uint32_t> partitions) {
+        for (size_t index = 0; index < partitions.size(); ++index) {
+            partitions[index] = StringTable::HashBytes(GetKeyBytes(keys_.data[0], index));
+        }
+        for (size_t index = 0; index < partitions.size(); ++index) {
+            if (index % kPrefetchRowCount == 0) {
+                partitions_.PrefetchEntries(
+                    partitions.subspan(index, std::min(kPrefetchRowCount, partitions.size() - index)));
+            }
+            partitions[index] = partitions_.InsertEntry(GetKeyBytes(keys_.data[0], index), partitions[index]);
+        }
+        heaps_.resize(partitions_.GetEntryCount());
+    }
+
     [[nodiscard]] bool HasFullHeaps() const {
         return partitions_.GetMemoryBytes() + std::span(heaps_).size_bytes() + (prefix_count_ * sizeof(KeyPrefix)) >
                kMaxMemoryBytes;
@@ -123,6 +148,9 @@ private:
     void InsertPrefix(const Candidate& candidate) {
         auto& heap = heaps_[candidate.partition];
         if (heap.size() == max_rank_) {
+            if (!(candidate.prefix < heap.front())) {
+                return;
+            }
             std::ranges::pop_heap(heap, std::less<>());
             heap.back() = candidate.prefix;
         } else {
@@ -147,7 +175,8 @@ private:
 
 class PhysicalRankFilter final : public duckdb::PhysicalOperator {
 public:
-    PhysicalRankFilter(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, ExpressionList keys, size_t max_rank)
+    PhysicalRankFilter(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, ExpressionList keys,
+                       size_t max_rank)
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
           keys_(std::move(keys)),
           max_rank_(max_rank) {
