@@ -19,20 +19,19 @@ using duckdb::LogicalTypeId;
 using enum duckdb::LogicalOperatorType;
 
 double EstimateLowRowCount(const StageBuilder& builder, LogicalOperator& plan) {
-    constexpr double kSelectivity = 0.2;
+    constexpr double kSelectivity = 0.5;
     constexpr double kGroupsPerRow = 0.01;
     double row_count = plan.children.empty() ? EstimateRowCount(builder, plan) : 0;
     for (auto& child : plan.children) {
         row_count = std::max(row_count, EstimateLowRowCount(builder, *child));
     }
     if (plan.type == LOGICAL_FILTER || (IsJoin(plan) && GetJoinType(plan) != duckdb::JoinType::LEFT)) {
-        return row_count * kSelectivity;
+        row_count *= kSelectivity;
     }
     if (plan.type == LOGICAL_AGGREGATE_AND_GROUP_BY || plan.type == LOGICAL_DISTINCT) {
         row_count *= kGroupsPerRow;
     }
-    const bool keeps_rows = plan.type == LOGICAL_PROJECTION || plan.children.size() != 1;
-    return keeps_rows ? row_count : std::min(row_count, EstimateRowCount(builder, plan));
+    return plan.type == LOGICAL_PROJECTION ? row_count : std::min(row_count, EstimateRowCount(builder, plan));
 }
 
 /// Returns true if evaluating `rows` again costs less than an exchange.

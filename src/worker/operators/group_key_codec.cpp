@@ -1,5 +1,7 @@
 #include "worker/operators/group_key_codec.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -39,18 +41,23 @@ void GroupKeyCodec::NumberStrings(duckdb::Vector& values, bool adds_strings, std
     const auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(values);
     const auto& validity = duckdb::FlatVector::Validity(values);
     const auto get_words = [&](size_t index) { return std::bit_cast<std::array<uint64_t, 2>>(strings[index]); };
-    const auto get_entry = [&, entries = std::span(cached_strings_)](size_t index) -> CachedString& {
+    const auto get_entry = [&, cache = std::span(cached_strings_)](size_t index) -> CachedString& {
         const auto [first, second] = get_words(index);
-        return entries[duckdb::MurmurHash64(first + std::rotl(second, 13)) & (entries.size() - 1)];
+        return cache[duckdb::MurmurHash64(first + std::rotl(second, 13)) & (cache.size() - 1)];
     };
     const auto get_bytes = [&](size_t index) {
         return std::string_view(strings[index].GetData(), strings[index].GetSize());
     };
 
+    VectorArray<const CachedString*> entries;
+    for (size_t index = 0; index < numbers.size(); ++index) {
+        entries[index] = &get_entry(index);
+        hwy::Prefetch(entries[index]);
+    }
     VectorArray<uint32_t> missed_indexes;
     size_t miss_count = 0;
     for (size_t index = 0; index < numbers.size(); ++index) {
-        const CachedString& entry = get_entry(index);
+        const CachedString& entry = *entries[index];
         const auto [first, second] = get_words(index);
         numbers[index] = entry.number;
         missed_indexes[miss_count] = index;
@@ -137,11 +144,20 @@ void GroupKeyCodec::DecodeColumn(size_t column_index, const uint64_t* keys, size
     }
     if (column.type == PhysicalType::VARCHAR) {
         auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
+        VectorArray<std::string_view> entries;
         for (size_t index = 0; index < row_count; ++index) {
             const std::string_view entry = strings_.GetEntry(read_field(index, column.value_fields[0]));
-            strings[index] = entry.size() <= duckdb::string_t::INLINE_LENGTH
-                                 ? MakeString(entry.data(), entry.size(), std::to_address(strings_.GetHeap().end()))
-                                 : duckdb::StringVector::AddStringOrBlob(output, entry.data(), entry.size());
+            entries[index] = entry;
+            hwy::Prefetch(std::to_address(entry.begin()));
+        }
+        const char* heap_end = std::to_address(strings_.GetHeap().end());
+        for (size_t index = 0; index < row_count; ++index) {
+            strings[index] = MakeString(std::to_address(entries[index].begin()), entries[index].size(), heap_end);
+        }
+        for (duckdb::string_t& string : std::span(strings, row_count)) {
+            if (!string.IsInlined()) {
+                string = duckdb::StringVector::AddStringOrBlob(output, string);
+            }
         }
         return;
     }

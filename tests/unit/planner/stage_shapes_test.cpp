@@ -59,6 +59,18 @@ TEST_F(StageShapesTest, RangesLeaveOnlyMatchingRows) {
     }
 }
 
+TEST_F(StageShapesTest, LargeSortsAndWindowsGatherOnlySamples) {
+    options.count_scan_rows = [](const auto&) { return 1'000'000'000; };
+    EXPECT_EQ(DescribeStages("FROM facts ORDER BY v"), "SPLITS SINGLE SPLITS PARTITIONS");
+    EXPECT_EQ(DescribeStages("SELECT rank() OVER (ORDER BY v) FROM facts"),
+              "SPLITS SINGLE SPLITS PARTITIONS SINGLE PARTITIONS");
+    EXPECT_TRUE(DescribeStages("SELECT lag(v) OVER (ORDER BY id) FROM facts").ends_with("PARTITIONS"));
+    EXPECT_EQ(DescribeStages("SELECT count(DISTINCT label), count(DISTINCT ratio) FROM facts"),
+              "SPLITS PARTITIONS SINGLE");
+    options.count_scan_rows = [](const auto&) { return 100'000; };
+    EXPECT_EQ(DescribeStages("FROM facts ORDER BY v"), "SPLITS SINGLE");
+}
+
 TEST_F(StageShapesTest, FewTimeBucketsAreGathered) {
     options.count_scan_rows = [](const auto&) { return 1'000'000'000; };
     options.count_range_values = [](const auto&, uint32_t) { return 1000 * duckdb::Interval::MICROS_PER_DAY; };
