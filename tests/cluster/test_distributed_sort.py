@@ -57,9 +57,10 @@ def test_sorted_result_equals_duckdb(client, sql):
 @pytest.mark.parametrize(
     "functions",
     [
-        "row_number() OVER (ORDER BY name, id), ntile(7) OVER (ORDER BY name, id), ntile(50000) OVER (ORDER BY name, id)",
+        "row_number() OVER (ORDER BY name, id), ntile(7) OVER (ORDER BY name, id), ntile(50000) OVER by_id",
         "rank() OVER by_name, dense_rank() OVER by_name, percent_rank() OVER by_name, cume_dist() OVER by_name",
-        "rank() OVER (ORDER BY name COLLATE NOCASE), dense_rank() OVER (ORDER BY real DESC), rank() OVER (ORDER BY skewed)",
+        "rank() OVER (ORDER BY name COLLATE NOCASE), dense_rank() OVER (ORDER BY real DESC)",
+        "rank() OVER (ORDER BY skewed), rank() OVER (ORDER BY amount DESC), ntile(12000) OVER by_id",
         "sum(price) OVER by_amount, sum(amount) OVER by_amount, count(amount) OVER by_amount, count(*) OVER by_amount",
         "avg(price) OVER by_amount, avg(amount) OVER by_amount, avg(id::DOUBLE) OVER by_amount, avg(amount) OVER ()",
         "min(day) OVER by_amount, max(real) OVER by_amount, min(real) OVER by_amount, max(amount) OVER by_amount",
@@ -70,7 +71,8 @@ def test_sorted_result_equals_duckdb(client, sql):
         "lead(name, 100, 'none') OVER by_id, lag(price) OVER by_id, lag(id, -3) OVER by_id, lead(id, 0) OVER by_id",
         "list(amount) OVER (by_id ROWS BETWEEN 2 PRECEDING AND 5 FOLLOWING EXCLUDE CURRENT ROW), count(*) OVER ()",
         "row_number() OVER by_id, nth_value(id, 2) OVER (by_id ROWS BETWEEN 60 FOLLOWING AND 70 FOLLOWING)",
-        "lag(amount IGNORE NULLS) OVER by_id, lag(id, 101) OVER by_id, sum(id) OVER (ORDER BY day RANGE INTERVAL 2 DAY PRECEDING)",
+        "lag(amount IGNORE NULLS) OVER by_id, lag(id, 101) OVER by_id",
+        "sum(id) OVER (ORDER BY day RANGE INTERVAL 2 DAY PRECEDING)",
     ],
 )
 @pytest.mark.parametrize("predicate", ["true", "id % 5000 = 1", "id % 20000 = 1", "id % 2 = 2"])
@@ -116,6 +118,7 @@ def test_top_rows_per_group_equal_duckdb(client, predicate):
 @pytest.mark.parametrize("key", ["NULL", "id % 2 = 0", "amount"])
 @pytest.mark.parametrize("predicate", ["true", "id % 2 = 2"])
 def test_several_distinct_arguments_equal_duckdb(client, key, predicate):
-    calls = """count(DISTINCT name), count(DISTINCT amount), sum(DISTINCT price) FILTER (id > 9000), count(*), avg(price),
-               count(DISTINCT name) FILTER (amount = 5), list_sort(list(DISTINCT amount % 3)), max(day)"""
+    calls = """count(DISTINCT name), count(DISTINCT amount), sum(DISTINCT price) FILTER (id > 9000), count(*),
+               count(DISTINCT name) FILTER (amount = 5), list_sort(list(DISTINCT amount % 3)), max(day),
+               avg(price)"""
     assert_equal_to_local_result(client, f"SELECT {key}, {calls} FROM {{0}} WHERE {predicate} GROUP BY ALL ORDER BY 1")

@@ -24,7 +24,7 @@ def client(tmp_path_factory):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT key, count(*), count(amount), sum(amount) FILTER (id % 2 = 0), avg(amount), min(name) FROM {} GROUP BY 1",
+        "SELECT key, count(*), count(amount), sum(amount) FILTER (id > 9), avg(amount), min(name) FROM {} GROUP BY 1",
         "SELECT name, label, max(label), bool_or(amount > 5), floor(var_pop(amount) + 0.001) FROM {} GROUP BY ALL",
         "SELECT key, list_sort(list(name)), quantile_disc(amount, 0.3), arg_max(label, id) FROM {} GROUP BY ALL",
         "SELECT DISTINCT name, key % 2 FROM {}",
