@@ -53,7 +53,7 @@ Fragment ProjectExpressions(StageBuilder& builder, Fragment rows, ExpressionList
 Fragment SampleSortKeys(StageBuilder& builder, Fragment rows, const OrderList& orders, uint64_t sample_row_count) {
     auto& context = builder.GetContext();
     auto hash = BindScalarCall(context, "hash", rows.MakeReferences());
-    auto columns = rows.columns;
+    const size_t hash_index = rows.columns.size();
     rows = builder.MaterializeKeys(std::move(rows), {&hash});
     const auto keep_lowest_hashes = [&](Fragment candidates) {
         OrderList hash_order;
@@ -68,7 +68,8 @@ Fragment SampleSortKeys(StageBuilder& builder, Fragment rows, const OrderList& o
     rows = keep_lowest_hashes(std::move(rows));
     auto key = MakeSortKey(context, orders);
     rows = builder.MaterializeKeys(std::move(rows), {&key});
-    rows = SelectColumns(std::move(rows), {rows.columns[columns.size()], rows.columns.back()});
+    const BindingList columns{rows.columns[hash_index], rows.columns.back()};
+    rows = SelectColumns(std::move(rows), columns);
     rows = keep_lowest_hashes(builder.GatherRows(std::move(rows), std::nullopt, keep_lowest_hashes));
     return ProjectExpressions(builder, std::move(rows), MakeExpressionList(std::move(key)));
 }
