@@ -55,3 +55,22 @@ About 10 of the 50 ms are outside tasks, half on the coordinator and half on the
 mostly gRPC and the kernel; planning is 12% of the coordinator and the pin 5%. Only fewer calls would reduce it. In traffic,
 q08 (11 ms weighted by its share), q02 (8), q10 (6), q09 (4) and q01 (4) are the largest items. Ten times the peer's
 throughput needs about 27 ms in all.
+
+## First use through `splitplan sql -c`
+
+A point lookup costs the coordinator 3 ms of CPU time in a warm session and 14 to 16 ms through `splitplan sql -c`. We suspected the
+new connection and the schema request. But an idle coordinator uses 4 to 6 ms per 100 ms, and the client takes 130 ms to start,
+so about half of the difference is not caused by the query. The two request handlers are 19% of the profile. A quarter is
+the timed waits of gRPC's thread pool, which has 16 threads on this machine.
+
+| CPU ms per query, two alternating rounds, load of about 60 on 32 cores | Warm, coordinator | `sql -c`, coordinator | `sql -c`, two workers |
+|---|---|---|---|
+| gRPC's default | 3.2, 3.5 | 14.2, 16.3 | 5.4, 7.0 |
+| Four pool threads | 3.0, 3.3 | 10.8, 11.3 | 4.2, 4.4 |
+
+That was not adopted. We found no setting for it, so the trial replaced `gpr_cpu_num_cores` with `LD_PRELOAD`, and its effect at peak
+traffic was not measured.
+
+In one warm lookup, the critical path was 2.9 ms for the pin, 0.8 for planning, 1.7 for queueing and 1.0 for the task. Running the
+query on the cached head while the catalog confirms it would hide the pin, at the price of a restart after a commit. It was not built.
+The client's 120 ms are 38% kernel and 26% dynamic linking.
