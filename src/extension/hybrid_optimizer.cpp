@@ -87,10 +87,15 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     const auto possible_labels = ConnectionState::Get(input.context)->can_fold_enum_labels
                                      ? CollectConstantStrings(*plan)
                                      : std::set<std::string>();
+    bool has_bridge = false;
     PlaceOperators(input.optimizer.binder, plan, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
+        has_bridge = true;
         fragment.possible_labels = possible_labels;
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
+    if (!has_bridge) {
+        RequireCurrentSchemas(input.context);  // Only CTEs without readers scanned remote tables.
+    }
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
     MarkSharedPins(*plan);

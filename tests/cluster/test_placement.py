@@ -321,3 +321,11 @@ def test_new_instance_reuses_the_encoded_upload_of_a_large_file(cluster, hybrid,
     entry_path.write_bytes(b"corrupt" + entry_path.read_bytes()[7:])
     assert_cache_use(is_cached=False, min_quota=2)
     assert_cache_use(is_cached=True, min_quota=2)
+
+
+def test_cte_without_readers_makes_no_remote_call(hybrid):
+    sql = """WITH c AS MATERIALIZED (FROM wh.events)
+             SELECT count(*) FROM (SELECT *, 1 AS low FROM c) JOIN (SELECT event_id, 1 AS high FROM c) USING (event_id)
+             WHERE low < high"""
+    assert hybrid.execute(sql).fetchall() == [(0,)]
+    assert hybrid.execute("FROM splitplan_last_query()").fetchall() == []
