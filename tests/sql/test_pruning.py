@@ -73,6 +73,8 @@ NUMBER_TYPES = {
     "whole": "INTEGER",
     "big": "BIGINT",
     "positive": "UBIGINT",
+    "rate": "DECIMAL(4, 1)",
+    "fee": "DECIMAL(9, 2)",
     "price": "DECIMAL(18, 2)",
     "wide": "DECIMAL(38, 2)",
     "single": "FLOAT",
@@ -81,7 +83,10 @@ NUMBER_TYPES = {
 DATE_PARTS = "year isoyear yearweek decade century millennium epoch quarter month dayofyear week day isodow dow hour"
 TIME_TEMPLATES = [
     "{}",
-    *(f"({{}})::{name}" for name in ("DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_S", "TIMESTAMP_MS")),
+    *(
+        f"({{}})::{name}"
+        for name in ("DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS")
+    ),
     *(f"date_trunc('{unit}', {{}})" for unit in ("minute", "hour", "day", "week", "month", "year", "century")),
     *(f"({{}} {sign} INTERVAL {length})" for sign in "+-" for length in ("90 MINUTE", "1 DAY", "1 MONTH")),
     *(f"timezone('{zone}', {{}})" for zone in TIME_ZONES[1:3]),
@@ -93,6 +98,7 @@ TIME_RESULT_TEMPLATES = [
     *(f"date_part('{part}', {{}})" for part in DATE_PARTS.split()),
     *(f"strftime({{}}, '{pattern}')" for pattern in ("%Y", "%Y-%m", "%Y%m%d %H:%M", "%m-%Y", "%y")),
     "epoch_ms({})",
+    "epoch_ns({})",
     "date_diff('day', {}, DATE '2025-01-01')",
     "date_diff('month', TIMESTAMP '2025-01-15', {})",
     "left(({})::VARCHAR, 7)",
@@ -102,10 +108,15 @@ NUMBER_TEMPLATES = [
     *(f"TRY_CAST({{}} AS {name})" for name in NUMBER_TYPES.values()),
     *(f"({{}} {operator} {constant})" for operator in ("+", "-", "*", "/", "//", "%") for constant in (3, -2, "0.5")),
     *(f"{name}({{}})" for name in ("-", "floor", "ceil", "round", "trunc", "abs")),
+    *(f"({{}} * {factor})" for factor in ("1.2345678", "-987.6", "123456789.123456789")),
+    "TRY_CAST({} + 0.5 AS TINYINT)",
     "(100 - {})",
     "(7 / {})",
     "round({}, 1)",
     "({})::DOUBLE",
+    "to_timestamp({})::DATE",
+    "epoch_ms({})",
+    "(DATE '2025-01-01' - {})",
 ]
 STRING_TEMPLATES = ["{}", "left({}, 1)", "left({}, 5)", "left({}, -1)", "substr({}, 1, 65)", "substr({}, 2, 3)"]
 OPERATORS = ["=", "<", "<=", ">", ">=", "IS NOT DISTINCT FROM"]
@@ -194,8 +205,26 @@ def test_derived_ranges_keep_every_matching_row(client, plain_duckdb, samples_sq
         except (duckdb.BinderException, duckdb.DataError, duckdb.InvalidInputException, duckdb.NotImplementedException):
             continue  # The operand overflows, or has no overload for the column's type.
         assert client.execute(sql).fetchall() == expected, sql
-        pruned_query_count += get_last_query(client)["segments_pruned"] > 0
+        pruned_query_count += len(client.execute("FROM splitplan_last_query() WHERE segments_pruned > 0").fetchall())
     assert pruned_query_count > 40
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "TRY_CAST(100 - ratio AS TINYINT) = 102",
+        "TRY_CAST(single + 0.5 AS TINYINT) = -128",
+        "fee * 1.2345678 > 1",
+        "fee * 9876543.21 < -1",
+        "year(instant) = 2025",
+    ],
+)
+@pytest.mark.usefixtures("samples_sql")
+def test_results_that_wrap_around_are_kept(client, predicate):
+    outcomes = client.execute(f"SELECT id, {predicate} FROM wh.samples ORDER BY id").fetchall()
+    rows = client.execute(f"SELECT id FROM wh.samples WHERE {predicate} ORDER BY id").fetchall()
+    assert rows == [(row_id,) for row_id, is_match in outcomes if is_match]
+    assert rows
 
 
 def test_metadata_answers_equal_full_scan(client, plain_duckdb, samples_sql):

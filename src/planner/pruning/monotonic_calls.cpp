@@ -153,6 +153,22 @@ bool MatchFunction(const duckdb::BoundFunctionExpression& function, MonotonicCal
     return type.IsNumeric() ? MatchNumericFunction(site, call) : MatchTemporalFunction(site, call);
 }
 
+/// If `expression` multiplies a decimal by a constant, returns the greatest magnitude for which the product fits its
+/// type. DuckDB widens the operand's type, and omits the overflow check that the operand's values cannot need.
+std::optional<int64_t> FindDecimalFactorLimit(const Expression& expression) {
+    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
+    if (call == nullptr || call->function.name != "*" || expression.return_type.id() != LogicalTypeId::DECIMAL) {
+        return std::nullopt;
+    }
+    const size_t constant_index = call->children[0]->type == duckdb::ExpressionType::VALUE_CONSTANT ? 0 : 1;
+    const Value& factor = call->children[constant_index]->Cast<duckdb::BoundConstantExpression>().value;
+    const auto unscaled_factor = MapToInteger(factor);
+    const double max_product = std::pow(10.0, duckdb::DecimalType::GetWidth(expression.return_type));
+    return unscaled_factor
+               ? static_cast<int64_t>(std::min(1e18, max_product / std::abs(static_cast<double>(*unscaled_factor))))
+               : 0;
+}
+
 IntegerRange GetRegularTimes(const LogicalType& type) {
     const bool has_nanoseconds = type.id() == LogicalTypeId::TIMESTAMP_NS;
     const auto get_start = [&](int32_t year) { return duckdb::Date::FromDate(year, 1, 1).days * GetUnitsPerDay(type); };
@@ -177,10 +193,22 @@ IntegerRange GetRegularRange(const MonotonicCall& call) {
     }
     IntegerRange range{.minimum = MapToInteger(Value::MinimumValue(type)).value_or(INT64_MIN + 1),
                        .maximum = MapToInteger(Value::MaximumValue(type)).value_or(INT64_MAX - 1)};
-    // DuckDB converts a decimal with more digits than the mantissa in two steps, each of which rounds.
-    if (type.id() == LogicalTypeId::DECIMAL && call.expression->return_type.IsFloating()) {
-        const int64_t limit = int64_t{1} << (call.expression->return_type.id() == LogicalTypeId::FLOAT ? 23 : 52);
-        range = {.minimum = std::max(range.minimum, -limit), .maximum = std::min(range.maximum, limit)};
+    const LogicalType& result_type = call.expression->return_type;
+    const auto restrict_range = [&](int64_t minimum, int64_t maximum) {
+        range = {.minimum = std::max(range.minimum, minimum), .maximum = std::min(range.maximum, maximum)};
+    };
+    if (type.id() == LogicalTypeId::DECIMAL && result_type.IsFloating()) {
+        // DuckDB converts a decimal with more digits than the mantissa in two steps, each of which rounds.
+        const int64_t limit = int64_t{1} << (result_type.id() == LogicalTypeId::FLOAT ? 23 : 52);
+        restrict_range(-limit, limit);
+    } else if (type.IsFloating() && result_type.IsIntegral()) {
+        // DuckDB checks the range before it rounds, so 127.5 becomes the TINYINT -128.
+        const auto map_limit = [](const Value& limit) {
+            return MapToInteger(Value::DOUBLE(std::min(limit.GetValue<double>(), 1e18))).value_or(0);
+        };
+        restrict_range(map_limit(Value::MinimumValue(result_type)), map_limit(Value::MaximumValue(result_type)));
+    } else if (const auto limit = FindDecimalFactorLimit(*call.expression)) {
+        restrict_range(-*limit, *limit);
     }
     return range;
 }
