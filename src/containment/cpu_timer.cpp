@@ -18,6 +18,7 @@ namespace {
 
 /// Its default action is none, and neither gRPC nor debuggers use it.
 constexpr int kTimerSignal = SIGURG;
+constexpr uintptr_t kNullPageBytes = 4096;
 
 struct CodeRange {
     [[nodiscard]] bool Contains(const void* address) const {
@@ -30,7 +31,7 @@ struct CodeRange {
 };
 
 // Written once, before the first timer starts.
-TickHandler tick_handler = nullptr;
+SignalHandlers signal_handlers;
 CodeRange duckdb_code{.library_name = "/libduckdb.so"};
 CodeRange c_library_code{.library_name = "/libc.so"};
 CodeRange math_library_code{.library_name = "/libm.so"};
@@ -52,8 +53,8 @@ bool IsSystemCode(const void* address) {
     return c_library_code.Contains(address) || math_library_code.Contains(address);
 }
 
-bool InstallSignalHandler(TickHandler handle_tick) {
-    tick_handler = handle_tick;
+bool InstallSignalHandlers(SignalHandlers handlers) {
+    signal_handlers = handlers;
     dl_iterate_phdr(RecordCodeRanges, nullptr);
     void* address = nullptr;
     backtrace(&address, 1);  // The first call loads the unwinder, which a signal handler cannot do.
@@ -61,10 +62,19 @@ bool InstallSignalHandler(TickHandler handle_tick) {
     action.sa_flags = SA_SIGINFO | SA_RESTART;
     action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* signal_context) {
         const int saved_errno = errno;
-        tick_handler(signal_context);
+        signal_handlers.handle_tick(signal_context);
         errno = saved_errno;
     };
-    return sigaction(kTimerSignal, &action, nullptr) == 0;
+    struct sigaction fault_action{};
+    fault_action.sa_flags = SA_SIGINFO;
+    fault_action.sa_sigaction = [](int signal, siginfo_t* info, void* signal_context) {
+        if (info->si_code == SEGV_MAPERR && reinterpret_cast<uintptr_t>(info->si_addr) < kNullPageBytes) {
+            signal_handlers.handle_null_access(signal_context);
+        }
+        (void)std::signal(signal, SIG_DFL);
+        (void)std::raise(signal);
+    };
+    return sigaction(kTimerSignal, &action, nullptr) == 0 && sigaction(SIGSEGV, &fault_action, nullptr) == 0;
 }
 
 class ThreadTimer {
@@ -81,7 +91,7 @@ public:
         const timespec interval{.tv_sec = 0, .tv_nsec = std::chrono::nanoseconds(kCpuTimerInterval).count()};
         const itimerspec schedule{.it_interval = interval, .it_value = interval};
         timer_settime(timer_, 0, &schedule, nullptr);
-        UnblockCpuTimer();
+        UnblockSignals();
     }
     ThreadTimer(const ThreadTimer&) = delete;
     ThreadTimer& operator=(const ThreadTimer&) = delete;
@@ -93,17 +103,18 @@ private:
 
 }  // namespace
 
-void StartCpuTimer([[maybe_unused]] TickHandler handle_tick) {
+void StartCpuTimer([[maybe_unused]] SignalHandlers handlers) {
 #ifndef NDEBUG_SANITIZER
-    [[maybe_unused]] static const bool kIsInstalled = InstallSignalHandler(handle_tick);
+    [[maybe_unused]] static const bool kIsInstalled = InstallSignalHandlers(handlers);
     thread_local const ThreadTimer kTimer;
 #endif
 }
 
-void UnblockCpuTimer() {
+void UnblockSignals() {
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, kTimerSignal);
+    sigaddset(&signals, SIGSEGV);
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 

@@ -1,4 +1,5 @@
-// Interrupts a thread at intervals of its own CPU time, so a sleeping thread receives no signal.
+// Interrupts a thread at intervals of its own CPU time, so a sleeping thread receives no signal, and reports its
+// faults.
 #pragma once
 
 #include <chrono>
@@ -8,15 +9,19 @@ namespace splitplan {
 /// The kernel checks CPU timers at its scheduler tick, which is 1 to 10 ms.
 constexpr std::chrono::milliseconds kCpuTimerInterval{4};
 
-/// Runs in a signal handler. `signal_context` is the ucontext_t of the interrupted code.
-using TickHandler = void (*)(void* signal_context);
+/// `signal_context` is the ucontext_t of the interrupted code.
+struct SignalHandlers {
+    void (*handle_tick)(void* signal_context) = nullptr;
+    /// If it returns, the process crashes as it would without a handler.
+    void (*handle_null_access)(void* signal_context) = nullptr;
+};
 
 /// Starts the calling thread's timer, unless it has one, for the thread's lifetime. All threads must pass the same
-/// handler. Does nothing under a sanitizer, whose allocator the handler could interrupt. Throws OVERLOADED.
-void StartCpuTimer(TickHandler handle_tick);
+/// handlers. Does nothing under a sanitizer, whose allocator the handler could interrupt. Throws OVERLOADED.
+void StartCpuTimer(SignalHandlers handlers);
 
 /// A handler must call this before it exits by a jump.
-void UnblockCpuTimer();
+void UnblockSignals();
 
 /// Returns true if the interrupted code is DuckDB's, or the C library's on behalf of DuckDB. Other libraries, such as
 /// ICU and gRPC, can hold a lock that the whole process shares.

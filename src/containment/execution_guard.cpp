@@ -33,6 +33,9 @@ constexpr int64_t kMaxLeakedBytes = 1 << 20;
 constexpr uint32_t kLeakingAbandonTickCount = std::chrono::milliseconds(500) / kCpuTimerInterval;
 /// Outside expressions, code that holds a shared mutex makes smaller allocations, which therefore do not block.
 constexpr size_t kMinRefusableBytes = 16 << 10;
+/// Operators expect an exception from a chunk or an expression, but not from every allocation. After a failed check
+/// they can therefore grow by this much to reach one.
+constexpr int64_t kGraceBytes = 16 << 20;
 
 }  // namespace
 
@@ -41,7 +44,7 @@ ExecutionGuard::ExecutionGuard(LimitCheck check_limits)
       initial_heap_bytes_(GetThreadAllocatedBytes()),
       next_check_heap_bytes_(initial_heap_bytes_ + kMemoryStepBytes) {
     LinkDuckDbHooks();
-    StartCpuTimer(HandleTimerTick);
+    StartCpuTimer({.handle_tick = HandleTimerTick, .handle_null_access = HandleNullAccess});
     current_guard = this;
 }
 
@@ -124,9 +127,18 @@ void ExecutionGuard::ApproveAllocation(size_t byte_count) {
     if (scope_ == nullptr || (!exceeds_step && !failure_) || std::uncaught_exceptions() > 0) {
         return;
     }
-    if (scope_->abandon_target != nullptr || (byte_count >= kMinRefusableBytes && !has_thrown_)) {
+    if (scope_->abandon_target != nullptr) {
         CheckLimits(byte_count);
         InterruptIfFailed();
+    } else if (byte_count >= kMinRefusableBytes && !has_thrown_) {
+        const int64_t approved_heap_bytes = next_check_heap_bytes_;
+        CheckLimits(byte_count);
+        if (failure_) {
+            next_check_heap_bytes_ = approved_heap_bytes;
+        }
+        if (std::cmp_greater(byte_count, approved_heap_bytes + kGraceBytes - GetThreadAllocatedBytes())) {
+            InterruptIfFailed();
+        }
     }
 }
 
@@ -167,11 +179,27 @@ void ExecutionGuard::HandleTimerTick(void* signal_context) {
     guard->quiet_tick_count_ = quiet_tick_count;  // The check's own allocations do not count.
     if (guard->CanAbandonCall()) {
         // An exception cannot start at an arbitrary instruction: the compiler provides cleanup code only for calls.
-        guard->has_abandoned_call_ = true;
-        guard->has_interrupted_code_ = true;
-        UnblockCpuTimer();
-        siglongjmp(*guard->scope_->abandon_target, 1);  // NOLINT(cert-err52-cpp)
+        guard->AbandonCall();
     }
+}
+
+void ExecutionGuard::HandleNullAccess(void* signal_context) {
+    // The cleanup of some functions, such as list_aggregate, follows pointers that the function had not yet set when
+    // its allocation was refused. They are null, because allocations are cleared.
+    ExecutionGuard* guard = current_guard;
+    if (guard != nullptr && guard->has_interrupted_code_ && std::uncaught_exceptions() > 0 &&
+        guard->scope_ != nullptr && guard->scope_->abandon_target != nullptr && !AllocatorScope::IsActive() &&
+        HasInterruptedDuckDb(signal_context)) {
+        ForgetUncaughtExceptions();
+        guard->AbandonCall();
+    }
+}
+
+void ExecutionGuard::AbandonCall() {
+    has_abandoned_call_ = true;
+    has_interrupted_code_ = true;
+    UnblockSignals();
+    siglongjmp(*scope_->abandon_target, 1);  // NOLINT(cert-err52-cpp)
 }
 
 void ExecutionGuard::CheckLimits(size_t pending_byte_count) noexcept {

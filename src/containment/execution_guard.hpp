@@ -71,6 +71,9 @@ public:
 
 private:
     static void HandleTimerTick(void* signal_context);
+    static void HandleNullAccess(void* signal_context);
+    /// Called by a signal handler. Continues in the innermost RunExpression.
+    [[noreturn]] void AbandonCall();
     /// Records the check's exception instead of throwing it.
     void CheckLimits(size_t pending_byte_count) noexcept;
     void ThrowIfFailed();

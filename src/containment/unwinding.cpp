@@ -1,5 +1,6 @@
 #include "containment/unwinding.hpp"
 
+#include <cxxabi.h>
 #include <unwind.h>
 
 #include <cstdint>
@@ -64,6 +65,15 @@ bool CanUnwindTo(const void* handler_address) {
     StackSearch search{.handler_address = reinterpret_cast<uintptr_t>(handler_address)};
     _Unwind_Backtrace(VisitFrame, &search);
     return search.has_reached_handler;
+}
+
+void ForgetUncaughtExceptions() {
+    // The Itanium C++ ABI defines this layout.
+    struct ExceptionGlobals {
+        void* caught_exceptions;
+        unsigned uncaught_count;
+    };
+    reinterpret_cast<ExceptionGlobals*>(abi::__cxa_get_globals())->uncaught_count = 0;
 }
 
 }  // namespace splitplan

@@ -7,4 +7,7 @@ namespace splitplan {
 /// destructors are. An exception would then terminate the process.
 bool CanUnwindTo(const void* handler_address);
 
+/// For code that jumps out of a cleanup: makes std::uncaught_exceptions() return 0 again.
+void ForgetUncaughtExceptions();
+
 }  // namespace splitplan

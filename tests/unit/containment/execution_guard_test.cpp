@@ -5,6 +5,7 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/database.hpp>
 
+#include "base/memory_clearing.hpp"
 #include "base/thread.hpp"
 #include "containment/unwinding.hpp"
 #include "unit/error_matchers.hpp"
@@ -43,6 +44,7 @@ protected:
 #ifdef NDEBUG_SANITIZER
         GTEST_SKIP() << "a sanitizer replaces the allocation hooks";
 #endif
+        allocation_fill_byte = 0;
     }
 };
 
@@ -64,14 +66,13 @@ INSTANTIATE_TEST_SUITE_P(
         "SELECT repeat('a', 200 + i) LIKE repeat('%a', 30 + i) || '_b' FROM range(1) t(i)",
         "SELECT instr(repeat('a', 40_000_000 + i), repeat('a', 20_000_000) || 'b') FROM range(1) t(i)",
         "SELECT max(jaro_similarity(repeat('ab', 500_000 + i), repeat('cb', 500_000))) FROM range(20) t(i)",
-        "SELECT list_transform(range(100_000 + i), x -> list_sum(range(100_000 + x)))[1] FROM range(1) t(i)",
+        "SELECT list_transform(range(3_000_000 + i), x -> list_sum(range(2000 + x % 2)))[1] FROM range(1) t(i)",
         "SELECT count(*) FROM range(100_000) a(i), range(3_000_000) b(j) WHERE i + j < i // 2 - j",
         "SELECT max(s) FROM (SELECT sum(DISTINCT i ORDER BY i) OVER (ORDER BY i ROWS UNBOUNDED PRECEDING EXCLUDE TIES) "
         "AS s FROM range(1_000_000) t(i))"));
 
 class LargeAllocationTest : public ExecutionGuardTest {};
 
-// Each query would allocate more than 4 GB.
 TEST_P(LargeAllocationTest, IsRefused) {
     const auto limit_memory = [](uint64_t memory_bytes) {
         if (memory_bytes > 100 << 20) {
@@ -88,6 +89,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "SELECT strlen(TRY_CAST(list_resize([repeat('a', 1_000_000)], 5000 + i, repeat('b', 1_000_000)) "
                     "AS VARCHAR)) FROM range(1) t(i)",
                     "SELECT damerau_levenshtein(repeat('a', 30_000 + i), repeat('b', 30_000)) FROM range(1) t(i)",
+                    "SELECT max(list_aggregate(l, 'median')) FROM (SELECT range(4000 + i % 2) "
+                    "AS l FROM range(2048) t(i))",
                     "SELECT median(i) FROM range(600_000_000) t(i)"));
 
 TEST_F(ExecutionGuardTest, ChecksASlowCallWithoutChangingItsResult) {
