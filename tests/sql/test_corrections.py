@@ -147,6 +147,12 @@ def test_corrections_apply_after_the_optimizer_removes_the_remote_table(table_pa
     assert client.execute(f"SET asof_loop_join_threshold = 0; {sql}").fetchall() == [(39,)]
 
 
+@pytest.mark.parametrize("predicate", ["b.i > 1", "a.mode <> b.mode"])
+def test_asof_right_join_refuses_a_predicate_on_its_right_side(table_path, client, predicate):
+    with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*ASOF RIGHT"):
+        client.execute(f"FROM wh.t a ASOF RIGHT JOIN wh.t b ON a.i >= b.i AND {predicate}")
+
+
 def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
     with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*IGNORE NULLS"):
         client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")

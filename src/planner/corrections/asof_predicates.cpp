@@ -51,6 +51,18 @@ OperatorPointer SelectNearestMatches(const PassContext& context, LogicalComparis
     return filter;
 }
 
+/// The binder turns a predicate on the right side alone into a filter directly below the join, which drops its rows.
+void RejectRightSidePredicate(LogicalComparisonJoin& join) {
+    const auto& right = *join.children[staging::kRightSide];
+    const bool has_filter = right.type == duckdb::LogicalOperatorType::LOGICAL_FILTER;
+    if (has_filter || (join.predicate && ReadsRightSide(join))) {
+        throw Error(ErrorCode::kUnsupported,
+                    "an ASOF RIGHT or FULL JOIN cannot have the predicate {}, which reads the right side; use an ASOF "
+                    "LEFT JOIN or move the predicate to WHERE",
+                    (has_filter ? right.expressions[0] : join.predicate)->ToString());
+    }
+}
+
 }  // namespace
 
 void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
@@ -61,6 +73,9 @@ void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
         return;
     }
     auto& join = plan->Cast<LogicalComparisonJoin>();
+    if (duckdb::IsRightOuterJoin(join.join_type)) {
+        RejectRightSidePredicate(join);
+    }
     if (!join.predicate && join.join_type != JoinType::ANTI) {
         return;
     }
@@ -69,13 +84,8 @@ void RewriteAsofPredicates(const PassContext& context, OperatorPointer& plan) {
     } else if (!ReadsRightSide(join)) {
         auto& left_key = GetInequality(join).left;
         left_key = MakeValueOrNull(std::move(join.predicate), std::move(left_key));
-    } else if (join.join_type == JoinType::INNER || join.join_type == JoinType::LEFT) {
-        plan = SelectNearestMatches(context, join);
     } else {
-        throw Error(ErrorCode::kUnsupported,
-                    "an ASOF RIGHT or FULL JOIN cannot have the predicate {}, which reads both sides; use an ASOF LEFT "
-                    "JOIN or move the predicate to WHERE",
-                    join.predicate->ToString());
+        plan = SelectNearestMatches(context, join);
     }
 }
 
