@@ -1,7 +1,11 @@
-"""Judges a result by two oracles: plain DuckDB 1.4.3 in this process, and DuckDB 2.0.1 in a Node.js process."""
+"""Judges a result by two oracles: plain DuckDB 1.4.3 in a Python process, and DuckDB 2.0.1 in a Node.js process."""
 
+import functools
+import multiprocessing
 import os
 import threading
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -35,23 +39,43 @@ def describe_difference(actual, expected, is_ordered):
     return None
 
 
+@functools.cache
+def get_process_connection(setup_sql):
+    return connect_plain_duckdb(threads=1).execute(setup_sql)
+
+
+def fetch_plain_result(setup_sql, sql, is_optimized, timeout_seconds):
+    connection = get_process_connection(setup_sql)
+    try:
+        connection.execute(f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer")
+        return fetch_with_timeout(connection, sql, timeout_seconds)
+    except (duckdb.Error, OverflowError) as error:
+        if isinstance(error, duckdb.InternalException | duckdb.FatalException):
+            get_process_connection.cache_clear()
+        return None
+
+
 class SameVersionOracle:
+    """Runs in a child process, because some queries crash plain DuckDB."""
+
     def __init__(self, setup_sql):
         self.setup_sql = setup_sql
-        self.open_connection()
+        self.start_process()
 
-    def open_connection(self):
-        self.connection = connect_plain_duckdb(threads=1).execute(self.setup_sql)
+    def start_process(self):
+        self.executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
 
     def fetch_result(self, sql, is_optimized=True, timeout_seconds=JUDGEMENT_TIMEOUT_SECONDS):
-        """Returns None if `sql` fails or times out."""
+        """Returns None if `sql` fails, crashes or times out."""
         try:
-            self.connection.execute(f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer")
-            return fetch_with_timeout(self.connection, sql, timeout_seconds)
-        except (duckdb.Error, OverflowError) as error:
-            if isinstance(error, duckdb.InternalException | duckdb.FatalException):
-                self.open_connection()
+            return self.executor.submit(fetch_plain_result, self.setup_sql, sql, is_optimized, timeout_seconds).result()
+        except BrokenProcessPool:
+            self.close()
+            self.start_process()
             return None
+
+    def close(self):
+        self.executor.shutdown()
 
 
 class NewerVersionOracle:
@@ -81,7 +105,7 @@ class NewerVersionOracle:
         """Returns None if `sql` fails or times out.
 
         The values are cast to the types of `columns`, because only 1.4.3 defines our result types. They pass as text
-        through a file to the connection `reader`, because Parquet has no 128-bit integers.
+        through a file to the oracle `reader`, because Parquet has no 128-bit integers.
         """
         names = ", ".join(name for name, _ in columns)
         texts = ", ".join(f"{name}::{type_name}::VARCHAR AS {name}" for name, type_name in columns)
@@ -89,9 +113,9 @@ class NewerVersionOracle:
         copy_sql = f"COPY (SELECT {texts} FROM ({sql}) result({names})) TO {self.result_literal}"
         try:
             self.run_sql(f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer; {copy_sql}", timeout_seconds)
-            return fetch_result(reader, f"SELECT {values} FROM {self.result_literal}")
-        except (RuntimeError, OverflowError):
+        except RuntimeError:
             return None
+        return reader.fetch_result(f"SELECT {values} FROM {self.result_literal}")
 
     def close(self):
         self.exit_stack.close()
@@ -113,7 +137,7 @@ class Oracles:
             return result and not describe_difference(actual, result, query.is_ordered)
 
         def fetch_newer_result(sql, **options):
-            return self.newer_version.fetch_result(sql, expected.columns, self.same_version.connection, **options)
+            return self.newer_version.fetch_result(sql, expected.columns, self.same_version, **options)
 
         sql = query.render_standalone_sql()
         newer_result = fetch_newer_result(sql, timeout_seconds=TIMEOUT_SECONDS)
@@ -139,4 +163,5 @@ class Oracles:
         raise AssertionError(f"differs from {differing_names}: {difference}")
 
     def close(self):
+        self.same_version.close()
         self.newer_version.close()
