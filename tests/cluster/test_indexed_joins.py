@@ -30,6 +30,7 @@ CONDITIONS = [
     "a.low <= b.high AND a.high >= b.low AND a.other < b.other",
     "a.low BETWEEN b.low AND b.high AND a.key > 20",
     "a.key = b.key AND a.low >= b.low AND (a.low < b.high OR b.high IS NULL)",
+    "a.code = b.code AND a.low >= b.low AND (a.low < b.high OR b.high IS NULL)",
     "a.key = b.key OR a.other = b.other",
     "a.other IN (b.other, b.low, b.high)",
     "a.other = b.other OR (a.code = b.code AND a.low = b.high) OR (b.key IS NULL AND a.key = 3)",

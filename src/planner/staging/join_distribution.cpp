@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
+#include "planner/joins/join_terms.hpp"
 #include "planner/staging/broadcast_join.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/column_lineage.hpp"
@@ -201,6 +203,13 @@ Fragment BroadcastChild(StageBuilder& builder, LogicalOperator& join, size_t sid
     RemoveKeyFilters(join, 1 - side, *join.children[side]);
     auto rows = DistributeChild(builder, join, side, required);
     auto computed_keys = GetJoinKeys(join, side);
+    if (auto* comparison_join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&join);
+        comparison_join != nullptr && !rows.IsComplete()) {
+        // Workers share the range index of a column between their tasks.
+        for (auto& condition : comparison_join->conditions | std::views::filter(IsInequality)) {
+            computed_keys.push_back(&GetOperand(condition, side));
+        }
+    }
     std::erase_if(computed_keys, [](const auto* key) { return GetEqualColumn(**key).has_value(); });
     rows = builder.BroadcastRows(builder.MaterializeKeys(std::move(rows), computed_keys));
     AddKeyFilters(join, 1 - side, *rows.branches[0].plan);

@@ -188,11 +188,34 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
     return true;
 }
 
+/// Returns true if the keys of `lookup` leave so few rows that testing each costs less than further indexes.
+bool HasSelectiveKeys(const ScanPipeline& pipeline, const JoinLookup& lookup, const BuildSide& build_side) {
+    constexpr uint32_t kMaxRowsPerKey = 32;
+    std::vector<uint32_t> columns;
+    for (const duckdb::JoinCondition& key : lookup.keys) {
+        if (const auto column = build_side.FindColumn(*key.right)) {
+            columns.push_back(*column);
+        }
+    }
+    if (columns.empty() || pipeline.GetKeyIndex(*build_side.input, columns).IsUnique()) {
+        return !columns.empty();
+    }
+    const auto& offsets = build_side.input->GetKeyRows(columns, pipeline.GetTask().build_scheduler).offsets;
+    return std::ranges::adjacent_find(
+               offsets, [](uint32_t begin, uint32_t end) { return end - begin > kMaxRowsPerKey; }) == offsets.end();
+}
+
 bool TryFuseIndexedJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index,
                         const BuildSide& build_side) {
     // The index of a computed operand belongs to one task, and only an operator that is not fused counts its memory.
     constexpr uint64_t kMaxComputedRowCount = 1 << 18;
-    const auto plan = PlanLookups(pipeline.GetContext(), join, scan_child_index);
+    auto plan = PlanLookups(pipeline.GetContext(), join, scan_child_index);
+    if (plan && plan->lookups.size() > 1) {
+        auto single_lookup = PlanLookups(pipeline.GetContext(), join, scan_child_index, /*expands_disjunction=*/false);
+        if (single_lookup && HasSelectiveKeys(pipeline, single_lookup->lookups[0], build_side)) {
+            plan = std::move(single_lookup);
+        }
+    }
     if (!plan || duckdb::IsRightOuterJoin(plan->join_type) ||
         (build_side.input->GetRowCount() > kMaxComputedRowCount &&
          std::ranges::any_of(plan->lookups, HasComputedOperand))) {

@@ -201,8 +201,8 @@ JoinType GetProbeJoinType(duckdb::LogicalOperator& join, size_t probe_side) {
 
 }  // namespace
 
-std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::LogicalOperator& join,
-                                      size_t probe_side) {
+std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t probe_side,
+                                      bool expands_disjunction) {
     if (!staging::IsJoin(join) || join.type == duckdb::LogicalOperatorType::LOGICAL_CROSS_PRODUCT) {
         return std::nullopt;
     }
@@ -217,7 +217,7 @@ std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::Lo
     const JoinSides sides(*join.children[probe_side]);
     const LookupPlanner planner(context, sides);
     JoinTerms terms = GetTerms(join, sides, probe_side);
-    for (size_t index = 0; index < terms.residuals.size() && !plan.is_asof; ++index) {
+    for (size_t index = 0; index < terms.residuals.size() && expands_disjunction && !plan.is_asof; ++index) {
         const auto disjuncts = ListDisjuncts(*terms.residuals[index]);
         if (disjuncts.size() <= kMaxLookupCount && ComparesSides(sides, disjuncts)) {
             JoinTerms other_terms;

@@ -22,7 +22,9 @@ struct LookupPlan {
 };
 
 /// Returns nullopt if `join` is not a join of a supported type with a non-volatile condition, or if no index narrows
-/// its pairs and DuckDB can execute it. Requires an active transaction.
-std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t probe_side);
+/// its pairs and DuckDB can execute it. Unless `expands_disjunction` is set, there is one lookup. Requires an active
+/// transaction.
+std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t probe_side,
+                                      bool expands_disjunction = true);
 
 }  // namespace splitplan
