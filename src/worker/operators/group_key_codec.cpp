@@ -1,25 +1,22 @@
 #include "worker/operators/group_key_codec.hpp"
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
 #include <bit>
-
-#include "bridge/string_construction.hpp"
 
 namespace splitplan {
 namespace {
 
 using duckdb::PhysicalType;
 
-size_t GetValueBytes(PhysicalType type) {
-    return type == PhysicalType::VARCHAR ? sizeof(uint32_t) : duckdb::GetTypeIdSize(type);
-}
+using duckdb::string_t;
+
+/// The first word of a long string's key. It has the layout of a string_t whose length rules out inline bytes.
+constexpr uint64_t kLongStringWord = UINT32_MAX;
 
 /// Calls `function` with a value of the unsigned type that one field of `type` holds.
 template <typename Function>
 void DispatchFieldType(PhysicalType type, const Function& function) {
-    switch (GetValueBytes(type)) {
+    switch (duckdb::GetTypeIdSize(type)) {
         case sizeof(uint8_t):
             return function(uint8_t{});
         case sizeof(uint16_t):
@@ -33,58 +30,39 @@ void DispatchFieldType(PhysicalType type, const Function& function) {
 
 }  // namespace
 
-void GroupKeyCodec::NumberStrings(duckdb::Vector& values, bool adds_strings, std::span<uint32_t> numbers) {
-    constexpr size_t kMinCacheSize = 256;
-    constexpr size_t kMaxCacheSize = 1 << 15;
+void GroupKeyCodec::PackStrings(duckdb::Vector& values, bool adds_strings, std::span<string_t> packed_strings) {
     constexpr size_t kPrefetchRowCount = 64;
-    cached_strings_.resize(std::clamp(std::bit_ceil(4 * GetStringCount()), kMinCacheSize, kMaxCacheSize));
-    const auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(values);
+    const auto* strings = duckdb::FlatVector::GetData<string_t>(values);
     const auto& validity = duckdb::FlatVector::Validity(values);
-    const auto get_words = [&](size_t index) { return std::bit_cast<std::array<uint64_t, 2>>(strings[index]); };
-    const auto get_entry = [&, cache = std::span(cached_strings_)](size_t index) -> CachedString& {
-        const auto [first, second] = get_words(index);
-        return cache[duckdb::MurmurHash64(first + std::rotl(second, 13)) & (cache.size() - 1)];
-    };
-    const auto get_bytes = [&](size_t index) {
-        return std::string_view(strings[index].GetData(), strings[index].GetSize());
-    };
-
-    VectorArray<const CachedString*> entries;
-    for (size_t index = 0; index < numbers.size(); ++index) {
-        entries[index] = &get_entry(index);
-        hwy::Prefetch(entries[index]);
+    std::copy_n(strings, packed_strings.size(), packed_strings.begin());
+    VectorArray<uint32_t> long_indexes;
+    size_t long_count = 0;
+    for (size_t index = 0; index < packed_strings.size(); ++index) {
+        long_indexes[long_count] = index;
+        long_count += validity.RowIsValid(index) && !strings[index].IsInlined() ? 1 : 0;
     }
-    VectorArray<uint32_t> missed_indexes;
-    size_t miss_count = 0;
-    for (size_t index = 0; index < numbers.size(); ++index) {
-        const CachedString& entry = *entries[index];
-        const auto [first, second] = get_words(index);
-        numbers[index] = entry.number;
-        missed_indexes[miss_count] = index;
-        miss_count += ((entry.words[0] ^ first) | (entry.words[1] ^ second)) != 0 && validity.RowIsValid(index) ? 1 : 0;
-    }
+    const auto get_bytes = [&](size_t long_index) {
+        const string_t& string = strings[long_indexes[long_index]];
+        return std::string_view(string.GetData(), string.GetSize());
+    };
     VectorArray<uint32_t> hashes;
-    for (size_t miss = 0; miss < miss_count; ++miss) {
-        hashes[miss] = StringTable::HashBytes(get_bytes(missed_indexes[miss]));
+    for (size_t index = 0; index < long_count; ++index) {
+        hashes[index] = StringTable::HashBytes(get_bytes(index));
     }
-    for (size_t miss = 0; miss < miss_count; ++miss) {
-        if (miss % kPrefetchRowCount == 0) {
-            strings_.PrefetchEntries(std::span(hashes).subspan(miss, std::min(kPrefetchRowCount, miss_count - miss)));
+    for (size_t index = 0; index < long_count; ++index) {
+        if (index % kPrefetchRowCount == 0) {
+            strings_.PrefetchEntries(std::span(hashes).subspan(index, std::min(kPrefetchRowCount, long_count - index)));
         }
-        const size_t index = missed_indexes[miss];
-        numbers[index] = adds_strings ? strings_.InsertEntry(get_bytes(index), hashes[miss])
-                                      : strings_.FindEntry(get_bytes(index), hashes[miss]);
-        if (strings[index].IsInlined() && numbers[index] != kNoMatch) {
-            get_entry(index) = {.words = get_words(index), .number = numbers[index]};
-        }
+        const uint64_t number = adds_strings ? strings_.InsertEntry(get_bytes(index), hashes[index])
+                                             : strings_.FindEntry(get_bytes(index), hashes[index]);
+        packed_strings[long_indexes[index]] = std::bit_cast<string_t>(std::array{kLongStringWord, number});
     }
 }
 
 GroupKeyCodec::GroupKeyCodec(const duckdb::vector<duckdb::LogicalType>& types) {
-    strings_.InsertEntry("", StringTable::HashBytes(""));  // A NULL has the number 0.
     for (const duckdb::LogicalType& type : types) {
         Column& column = columns_.emplace_back(type.InternalType());
-        const size_t bit_count = 8 * GetValueBytes(column.type);
+        const size_t bit_count = 8 * duckdb::GetTypeIdSize(column.type);
         for (size_t first_bit = 0; first_bit < bit_count; first_bit += 64) {
             column.value_fields.push_back(AllocateField(std::min<size_t>(bit_count, 64)));
         }
@@ -107,14 +85,14 @@ void GroupKeyCodec::EncodeColumn(size_t column_index, duckdb::Vector& values, si
     const Column& column = columns_[column_index];
     values.Flatten(row_count);
     const uint8_t* bytes = values.GetData();
-    VectorArray<uint32_t> string_numbers;
+    VectorArray<string_t> packed_strings;
     if (column.type == PhysicalType::VARCHAR) {
-        NumberStrings(values, adds_strings, {string_numbers.data(), row_count});
-        bytes = duckdb::const_data_ptr_cast(string_numbers.data());
+        PackStrings(values, adds_strings, {packed_strings.data(), row_count});
+        bytes = duckdb::const_data_ptr_cast(packed_strings.data());
     }
     const auto& validity = duckdb::FlatVector::Validity(values);
     const size_t stride = GetWordCount();
-    const size_t value_bytes = GetValueBytes(column.type);
+    const size_t value_bytes = duckdb::GetTypeIdSize(column.type);
     for (const BitField field : column.value_fields) {
         DispatchFieldType(column.type, [&]<typename Field>(Field /*type*/) {
             for (size_t index = 0; index < row_count; ++index) {
@@ -142,27 +120,8 @@ void GroupKeyCodec::DecodeColumn(size_t column_index, const uint64_t* keys, size
             duckdb::FlatVector::Validity(output).SetInvalid(index);
         }
     }
-    if (column.type == PhysicalType::VARCHAR) {
-        auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
-        VectorArray<std::string_view> entries;
-        for (size_t index = 0; index < row_count; ++index) {
-            const std::string_view entry = strings_.GetEntry(read_field(index, column.value_fields[0]));
-            entries[index] = entry;
-            hwy::Prefetch(std::to_address(entry.begin()));
-        }
-        const char* heap_end = std::to_address(strings_.GetHeap().end());
-        for (size_t index = 0; index < row_count; ++index) {
-            strings[index] = MakeString(std::to_address(entries[index].begin()), entries[index].size(), heap_end);
-        }
-        for (duckdb::string_t& string : std::span(strings, row_count)) {
-            if (!string.IsInlined()) {
-                string = duckdb::StringVector::AddStringOrBlob(output, string);
-            }
-        }
-        return;
-    }
     uint8_t* bytes = output.GetData();
-    const size_t value_bytes = GetValueBytes(column.type);
+    const size_t value_bytes = duckdb::GetTypeIdSize(column.type);
     for (const BitField field : column.value_fields) {
         DispatchFieldType(column.type, [=]<typename Field>(Field /*type*/) {
             for (size_t index = 0; index < row_count; ++index) {
@@ -170,6 +129,15 @@ void GroupKeyCodec::DecodeColumn(size_t column_index, const uint64_t* keys, size
             }
         });
         bytes += sizeof(uint64_t);
+    }
+    if (column.type != PhysicalType::VARCHAR) {
+        return;
+    }
+    for (string_t& string : std::span(duckdb::FlatVector::GetData<string_t>(output), row_count)) {
+        if (!string.IsInlined()) {
+            const std::string_view entry = strings_.GetEntry(std::bit_cast<std::array<uint64_t, 2>>(string)[1]);
+            string = duckdb::StringVector::AddStringOrBlob(output, entry.data(), entry.size());
+        }
     }
 }
 

@@ -189,6 +189,7 @@ void GroupTable::ReserveSlots(size_t group_count) {
 }
 
 void GroupTable::HashKeys(duckdb::DataChunk& input, uint32_t* hashes) {
+    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
     const size_t word_count = codec_.GetWordCount();
     const size_t row_count = input.size();
     keys_.assign(row_count * word_count, 0);
@@ -198,9 +199,9 @@ void GroupTable::HashKeys(duckdb::DataChunk& input, uint32_t* hashes) {
     for (size_t index = 0; index < row_count; ++index) {
         uint64_t hash = 0;
         for (const uint64_t word : std::span(keys_).subspan(index * word_count, word_count)) {
-            hash = duckdb::MurmurHash64(hash ^ word);
+            hash = std::rotl((hash ^ word) * kGoldenRatio, 29);
         }
-        hashes[index] = hash >> 32;
+        hashes[index] = duckdb::MurmurHash64(hash) >> 32;
     }
 }
 
