@@ -53,7 +53,8 @@ that the plan can produce. After the fix, 55 seeds of 250 generated queries pass
 - **`--replace-where` with 2,000 ids** compared each row with each constant. DuckDB's mark join would lose the rows' order, so the
   loader's sessions hash the list instead. On 5 million rows and a busy machine: 14.5 s before, 2.7 s after, one run each.
 - **Dictionary filters are bound lazily.** A join to all 60,000 titles looked up every row group's dictionary, although another
-  filter left 104 rows. The scan took 26 of that stage's 31 ms. The filter now waits until the passing rows pay for it.
+  filter left 104 rows. The filter now waits until the passing rows pay for it, and that scan's CPU time
+  fell from 26 ms to 0.5 ms (one profile each).
 - **`LIKE` searches the dictionary once** for its longest literal. The gain is small if that literal is common: TPC-H q13's filter
   went from between 281 and 336 ms to 227 ms with its scan, and q09's from 21 to 14 ms (single runs, busy machine).
 
