@@ -81,4 +81,44 @@ the four results of each query; the queries were not minimized.
 | ASOF joins with a further predicate, and `ASOF ANTI JOIN` | A defect of 1.4.3 |
 | `TRY_CAST(x AS TINYINT) <= 100` holds for an `x` below the type's range | A defect of 1.4.3's optimizer |
 | `CUBE (x, TRY_CAST(x AS TINYINT))` has a value where the second key must be NULL | A defect of 1.4.3's optimizer |
-| `lead(x, 2 ORDER BY ...)` and `nth_value(x, 2 ORDER BY ...)` | Not judged: each version agrees with itself, and they have no definition. They count as failures. |
+| `lead(x, 2 ORDER BY ...)` and `nth_value(x, 2 ORDER BY ...)` | Defects of 1.4.3. The definition selects from a sorted list of the frame's rows. |
+| Timestamps before 1976 in `America/Tijuana` | The versions have different time zone databases. We follow the client's, so only the definition on 1.4.3 counts. |
+| `COLLATE de` in `> ANY (...)` | A defect of 2.0.1; the definition compares `icu_sort_key`. |
+| The median of decimals whose midpoint needs another digit | The versions round differently. We follow 1.4.3; the generator adds the digit. |
+
+## Runs with the second oracle
+
+Each run had fresh seeds and one process per core on virtual machines of 8 cores. All but the first repeated their cached queries after
+an append. A run of 50,000 queries takes about 6 minutes on 15 machines. [The corrections](duckdb-corrections.md#defects-that-the-second-oracle-found)
+have the causes.
+
+| First seed | Queries | Failed | Kinds |
+|---|---|---|---|
+| 61000 | 12,800, without UDFs | 47 | ASOF anti and left joins, casts in comparisons, `nth_value`, `row_number`, a collation in a lateral subquery; 8 were differences of 2.0.1 |
+| 62100 | 50,400 | 14 | Merged `count(DISTINCT)` calls, `date_trunc`'s nullability, duplicate groups, a plan that lost its remote table; 3 `INTERNAL` errors from our own new correction; 4 were differences of 2.0.1 |
+| 63000 | 51,520 | 2 | `<>` in `EXISTS`; a breach of P4 by a materialized CTE whose readers had been optimized away |
+| 65000 | 47,840 | 0 | 8 further seeds were lost when plain 1.4.3 crashed on an ASOF join in the fuzzer's process. That oracle now has its own. |
+| 66000 | 52,800 | 0 | |
+
+Several kinds occurred once in 50,000 queries, so a clean run of that size does not show that none is left. Reading the source around each
+cause found neighbours that no run had hit: `IS DISTINCT FROM` in `EXISTS`, `CUBE` over both keys of a join, and a predicate on the right side of an
+`ASOF RIGHT JOIN`. The generator still has no right or full ASOF join.
+
+Two defects had been in this journal as "unstable in plain DuckDB" or "seen, and not worked around": the duplicate groups and `<>` in `EXISTS`.
+Both gave wrong answers to ordinary queries.
+
+## Performance mode
+
+`python -m fuzzer.performance` gives the largest table 1,000,000 rows, uses the default settings, and compares the CPU time of the client and the
+whole cluster with that of DuckDB 2.0.1 on native storage. It ignores queries under 50 ms, whose fixed cost would fill the report.
+With `--first-seed 212 --seed-count 16 --query-count 30` at `270654a`, 80 of 455 queries took over five times the peer's CPU time. The kinds are
+model-labelled from the SQL, without profiles:
+
+| Kind | Ratio |
+|---|---|
+| An interval join below a selective join | 4,700 |
+| `OR` of equalities in `ON` | 17 to 84 |
+| A key expression on the large side of a join whose other side is empty or matches nothing | 27 to 53 |
+| Correlated aggregates | 25 to 34 |
+| `IN` with a NULL element, and top-k without a filter | 17 to 20 |
+| `LEFT JOIN` with a predicate on its left side | 6 to 12 |
