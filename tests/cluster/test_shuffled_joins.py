@@ -53,6 +53,21 @@ def assert_equal_to_local_result(client, sql):
     assert client.execute(sql.format("wh")).fetchall() == client.execute(sql.format("memory")).fetchall(), sql
 
 
+@pytest.mark.parametrize("max_fan_out", [48, 1])
+def test_actual_size_of_one_side_decides_whether_it_filters_the_other(tmp_path, max_fan_out):
+    settings = {"max_broadcast_bytes": 1, "max_gather_rows": 5000, "row_cost_factor": 10, "max_fan_out": max_fan_out}
+    (tmp_path / "settings.json").write_text(json.dumps({"coordinator": settings}))
+    with run_cluster(tmp_path / "cluster", "--settings", tmp_path / "settings.json") as cluster:
+        cluster.load_query("items", "SELECT i AS id, i % 100 AS price FROM range(200000) r(i)", "--create")
+        with cluster.connect_client() as client:
+            for limit, scanned_row_count in ((1, 2000), (90, 200_000)):
+                sql = f"SELECT sum(b.price + 1) FROM wh.items a JOIN wh.items b USING (id) WHERE a.id % 100 < {limit}"
+                assert client.execute(sql).fetchone() == (1000 * limit * (limit + 1),)
+                client.execute(f"EXPLAIN ANALYZE {sql}").fetchall()
+                scans = client.execute("SELECT row_count FROM splitplan_last_profile() WHERE operator_name = 'SCAN'")
+                assert sorted(scans.fetchall()) == [(scanned_row_count,), (200_000,)]
+
+
 @pytest.mark.parametrize(
     "predicate",
     [

@@ -134,6 +134,10 @@ std::string CachedStages::ComputeFingerprint(const proto::Stage& stage) {
     // The stage holds the plan, the table's schema and the digests of the uploads.
     *request.mutable_stage() = stage;
     request.mutable_stage()->clear_estimated_row_count();
+    request.mutable_stage()->mutable_scan()->clear_estimated_key_selectivity();
+    for (proto::StageInput& input : *request.mutable_stage()->mutable_inputs()) {
+        input.clear_max_row_count();  // A consumer gives the same result whether or not a key filter was applied.
+    }
     DigestBuilder builder;
     builder.AddBytes(ComputeMessageDigest(request));
     for (const proto::StageInput& input : stage.inputs()) {

@@ -64,7 +64,9 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
                                  (stage.tasks.size() * (query.plan.uses_relays() ? query.row_cost_factor : 1)));
     request.set_is_client_output(stage.stage == &*query.plan.stages().rbegin());
     for (const proto::StageInput& stage_input : stage.stage->inputs()) {
-        if (stage_input.is_partitioned()) {
+        if (stage_input.is_partitioned() ||
+            (stage_input.has_max_row_count() &&
+             graph.GetProducer(stage_input).committed_row_count > stage_input.max_row_count())) {
             continue;
         }
         proto::TaskInput& input = *request.add_complete_inputs();

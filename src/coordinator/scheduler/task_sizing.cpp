@@ -27,7 +27,9 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
 }
 
 uint64_t GetRowsPerMillisecond(const proto::StageScan& scan) {
-    return scan.key_filters().empty() ? kUnfilteredRowsPerMillisecond : kKeyFilteredRowsPerMillisecond;
+    const double selectivity = scan.key_filters().empty() ? 1 : scan.estimated_key_selectivity();
+    constexpr double kMinSelectivity = 1.0 * kUnfilteredRowsPerMillisecond / kKeyFilteredRowsPerMillisecond;
+    return std::lround(kUnfilteredRowsPerMillisecond / std::max(selectivity, kMinSelectivity));
 }
 
 uint64_t CountScannedRows(const ExecutableQuery& query, const proto::Stage& stage) {

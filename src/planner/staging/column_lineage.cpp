@@ -23,25 +23,25 @@ std::optional<duckdb::ColumnBinding> FindJoinedColumn(duckdb::LogicalOperator& j
 }
 
 std::optional<LeafColumn> TraceColumn(duckdb::LogicalOperator& node, duckdb::ColumnBinding binding,
-                                      bool requires_complete_input) {
+                                      bool requires_input) {
     if (auto* leaf = dynamic_cast<LogicalLeaf*>(&node)) {
         const auto* input = dynamic_cast<LogicalInput*>(leaf);
         const auto index = FindBinding(leaf->bindings, binding);
-        if (!index || (requires_complete_input && (input == nullptr || input->is_partitioned))) {
+        if (!index || (requires_input && input == nullptr)) {
             return std::nullopt;
         }
         return LeafColumn{.leaf = leaf, .column_index = *index};
     }
     if (const auto* definition = FindDefinition(node, binding)) {
         const auto source = GetEqualColumn(*definition);
-        return source ? TraceColumn(*node.children[0], *source, requires_complete_input) : std::nullopt;
+        return source ? TraceColumn(*node.children[0], *source, requires_input) : std::nullopt;
     }
     const auto side = FindChildWithBinding(node, binding);
     if (!side) {
         return std::nullopt;
     }
-    const auto column = TraceColumn(*node.children[*side], binding, requires_complete_input);
-    if (column || !requires_complete_input) {
+    const auto column = TraceColumn(*node.children[*side], binding, requires_input);
+    if (column || !requires_input) {
         return column;
     }
     const auto joined_column = FindJoinedColumn(node, *side, binding);

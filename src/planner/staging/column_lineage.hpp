@@ -20,8 +20,8 @@ std::optional<duckdb::ColumnBinding> GetEqualColumn(const duckdb::Expression& ex
 /// Returns the leaf column from which `plan` copies the non-NULL values of its output column `binding`.
 std::optional<LeafColumn> FindLeafColumn(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding);
 
-/// Returns a column of a complete input that contains every non-NULL value of `binding`. Unlike FindLeafColumn, it also
-/// follows the equality conditions of joins.
+/// Returns a column of an input whose rows, over all partitions, contain every non-NULL value of `binding`. Unlike
+/// FindLeafColumn, it also follows the equality conditions of joins.
 std::optional<LeafColumn> FindKeySource(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding);
 
 /// Returns true if `plan` only selects and casts the columns of a scan, so that its output depends on no constant and

@@ -174,20 +174,15 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     return cheapest_side;
 }
 
-/// Removes the key filters of `side` whose keys cost more to extract, broadcast and index than shuffling half of the
-/// scanned rows. BroadcastChild restores them, because a broadcast is indexed anyway.
+/// Removes the key filters of `side` whose upload has too many keys. BroadcastChild restores them, because a broadcast
+/// is indexed anyway. The scheduler decides on the filters from stages, once their row counts are known.
 void RemoveExpensiveKeyFilters(const StageBuilder& builder, LogicalOperator& join, size_t side) {
-    const auto& options = builder.GetOptions();
-    RemoveKeyFilters(
-        join, side, *join.children[1 - side], [&](LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
-            const double key_count = builder.EstimateDistinctCount(filter.input_id(), filter.input_column_index());
-            const double key_cost =
-                kDeduplicationCost + kGatherCost +
-                (GetIndexCost(join, /*distinct_fraction=*/1) * EstimateRecipientCount(options, scan));
-            return key_count > static_cast<double>(options.max_gather_rows) &&
-                   key_count * key_cost > static_cast<double>(scan.estimated_cardinality) *
-                                              (kShuffleAndJoinCost + EstimateWidthCost(scan.column_types)) / 2;
-        });
+    RemoveKeyFilters(join, side, *join.children[1 - side],
+                     [&](LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
+                         return builder.IsUpload(filter.input_id()) &&
+                                builder.EstimateDistinctCount(filter.input_id(), filter.input_column_index()) >
+                                    ComputeMaxUsefulKeyCount(builder, scan, filter);
+                     });
 }
 
 KeyList GetJoinKeys(LogicalOperator& join, size_t side) {
@@ -236,7 +231,44 @@ Fragment ShuffleMembershipTest(StageBuilder& builder, OperatorPointer join, cons
     return ApplyOperator(context, std::move(join), std::move(left), std::move(right), required);
 }
 
+/// Shuffles one side first, and offers its keys to the scans of the other. An estimate can be far too high, and such a
+/// filter applies only if the side turns out to be small.
+Fragment ShuffleBothSides(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
+    const auto has_known_size = [&](size_t side) {
+        return !IsDistributed(*join->children[side]) || CopiesTableColumns(*join->children[side]);
+    };
+    const auto rank_side = [&](size_t side) {
+        return std::pair(has_known_size(side), EstimateRowCount(builder, *join->children[side]));
+    };
+    const size_t first_side = rank_side(kRightSide) <= rank_side(kLeftSide) ? kRightSide : kLeftSide;
+    const bool can_shrink = !has_known_size(first_side);
+    std::vector<Fragment> inputs(2);
+    for (const size_t side : {first_side, 1 - first_side}) {
+        auto rows = DistributeChild(builder, *join, side, required);
+        inputs[side] = builder.ShuffleRows(std::move(rows), GetJoinKeys(*join, side));
+        if (side == first_side && can_shrink) {
+            AddKeyFilters(*join, 1 - side, *inputs[side].branches[0].plan);
+        }
+    }
+    return ApplyOperator(builder.GetContext(), std::move(join), std::move(inputs), required);
+}
+
 }  // namespace
+
+double ComputeMaxUsefulKeyCount(const StageBuilder& builder, LogicalRemoteScan& scan, const proto::KeyFilter& filter) {
+    const auto& options = builder.GetOptions();
+    const size_t index = std::ranges::find(scan.column_ids, filter.column_id()) - scan.column_ids.begin();
+    const double index_cost = duckdb::TypeIsIntegral(scan.column_types[index].InternalType())
+                                  ? kIntegerIndexCost
+                                  : kByteIndexCost + kDistinctByteKeyCost;
+    const double key_cost = kDeduplicationCost + kGatherCost + (index_cost * EstimateRecipientCount(options, scan));
+    const double shuffle_cost =
+        static_cast<double>(scan.estimated_cardinality) * (kShuffleAndJoinCost + EstimateWidthCost(scan.column_types));
+    // A filter is assumed to save the shuffle of half of the rows, which takes at most half of the column's values.
+    return std::max(
+        static_cast<double>(options.max_gather_rows),
+        std::min(shuffle_cost / key_cost, builder.GetColumnCounts(scan, filter.column_id()).distinct_count) / 2);
+}
 
 Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
     RemoveExpensiveKeyFilters(builder, *join, kLeftSide);
@@ -253,12 +285,7 @@ Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const Bindi
         return ShuffleMembershipTest(builder, std::move(join), required);
     }
     TransferKeyRanges(builder, *join);
-    std::vector<Fragment> inputs;
-    for (const size_t side : {kLeftSide, kRightSide}) {
-        auto rows = DistributeChild(builder, *join, side, required);
-        inputs.push_back(builder.ShuffleRows(std::move(rows), GetJoinKeys(*join, side)));
-    }
-    return ApplyOperator(builder.GetContext(), std::move(join), std::move(inputs), required);
+    return ShuffleBothSides(builder, std::move(join), required);
 }
 
 }  // namespace splitplan::staging

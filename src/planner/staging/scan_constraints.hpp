@@ -8,7 +8,7 @@ namespace splitplan::staging {
 
 using KeyFilterPredicate = std::function<bool(LogicalRemoteScan& scan, const proto::KeyFilter& filter)>;
 
-/// Adds the key filters that the joins of `plan` imply, wherever a key's values come from a complete input.
+/// Adds the key filters that the joins of `plan` imply, wherever a key's values come from an input.
 void DeriveKeyFilters(duckdb::LogicalOperator& plan);
 
 /// Adds the key filters that `join` implies for its child `target_side`, with `source` as its other child.

@@ -12,7 +12,9 @@
 #include "base/error.hpp"
 #include "planner/determinism.hpp"
 #include "planner/plan_codec.hpp"
+#include "planner/staging/cardinality.hpp"
 #include "planner/staging/column_lineage.hpp"
+#include "planner/staging/join_distribution.hpp"
 #include "planner/staging/scan_constraints.hpp"
 
 namespace splitplan::staging {
@@ -158,6 +160,7 @@ Fragment StageBuilder::MaterializeKeys(Fragment fragment, const KeyList& keys) {
 void StageBuilder::ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFilter>& filters) {
     auto source = duckdb::make_uniq<LogicalInput>();
     source->input_id = input_id;
+    source->is_partitioned = inputs_.at(input_id).description.is_partitioned();
     source->column_types = DeserializeTypes(inputs_.at(input_id).description.column_types());
     source->bindings =
         duckdb::LogicalOperator::GenerateColumnBindings(AllocateTableIndex(), source->column_types.size());
@@ -167,8 +170,10 @@ void StageBuilder::ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFi
     const auto group_index = AllocateTableIndex();
     auto grouping = duckdb::make_uniq<duckdb::LogicalAggregate>(group_index, AllocateTableIndex(), ExpressionList());
     std::vector<proto::KeyFilter*> redirected_filters;
+    double key_count = 0;
     for (auto& filter : filters) {
         if (filter.input_id() == input_id) {
+            key_count += EstimateDistinctCount(input_id, filter.input_column_index());
             grouping->grouping_sets.push_back({redirected_filters.size()});
             grouping->groups.push_back(columns[filter.input_column_index()]->Copy());
             filter.set_input_column_index(redirected_filters.size());
@@ -176,10 +181,24 @@ void StageBuilder::ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFi
         }
     }
     grouping->children.push_back(std::move(source));
-    const auto keys = ShareRows(MakeFragment(std::move(grouping), static_cast<double>(GetInputRowCount(input_id))));
+    const auto keys = ShareRows(MakeFragment(std::move(grouping), key_count));
+    inputs_.at(dynamic_cast<LogicalInput&>(*keys).input_id).holds_extracted_upload_keys = IsUpload(input_id);
     for (auto* filter : redirected_filters) {
         filter->set_input_id(dynamic_cast<LogicalInput&>(*keys).input_id);
     }
+}
+
+void StageBuilder::RemoveRedundantKeyFilters(duckdb::LogicalOperator& plan, LogicalRemoteScan& scan) const {
+    const auto count_keys = [&](const proto::KeyFilter& filter) {
+        return EstimateDistinctCount(filter.input_id(), filter.input_column_index());
+    };
+    std::erase_if(scan.key_filters, [&, filters = scan.key_filters](const proto::KeyFilter& filter) {
+        return inputs_.at(filter.input_id()).description.is_partitioned() &&
+               std::ranges::any_of(filters, [&](const proto::KeyFilter& other) {
+                   return other.column_id() == filter.column_id() && ReadsInput(plan, other.input_id()) &&
+                          count_keys(other) <= count_keys(filter);
+               });
+    });
 }
 
 void StageBuilder::ShrinkKeyFilterInputs(duckdb::LogicalOperator& plan) {
@@ -188,10 +207,14 @@ void StageBuilder::ShrinkKeyFilterInputs(duckdb::LogicalOperator& plan) {
         if (scan == nullptr) {
             return;
         }
+        RemoveRedundantKeyFilters(plan, *scan);
         std::set<uint32_t> large_input_ids;
         for (const auto& filter : scan->key_filters) {
+            const bool has_few_keys = EstimateDistinctCount(filter.input_id(), filter.input_column_index()) <=
+                                      std::min(static_cast<double>(options_.max_gather_rows),
+                                               GetColumnCounts(*scan, filter.column_id()).distinct_count / 2);
             if (GetInputRowCount(filter.input_id()) > options_.max_gather_rows &&
-                !ReadsInput(plan, filter.input_id())) {
+                (IsUpload(filter.input_id()) || has_few_keys) && !ReadsInput(plan, filter.input_id())) {
                 large_input_ids.insert(filter.input_id());
             }
         }
@@ -212,22 +235,39 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
     stage.set_plan(SerializePlan(plan));
     stage.set_is_deterministic(IsDeterministic(plan));
     stage.set_estimated_row_count(RoundRowCount(row_count));
+    std::map<uint32_t, uint64_t> key_row_limits;
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
             if (input->is_partitioned) {
                 stage.set_parallelism(proto::Stage::PARTITIONS);
             }
-        } else if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
+        } else if (auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
             stage.set_parallelism(proto::Stage::SPLITS);
             *stage.mutable_scan() = DescribeScan(*scan);
+            double selectivity = 1;
+            for (const auto& filter : scan->key_filters) {
+                selectivity =
+                    std::min(selectivity, EstimateDistinctCount(filter.input_id(), filter.input_column_index()) /
+                                              GetColumnCounts(*scan, filter.column_id()).distinct_count);
+                uint64_t& limit = key_row_limits[filter.input_id()];
+                limit = std::max(limit, RoundRowCount(ComputeMaxUsefulKeyCount(*this, *scan, filter)));
+            }
+            stage.mutable_scan()->set_estimated_key_selectivity(selectivity);
         }
     });
-    std::set<uint32_t> input_ids = ListInputIds(plan);
-    for (const auto& filter : stage.scan().key_filters()) {
-        input_ids.insert(filter.input_id());
-    }
-    for (const auto input_id : input_ids) {
+    for (const auto input_id : ListInputIds(plan)) {
         *stage.add_inputs() = inputs_.at(input_id).description;
+        key_row_limits.erase(input_id);
+    }
+    for (const auto& [input_id, limit] : key_row_limits) {
+        proto::StageInput& input = *stage.add_inputs() = inputs_.at(input_id).description;
+        input.set_is_partitioned(false);
+        if (input.has_producer_stage_id() && !inputs_.at(input_id).holds_extracted_upload_keys) {
+            const double max_broadcast_count = static_cast<double>(options_.max_broadcast_bytes) /
+                                               EstimateRowBytes(DeserializeTypes(input.column_types()));
+            input.set_max_row_count(
+                std::max(options_.max_gather_rows, std::min(limit, RoundRowCount(max_broadcast_count))));
+        }
     }
     return stage;
 }

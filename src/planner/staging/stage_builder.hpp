@@ -23,6 +23,9 @@ public:
     [[nodiscard]] duckdb::ClientContext& GetContext() const { return context_; }
     [[nodiscard]] const StagePlannerOptions& GetOptions() const { return options_; }
     [[nodiscard]] uint64_t GetInputRowCount(uint32_t input_id) const { return inputs_.at(input_id).row_count; }
+    [[nodiscard]] bool IsUpload(uint32_t input_id) const {
+        return inputs_.at(input_id).description.has_upload_digest();
+    }
     [[nodiscard]] ColumnCounts GetColumnCounts(LogicalRemoteScan& scan, uint32_t column_id) const;
     [[nodiscard]] double EstimateDistinctCount(uint32_t input_id, size_t column_index) const;
     duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
@@ -69,12 +72,15 @@ private:
         proto::StageInput description;
         uint64_t row_count = 0;
         std::vector<uint64_t> distinct_counts;
+        bool holds_extracted_upload_keys = false;  ///< The planner has chosen its key filters from actual counts.
     };
 
     void RegisterUpload(const LogicalInput& leaf);
     /// Adds a stage with the distinct keys that `filters` read from `input_id`, and makes them read that stage.
     void ExtractKeyColumns(uint32_t input_id, std::vector<proto::KeyFilter>& filters);
-    /// Avoids sending every worker a large input that only the key filters of `plan` read.
+    /// Removes the filters from shuffles on a column that `plan` joins to a broadcast with no more keys.
+    void RemoveRedundantKeyFilters(duckdb::LogicalOperator& plan, LogicalRemoteScan& scan) const;
+    /// Avoids sending every worker a large input with few distinct keys that only the key filters of `plan` read.
     void ShrinkKeyFilterInputs(duckdb::LogicalOperator& plan);
     proto::Stage& AddStage(duckdb::LogicalOperator& plan, double row_count);
     /// Ends the aligned `branch` of `fragment` as a stage, and replaces its plan by an input that reads the stage.

@@ -90,5 +90,18 @@ TEST_F(JoinPlanningTest, LargeSideIsNotBroadcastToAnAggregateOrToKeepItsUnmatche
     EXPECT_FALSE(is_events_broadcast("LEFT JOIN (SELECT id, sum(v) AS v FROM facts GROUP BY id)"));
 }
 
+TEST_F(JoinPlanningTest, ShuffledJoinFiltersScanOnlyIfOtherSideTurnsOutSmall) {
+    const auto count_scanned_rows = [&](const char* type, int max_remainder) {
+        return ExpectCorrectResult(
+                   std::format("SELECT a.v, b.v FROM facts a {} JOIN (FROM events WHERE id % 300 < {}) b USING (id)",
+                               type, max_remainder))
+            .scanned_row_counts["facts"];
+    };
+    EXPECT_EQ(count_scanned_rows("INNER", 7), 7);
+    EXPECT_EQ(count_scanned_rows("RIGHT", 7), 7);
+    EXPECT_EQ(count_scanned_rows("LEFT", 7), 600);
+    EXPECT_EQ(count_scanned_rows("INNER", 290), 600);
+}
+
 }  // namespace
 }  // namespace splitplan::test

@@ -71,6 +71,9 @@ RowList ScanTable(const proto::StageScan& scan, RowList rows, const InputRows& i
         });
     }
     for (const auto& filter : scan.key_filters()) {
+        if (!inputs.contains(filter.input_id())) {
+            continue;
+        }
         std::set<duckdb::Value> keys;
         for (const auto& row : inputs.at(filter.input_id())) {
             if (!row[filter.input_column_index()].IsNull()) {
@@ -128,6 +131,10 @@ private:
     InputRows ReadInputs(const proto::Stage& stage, size_t task_index) {
         InputRows inputs;
         for (const auto& input : stage.inputs()) {
+            if (input.has_max_row_count() &&
+                ConcatenatePartitions(input.producer_stage_id()).size() > input.max_row_count()) {
+                continue;
+            }
             auto& rows = inputs[input.input_id()];
             if (input.has_upload_digest()) {
                 rows = data_.uploads.at(input.upload_digest());
