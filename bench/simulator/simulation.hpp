@@ -32,7 +32,7 @@ struct SimulationOptions {
 
     uint32_t worker_count = 40;
     uint32_t thread_count = 1;
-    uint32_t max_started_task_count = 48;
+    uint32_t max_started_task_count = 24;
     uint32_t row_groups_per_thread = 5;
     uint32_t coordinator_count = 3;
     uint32_t max_fan_out = 48;

@@ -19,8 +19,8 @@ constexpr double kReferenceQueryCount = 512;
 constexpr std::chrono::duration<double> kMinReferenceService = std::chrono::milliseconds(5);
 
 // The delay factor is a function of the attained service, in multiples of the reference. It is proportional up to
-// kMinTypicalService, then 1, rises linearly from kMaxTypicalService to twice that, and is proportional again above
-// kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
+// kMinTypicalService, then 1, rises geometrically from kMaxTypicalService to twice that, and is proportional again
+// above kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
 constexpr double kMinTypicalService = 0.25;
 constexpr double kMaxTypicalService = 2;
 constexpr double kMaxLargeService = 16;
@@ -140,7 +140,7 @@ double RunQueue::ComputeDelayFactor(const Group& group) const {
     const double service = std::max(group.attained_service, options_.time_slice) / reference_service_;
     const double largeness = std::clamp((service / kMaxTypicalService) - 1, 0.0, 1.0);
     // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
-    return std::min(1.0, service / kMinTypicalService) * std::lerp(1.0, options_.large_query_delay_factor, largeness) *
+    return std::min(1.0, service / kMinTypicalService) * std::pow(options_.large_query_delay_factor, largeness) *
            std::max(1.0, service / kMaxLargeService);
 }
 

@@ -22,7 +22,7 @@ struct SchedulerOptions {
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
     std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
     /// On a saturated worker, a large query waits this many times as long as a typical one.
-    uint32_t large_query_delay_factor = 20;
+    uint32_t large_query_delay_factor = 100;
     /// The share of a saturated worker's CPU time that goes to background groups, which prevents starvation.
     double background_share = 0.08;
 };

@@ -44,12 +44,11 @@ uint64_t GetMemoryShare(const proto::NodeConfig& config, uint64_t percent) {
     return (config.worker().memory_limit_bytes() - config.worker().memory_cache_bytes()) / 100 * percent;
 }
 
-/// A started task holds buffers that no share covers, so small memory limits allow fewer of them. The upper bound
-/// lets a few hundred large queries stay preempted, which costs less than evicting them.
+/// A started task holds buffers that no share covers, so small memory limits allow fewer of them.
 uint32_t ChooseMaxStartedTaskCount(const proto::WorkerConfig& config) {
     constexpr uint64_t kLimitBytesPerTask = 64 << 20;
     return std::clamp<uint64_t>(config.memory_limit_bytes() / kLimitBytesPerTask, 4 + (2 * config.thread_count()),
-                                256 + (8 * config.thread_count()));
+                                16 + (8 * config.thread_count()));
 }
 
 std::filesystem::path ResetSpillDirectory(const proto::NodeConfig& config, std::string_view name) {
