@@ -14,6 +14,7 @@ ROWS = """
            ['nan', 'inf', '-inf', '-0.0', '0.0', (low / 4)::VARCHAR][least(1 + i % 40, 6)]::DOUBLE AS real,
            [-9223372036854775808, 9223372036854775807, low][least(1 + i % 30, 3)] AS extreme,
            hash(low) AS unsigned, low::DECIMAL(38) * 100000000000000000000 AS huge, 'a long prefix ' || low AS text,
+           TIMESTAMP '1970-01-01' + to_microseconds(low * 3600000000 * 41 + i % 3 - 1) AS moment,
            i % 2 = 0 AS is_numeric, if(is_numeric, key::VARCHAR, 'x') AS digits
     FROM range({}) source(i)"""
 ROW_RANGES = {"large": "2600", "small": "5000, 5300", "empty": "0"}
@@ -43,6 +44,14 @@ CONDITIONS = [
     "a.huge > b.huge AND a.text <= b.text AND a.key = b.key",
     "a.key = b.key AND upper(a.text) COLLATE NOCASE > b.text",
     "to_hours(24 * a.key) = to_days(b.key) AND a.low + b.low > 0",
+    "a.code = b.code AND a.day - b.day BETWEEN -1 AND 2",
+    "abs(b.other - a.other) < 3",
+    "abs(a.huge - b.huge) <= 100000000000000000000 AND a.key = b.key",
+    "a.code = b.code AND a.moment >= b.moment AND a.moment - b.moment <= INTERVAL 41 HOUR",
+    "b.moment - a.moment BETWEEN INTERVAL '-1 month' AND INTERVAL '-29 days -1 hour'",
+    "date_diff('day', b.moment, a.moment) = 1",
+    "a.key = b.key AND abs(date_diff('hour', a.day, b.day)) <= 48",
+    "a.key = b.key AND abs(a.low - b.low) > 3 AND a.low - b.high < 9",
     "[a.id % 99] = [b.id % 99] AND a.low < b.low",
 ]
 PLACEMENTS = [("wh.large", "small"), ("small", "wh.large"), ("wh.large", "wh.small"), ("wh.small", "wh.large")]
@@ -105,12 +114,15 @@ def test_join_with_empty_side(client, oracle, join_type):
             assert client.execute(sql).fetchall() == oracle.execute(sql.replace("wh.", "")).fetchall(), sql
 
 
-@pytest.mark.parametrize("condition", CONDITIONS[::2])
+@pytest.mark.parametrize("condition", CONDITIONS)
 def test_correlated_subquery_equals_duckdb(client, oracle, condition):
     for left, right in PLACEMENTS:
         subquery = f"FROM {right} b WHERE {condition}"
-        for column in (f"EXISTS ({subquery})", f"a.high IN (SELECT b.high {subquery})"):
-            sql = f"SELECT sum(hash(a.id, {column})) FROM {left} a"
+        for sql in (
+            f"SELECT sum(hash(a.id, EXISTS ({subquery}), a.high IN (SELECT b.high {subquery}))) FROM {left} a",
+            f"SELECT sum(hash(a.id)) FROM {left} a WHERE EXISTS ({subquery})",
+            f"SELECT sum(hash(a.id, a.low)) FROM {left} a WHERE NOT EXISTS ({subquery})",
+        ):
             assert client.execute(sql).fetchall() == oracle.execute(sql.replace("wh.", "")).fetchall(), sql
 
 
@@ -164,6 +176,8 @@ def test_cost_is_not_the_product_of_the_inputs(cluster, client):
         ("FULL", "a.id = b.id OR a.id = -b.id", row_count),
         ("INNER", "a.parity = b.parity AND (a.id = b.id OR -a.parity = b.id)", row_count * 3 // 2 - 1),
         ("INNER", "a.parity = b.parity AND a.id BETWEEN b.id AND b.id + 1", row_count),
+        ("INNER", "a.parity = b.parity AND a.id - b.id BETWEEN 0 AND 1", row_count),
+        ("LEFT", "abs(a.id - b.id) < 1", row_count),
         ("SEMI", "a.id > b.id AND a.id < b.id + 2", row_count - 1),
         ("SEMI", "a.parity = b.parity AND a.id > b.id + 399990", 8),
     ):

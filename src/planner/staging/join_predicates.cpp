@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "planner/determinism.hpp"
+#include "planner/joins/difference_bounds.hpp"
 #include "planner/joins/join_terms.hpp"
 #include "planner/staging/join_properties.hpp"
 
@@ -53,6 +54,40 @@ OperatorPointer NormalizeJoinPredicate(OperatorPointer node) {
             return MakeComparisonJoin(*node, std::move(terms));
         }
     }
+    return node;
+}
+
+OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPointer node) {
+    const bool is_filter = node->type == LOGICAL_FILTER;
+    OperatorPointer& join = is_filter ? node->children[0] : node;
+    const bool is_any_join = IsRewritableAnyJoin(*join);
+    if ((!is_any_join && join->type != LOGICAL_COMPARISON_JOIN) ||
+        (is_filter && GetJoinType(*join) != duckdb::JoinType::INNER)) {
+        return node;
+    }
+    const auto& predicate = is_any_join ? join->Cast<duckdb::LogicalAnyJoin>().condition
+                                        : join->Cast<duckdb::LogicalComparisonJoin>().predicate;
+    const auto source =
+        is_filter ? MakeConjunction(duckdb::ExpressionType::CONJUNCTION_AND, CopyExpressions(node->expressions))
+                  : nullptr;
+    if (is_filter ? !source : !predicate) {
+        return node;
+    }
+    const JoinSides sides(*join->children[kLeftSide]);
+    duckdb::vector<duckdb::JoinCondition> bounds;
+    for (const auto& residual : sides.SplitPredicate(is_filter ? *source : *predicate).residuals) {
+        std::ranges::move(DeriveDifferenceBounds(context, sides, *residual), std::back_inserter(bounds));
+    }
+    JoinTerms terms = is_any_join ? sides.SplitPredicate(*predicate) : JoinTerms();
+    const auto inequality_count = std::ranges::count_if(
+        is_any_join ? terms.comparisons : join->Cast<duckdb::LogicalComparisonJoin>().conditions, IsInequality);
+    if (inequality_count >= 2 || inequality_count + std::ssize(bounds) < 2) {
+        return node;
+    }
+    if (is_any_join) {
+        join = MakeComparisonJoin(*join, std::move(terms));
+    }
+    std::ranges::move(bounds, std::back_inserter(join->Cast<duckdb::LogicalComparisonJoin>().conditions));
     return node;
 }
 

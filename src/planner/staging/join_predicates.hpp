@@ -10,4 +10,8 @@ namespace splitplan::staging {
 /// disjunction of such comparisons, moves its predicates into that join. The output columns stay the same.
 OperatorPointer NormalizeJoinPredicate(OperatorPointer node);
 
+/// If `node` is a join, or a filter of an inner join, that bounds a difference between the sides, gives the join the
+/// inequalities of DeriveDifferenceBounds as further conditions, provided that they complete an interval.
+OperatorPointer AddDifferenceBounds(duckdb::ClientContext& context, OperatorPointer node);
+
 }  // namespace splitplan::staging

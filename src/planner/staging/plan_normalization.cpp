@@ -8,6 +8,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
+#include "planner/staging/correlated_exists.hpp"
 #include "planner/staging/distinct_key_join.hpp"
 #include "planner/staging/join_predicates.hpp"
 #include "planner/staging/join_properties.hpp"
@@ -153,7 +154,9 @@ private:
 }  // namespace
 
 void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
+    RewriteBottomUp(plan, RewriteCorrelatedExists);
     RewriteBottomUp(plan, NormalizeJoinPredicate);
+    RewriteBottomUp(plan, std::bind_front(AddDifferenceBounds, std::ref(builder.GetContext())));
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
     RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
 }

@@ -1,0 +1,129 @@
+#include "planner/staging/correlated_exists.hpp"
+
+#include <duckdb/planner/operator/logical_any_join.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+
+#include <algorithm>
+
+#include "planner/determinism.hpp"
+#include "planner/joins/join_terms.hpp"
+#include "planner/staging/fragment.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan::staging {
+namespace {
+
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+/// Returns the operator below the projections of the subquery, if `delim_join` compares each correlated column with a
+/// column of that operator. Writes the latter to `inner_columns`.
+LogicalOperator* SkipProjections(duckdb::LogicalComparisonJoin& delim_join, BindingList& inner_columns) {
+    LogicalOperator* node = delim_join.children[kRightSide].get();
+    if (delim_join.conditions.size() != delim_join.duplicate_eliminated_columns.size()) {
+        return nullptr;
+    }
+    for (const auto& column : delim_join.duplicate_eliminated_columns) {
+        const auto condition = std::ranges::find_if(delim_join.conditions, [&](const auto& candidate) {
+            return candidate.comparison == duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM &&
+                   candidate.left->Equals(*column);
+        });
+        auto binding =
+            condition != delim_join.conditions.end() ? GetReferencedBinding(*condition->right) : std::nullopt;
+        for (node = delim_join.children[kRightSide].get(); binding && node->type == LOGICAL_PROJECTION;
+             node = node->children[0].get()) {
+            binding = GetReferencedBinding(*node->expressions[binding->column_index]);
+        }
+        if (!binding) {
+            return nullptr;
+        }
+        inner_columns.push_back(*binding);
+    }
+    return node;
+}
+
+/// Without an exact index, testing each distinct value once can cost less than testing each row.
+bool HasExactIndex(const JoinSides& sides, const duckdb::Expression& predicate) {
+    const auto is_exact = [](const JoinTerms& terms) {
+        const auto inequality_count = std::ranges::count_if(terms.comparisons, IsInequality);
+        return inequality_count <= 2 &&
+               inequality_count + std::ranges::count_if(terms.comparisons, IsEquality) == std::ssize(terms.comparisons);
+    };
+    const JoinTerms terms = sides.SplitPredicate(predicate);
+    if (terms.residuals.size() != 1) {
+        return terms.residuals.empty() && is_exact(terms);
+    }
+    const auto disjuncts = ListDisjuncts(*terms.residuals[0]);
+    return is_exact(terms) && ComparesSides(sides, disjuncts) && !CanFail(*terms.residuals[0]) &&
+           std::ranges::all_of(disjuncts, [&](const auto& disjunct) {
+               const JoinTerms disjunct_terms = sides.SplitPredicate(*disjunct);
+               return is_exact(disjunct_terms) &&
+                      std::ranges::all_of(disjunct_terms.residuals, [&](const auto& residual) {
+                          return sides.FindOnlySide(*residual).has_value();
+                      });
+           });
+}
+
+}  // namespace
+
+OperatorPointer RewriteCorrelatedExists(OperatorPointer node) {
+    if (node->type != LOGICAL_DELIM_JOIN) {
+        return node;
+    }
+    auto& delim_join = node->Cast<duckdb::LogicalComparisonJoin>();
+    const bool is_filter =
+        delim_join.join_type == duckdb::JoinType::SEMI || delim_join.join_type == duckdb::JoinType::ANTI;
+    BindingList inner_columns;
+    LogicalOperator* join = is_filter && !delim_join.delim_flipped && IsDistributed(*node->children[kLeftSide])
+                                ? SkipProjections(delim_join, inner_columns)
+                                : nullptr;
+    if (join == nullptr || HasVolatileExpression(*join)) {
+        return node;
+    }
+    JoinTerms terms;
+    if (join->type == LOGICAL_FILTER) {
+        terms.residuals = CopyExpressions(join->expressions);
+        join = join->children[0].get();
+    }
+    if ((join->type != LOGICAL_COMPARISON_JOIN && join->type != LOGICAL_ANY_JOIN) || HasResidualPredicate(*join) ||
+        GetJoinType(*join) != duckdb::JoinType::INNER || HasVolatileExpression(*join)) {
+        return node;
+    }
+    const auto is_delim_scan = [](LogicalOperator& child) { return child.type == LOGICAL_DELIM_GET; };
+    const size_t scan_side = is_delim_scan(*join->children[kLeftSide]) ? kLeftSide : kRightSide;
+    if (!is_delim_scan(*join->children[scan_side]) || join->children[scan_side]->GetColumnBindings() != inner_columns ||
+        ContainsOperator(*join->children[1 - scan_side], is_delim_scan)) {
+        return node;
+    }
+
+    auto result = duckdb::make_uniq<duckdb::LogicalAnyJoin>(delim_join.join_type);
+    if (join->type == LOGICAL_ANY_JOIN) {
+        terms.residuals.insert(terms.residuals.begin(), join->Cast<duckdb::LogicalAnyJoin>().condition->Copy());
+    } else {
+        for (const auto& condition : join->Cast<duckdb::LogicalComparisonJoin>().conditions) {
+            terms.comparisons.push_back(
+                MakeJoinCondition(condition.comparison, condition.left->Copy(), condition.right->Copy()));
+        }
+    }
+    result->condition = CombineTerms(std::move(terms));
+    BindingList outer_columns;
+    for (const auto& column : delim_join.duplicate_eliminated_columns) {
+        outer_columns.push_back(GetReferencedBinding(*column).value_or(duckdb::ColumnBinding()));
+    }
+    if (!result->condition) {
+        return node;
+    }
+    ReplaceBindings(*result, inner_columns, outer_columns);
+    if (!HasExactIndex(JoinSides(*node->children[kLeftSide]), *result->condition)) {
+        return node;
+    }
+    result->AddChild(std::move(node->children[kLeftSide]));
+    result->AddChild(std::move(join->children[1 - scan_side]));
+    result->SetEstimatedCardinality(node->estimated_cardinality);
+    auto selection = duckdb::make_uniq<duckdb::LogicalFilter>();
+    selection->projection_map = delim_join.left_projection_map;
+    selection->AddChild(std::move(result));
+    return selection;
+}
+
+}  // namespace splitplan::staging
