@@ -70,6 +70,7 @@ def cluster(tmp_path_factory, request):
 @pytest.fixture(scope="module")
 def oracle():
     with connect_plain_duckdb(threads=2) as connection:
+        connection.execute("SET disabled_optimizers = 'deliminator'")  # It makes <> true for NULL.
         for name, row_range in ROW_RANGES.items():
             connection.execute(f"CREATE TABLE {name} AS {ROWS.format(row_range)}")
         yield connection
