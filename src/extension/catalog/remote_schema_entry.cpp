@@ -18,8 +18,8 @@ std::optional<uint64_t> ResolveAtClause(duckdb::ClientContext& context, RemoteTr
         return std::nullopt;
     }
     duckdb::Value value = clause->GetValue();
-    if (duckdb::StringUtil::CIEquals(clause->Unit(), "TIMESTAMP") && !value.IsNull() &&
-        value.TryCastAs(context, duckdb::LogicalType::TIMESTAMP_TZ)) {
+    if (duckdb::StringUtil::CIEquals(clause->Unit(), "TIMESTAMP") &&
+        value.TryCastAs(context, duckdb::LogicalType::TIMESTAMP_TZ) && !value.IsNull()) {
         return transaction.FindSnapshotId(context, duckdb::TimestampTZValue::Get(value).value);
     }
     if (!duckdb::StringUtil::CIEquals(clause->Unit(), "VERSION") || value.IsNull() || !value.type().IsIntegral() ||
