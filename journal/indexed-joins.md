@@ -26,6 +26,10 @@ The first version kept every operand that can fail out of the indexes of a disju
 `-x` and `x + 1` as fallible, so `a.p = b.p AND (a.id = b.id OR -a.p = b.id)` on 400,000 rows did not finish in 90 s. Arithmetic is now
 indexed: an overflow in an unmatched row can fail the query, as it does for DuckDB's own join keys. Casts from text stay guarded.
 
+A second one: an index for each operand of `OR` is not always a gain. With `key = key AND (valid_to IS NULL OR time < valid_to)` on a file
+of over 262,144 rows, each task built the index of `valid_to IS NULL`, and the query went from 545 to 1,700 ms of CPU. If no key has more than
+32 rows, the scan now tests the disjunction on the key's rows: 360 to 590 ms.
+
 ## Result
 
 `python -m bench.single_query --workload varied-operators`, 10 million rows, 8 cores of a busy machine, one run. CPU milliseconds:
@@ -38,7 +42,17 @@ indexed: an overflow in an unmatched row can fail the query, as it does for Duck
 
 Self-joins of 400,000 rows on `OR`, on residuals and on intervals take 0.3 to 0.6 s through the shell.
 
+On a million rows, in single runs on a busy machine, worker CPU milliseconds:
+
+| Change | Before | After |
+|---|---|---|
+| Bounds derived from `day - start BETWEEN 0 AND 1` | 2,123 | 54 |
+| The same from `date_diff` | 3,202 | 92 |
+| `EXISTS` on `OR`, without deduplicating the outer rows | 257 | 13 |
+| `NOT EXISTS` on an interval, likewise | 341 | 45 |
+
 ## Not done
 
 An operator with a residual predicate cannot spill. Mark and scalar-subquery joins keep DuckDB's operators, though the inner joins
-below them are indexed. An `ASOF` join with a further predicate on both sides still ranks all its pairs.
+below them are indexed: linear, but 290 to 560 ms for a million distinct values, against 24 for the inner join.
+An `ASOF` join with a further predicate on both sides still ranks all its pairs.
