@@ -95,7 +95,7 @@ have the causes.
 | First seed | Queries | Failed | Kinds |
 |---|---|---|---|
 | 61000 | 12,800, without UDFs | 47 | ASOF anti and left joins, casts in comparisons, `nth_value`, `row_number`, a collation in a lateral subquery; 8 were differences of 2.0.1 |
-| 62100 | 50,400 | 14 | Merged `count(DISTINCT)` calls, `date_trunc`'s nullability, duplicate groups, a plan that lost its remote table; 3 `INTERNAL` errors from our own new correction; 4 were differences of 2.0.1 |
+| 62100 | 50,400 | 14 | Merged `count(DISTINCT)` calls, `date_trunc`'s nullability, duplicate groups, plans that lost their remote table; 3 `INTERNAL` errors from our own new correction; 3 were differences of 2.0.1 |
 | 63000 | 51,520 | 2 | `<>` in `EXISTS`; a breach of P4 by a materialized CTE whose readers had been optimized away |
 | 65000 | 47,840 | 0 | 8 further seeds were lost when plain 1.4.3 crashed on an ASOF join in the fuzzer's process. That oracle now has its own. |
 | 66000 | 52,800 | 0 | |
