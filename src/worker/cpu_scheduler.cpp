@@ -27,6 +27,15 @@ std::chrono::nanoseconds GetCpuTime(std::jthread& thread) {
 
 }  // namespace
 
+void RecordEvictedCpuTime(std::chrono::nanoseconds cpu_time) {
+    static auto& discarded_seconds = prometheus::BuildCounter()
+                                         .Name("splitplan_evicted_task_cpu_seconds_total")
+                                         .Help("CPU time of tasks that were evicted to make room for smaller queries")
+                                         .Register(*GetMetricsRegistry())
+                                         .Add({});
+    discarded_seconds.Increment(std::chrono::duration<double>(cpu_time).count());
+}
+
 void ScheduledTask::Thread::PinToCurrentCore() {
     cpu_set_t allowed_cores{};
     cpu_set_t current_core{};
@@ -239,12 +248,7 @@ void CpuScheduler::EvictTask() {
     if (victim == nullptr) {
         return;
     }
-    static auto& discarded_seconds = prometheus::BuildCounter()
-                                         .Name("splitplan_evicted_task_cpu_seconds_total")
-                                         .Help("CPU time of tasks that were evicted to make room for smaller queries")
-                                         .Register(*GetMetricsRegistry())
-                                         .Add({});
-    discarded_seconds.Increment(std::chrono::duration<double>(victim->service_).count());
+    RecordEvictedCpuTime(victim->service_);
     victim->is_evicted_ = true;
     victim->run_stop_source_.request_stop();
     ++evicted_task_count_;

@@ -50,6 +50,7 @@ bool TaskLimits::TryReacquireMemory() {
     if (!memory_.IsRevoked()) {
         return false;
     }
+    RecordEvictedCpuTime(charged_cpu_time_ - std::exchange(start_cpu_time_, charged_cpu_time_));
     checked_memory_bytes_ = 0;
     disk_.UpdateUsage(0);
     memory_.ReleaseRevokedMemory();

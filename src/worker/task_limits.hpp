@@ -46,6 +46,7 @@ private:
     DiskReservation disk_;
     uint64_t checked_memory_bytes_ = 0;
     std::chrono::nanoseconds charged_cpu_time_;
+    std::chrono::nanoseconds start_cpu_time_ = charged_cpu_time_;  ///< Of the task, or of its last restart.
 };
 
 }  // namespace splitplan
