@@ -103,8 +103,9 @@ void ExecutionGuard::RunExpression(absl::FunctionRef<void()> execute) {
     sigjmp_buf abandon_target;
     GuardScope scope{.abandon_target = &abandon_target};
     const Suspension restore_scope(*this);
-    ForgetCallMemory();
-    const absl::Cleanup end_call = [this] { ForgetCallMemory(); };
+    ++expression_depth_;
+    quiet_tick_count_ = 0;
+    const absl::Cleanup end_expression = [this] { EndExpression(); };
     if (sigsetjmp(abandon_target, /*savemask=*/0) != 0) {  // NOLINT(cert-err52-cpp): see HandleTimerTick.
         ThrowIfFailed();
     }
@@ -233,8 +234,12 @@ void ExecutionGuard::InterruptIfFailed() {
     }
 }
 
-void ExecutionGuard::ForgetCallMemory() {
+void ExecutionGuard::EndExpression() {
     quiet_tick_count_ = 0;
+    // A function such as list_sort evaluates expressions of its own, and owns what they allocate.
+    if (--expression_depth_ > 0) {
+        return;
+    }
     untracked_call_bytes_ = 0;
     if (!call_blocks_.empty() && !has_abandoned_call_) {
         const AllocatorScope allocator_scope;

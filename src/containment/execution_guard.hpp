@@ -79,7 +79,7 @@ private:
     void ThrowIfFailed();
     /// Like ThrowIfFailed, but returns if an exception would terminate the process.
     void InterruptIfFailed();
-    void ForgetCallMemory();
+    void EndExpression();
     [[nodiscard]] bool IsCheckOverdue() const;
     [[nodiscard]] bool CanAbandonCall() const;
 
@@ -97,7 +97,8 @@ private:
     GuardScope* volatile scope_ = nullptr;        ///< Null while suspended.
     volatile uint32_t unchecked_tick_count_ = 0;  ///< Since the last RunCheck.
     volatile uint32_t quiet_tick_count_ = 0;      ///< Since the last allocation, deallocation or expression.
-    // The live allocations of the innermost function call.
+    uint32_t expression_depth_ = 0;
+    // The live allocations of the outermost expression.
     absl::flat_hash_map<void*, Deallocator> call_blocks_;
     int64_t untracked_call_bytes_ = 0;
 };

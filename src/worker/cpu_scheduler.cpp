@@ -27,13 +27,12 @@ std::chrono::nanoseconds GetCpuTime(std::jthread& thread) {
 
 }  // namespace
 
-void RecordEvictedCpuTime(std::chrono::nanoseconds cpu_time) {
+void RecordEvictedCpuTime(const std::string& resource, std::chrono::nanoseconds cpu_time) {
     static auto& discarded_seconds = prometheus::BuildCounter()
                                          .Name("splitplan_evicted_task_cpu_seconds_total")
                                          .Help("CPU time of tasks that were evicted to make room for smaller queries")
-                                         .Register(*GetMetricsRegistry())
-                                         .Add({});
-    discarded_seconds.Increment(std::chrono::duration<double>(cpu_time).count());
+                                         .Register(*GetMetricsRegistry());
+    discarded_seconds.Add({{"resource", resource}}).Increment(std::chrono::duration<double>(cpu_time).count());
 }
 
 void ScheduledTask::Thread::PinToCurrentCore() {
@@ -248,7 +247,7 @@ void CpuScheduler::EvictTask() {
     if (victim == nullptr) {
         return;
     }
-    RecordEvictedCpuTime(victim->service_);
+    RecordEvictedCpuTime("started_tasks", victim->service_);
     victim->is_evicted_ = true;
     victim->run_stop_source_.request_stop();
     ++evicted_task_count_;

@@ -18,7 +18,7 @@ namespace splitplan {
 class CpuScheduler;
 
 /// Adds work that must be repeated to the metric splitplan_evicted_task_cpu_seconds_total.
-void RecordEvictedCpuTime(std::chrono::nanoseconds cpu_time);
+void RecordEvictedCpuTime(const std::string& resource, std::chrono::nanoseconds cpu_time);
 
 /// A task's handle to the scheduler. Only the task's own thread can call it.
 class ScheduledTask {

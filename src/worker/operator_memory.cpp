@@ -18,6 +18,9 @@ constexpr uint64_t kPoolShareDivisor = 4;
 constexpr int kRevocationFactor = 4;
 /// A task that has been revoked this often starts again only with a grant, so it cannot be revoked without end.
 constexpr uint32_t kMaxPoolRevocationCount = 2;
+/// Short queries lose at most about this fraction of the worker's CPU time to revocations, after a burst. Otherwise a
+/// stream of similar large queries discards a third of its work.
+constexpr int kLostWorkDivisor = 64;
 /// A confined task reserves this part of the pool at once. The rest of its reservation covers what cannot spill.
 constexpr uint64_t kConfinedPoolPercent = 75;
 constexpr uint64_t kConfinedSpillPercent = 60;
@@ -32,7 +35,8 @@ OperatorMemory::OperatorMemory(uint64_t capacity_bytes, uint32_t thread_count, s
           std::clamp<uint64_t>((capacity_bytes - pool_capacity_bytes_) / kPreferredGrantBytes, 1, thread_count)),
       grant_bytes_((capacity_bytes - pool_capacity_bytes_) / free_grant_count_),
       quantum_(quantum),
-      max_short_cpu_microseconds_(quantum_.count() * thread_count) {}
+      max_short_cpu_microseconds_(quantum_.count() * thread_count),
+      thread_count_(thread_count) {}
 
 bool OperatorMemory::HasWaitingTasks() {
     const std::scoped_lock lock(mutex_);
@@ -90,6 +94,7 @@ void OperatorMemory::Reservation::ReleaseRevokedMemory() {
     }
     ReleaseMemory();
     ++revocation_count_;
+    cpu_microseconds_ = 0;
     is_revoked_ = false;
 }
 
@@ -134,7 +139,7 @@ void OperatorMemory::Reservation::RevokePoolMemory() {
     for (Reservation* task : memory_.large_reservations_) {
         if (task->is_revoked_) {
             used_bytes -= task->pool_bytes_;
-        } else if (task->pool_bytes_ > 0 && task->query_ != nullptr && task->query_ != query_ &&
+        } else if (task->pool_bytes_ > 0 && task->IsRevocable(Clock::now()) && task->query_ != query_ &&
                    (task->IsPaused() || !task->IsShort())) {
             candidates.emplace_back(task->GetCpuMicroseconds(), task);
             revocable_bytes += task->pool_bytes_;
@@ -163,7 +168,8 @@ void OperatorMemory::Reservation::RevokeGrant(Clock::time_point now) {
         }
         // The consecutive stages of one query count as one revocation.
         const uint32_t revocation_count = task->last_revoker_ == query_ ? 0 : task->revocation_count_;
-        if (now - *task->grant_time_ >= memory_.quantum_ * std::pow(kRevocationFactor, revocation_count) &&
+        if (task->IsRevocable(now) &&
+            now - *task->grant_time_ >= memory_.quantum_ * std::pow(kRevocationFactor, revocation_count) &&
             task->GetCpuMicroseconds() > kRevocationFactor * GetCpuMicroseconds() &&
             (victim == nullptr || task->grant_time_ > victim->grant_time_)) {
             victim = task;  // The latest holder loses the least work.
@@ -176,11 +182,21 @@ void OperatorMemory::Reservation::RevokeGrant(Clock::time_point now) {
 }
 
 void OperatorMemory::Reservation::Revoke() {
+    if (IsShort()) {
+        memory_.lost_work_end_time_ = std::max(memory_.lost_work_end_time_, Clock::now()) +
+                                      (GetCpuTime() * kLostWorkDivisor / memory_.thread_count_);
+    }
     is_revoked_ = true;
     memory_.memory_released_.notify_all();
     if (on_revoked_) {
         on_revoked_();
     }
+}
+
+bool OperatorMemory::Reservation::IsRevocable(Clock::time_point now) const {
+    // The burst is a quarter of a quantum per thread.
+    return query_ != nullptr &&
+           (!IsShort() || memory_.lost_work_end_time_ < now + (memory_.quantum_ * kLostWorkDivisor / 4));
 }
 
 bool OperatorMemory::Reservation::ShouldConfine() const {

@@ -21,7 +21,8 @@ namespace splitplan {
 /// A query is short until it has used one quantum of CPU time per thread. Its tasks can use the whole pool, and revoke
 /// the pool memory of long queries and of paused tasks. One that still cannot continue while long queries hold the
 /// grants is confined: it starts again with a limit that fits in the pool. Any task revokes the grant of a far longer
-/// query after waiting for half a quantum. A revoked task starts again. See journal/isolation.md. Thread-safe.
+/// query after waiting for half a quantum. A revoked task starts again, so a budget
+/// bounds the work that short queries lose in this way. See journal/isolation.md. Thread-safe.
 class OperatorMemory {
     using Clock = std::chrono::steady_clock;
 
@@ -41,6 +42,12 @@ public:
 
         /// Requests a total of `required_bytes`. Returns false if the task must call WaitForMemory before it continues.
         [[nodiscard]] bool UpdateUsage(uint64_t required_bytes);
+        /// Records the work that a revocation would discard.
+        void AddCpuTime(std::chrono::microseconds cpu_time) { cpu_microseconds_ += cpu_time.count(); }
+        /// Returns the work since the task started or was last revoked.
+        [[nodiscard]] std::chrono::microseconds GetCpuTime() const {
+            return std::chrono::microseconds(cpu_microseconds_);
+        }
         /// Returns when the task can continue, the reservation is revoked or `stop_token` is set.
         void WaitForMemory(const std::stop_token& stop_token);
         /// If true, the task must free its memory, then call ReleaseRevokedMemory and WaitForMemory.
@@ -60,6 +67,7 @@ public:
         void RevokePoolMemory();
         void RevokeGrant(Clock::time_point now);
         void Revoke();
+        [[nodiscard]] bool IsRevocable(Clock::time_point now) const;
         [[nodiscard]] bool ShouldConfine() const;
         [[nodiscard]] bool IsShort() const;
         [[nodiscard]] bool IsPaused() const;
@@ -78,6 +86,7 @@ public:
         const QueryUsage* last_revoker_ = nullptr;  ///< Only compared.
         bool is_listed_ = false;
         bool is_confined_ = false;
+        std::atomic<int64_t> cpu_microseconds_ = 0;
         std::atomic<bool> is_revoked_ = false;
     };
 
@@ -92,7 +101,10 @@ private:
     uint64_t grant_bytes_;
     std::chrono::microseconds quantum_;
     uint64_t max_short_cpu_microseconds_;
+    uint32_t thread_count_;
     uint64_t pool_used_bytes_ = 0;
+    /// A leaky bucket of the work that short queries have lost: the time at which it is empty.
+    Clock::time_point lost_work_end_time_;
     std::list<Reservation*> large_reservations_;  ///< Those that have required more than a small task does.
     std::mutex mutex_;
     std::condition_variable_any memory_released_;

@@ -75,6 +75,8 @@ void PlanExecutor::SetMemoryLimit(uint64_t limit_bytes) {
     }
 }
 
+uint64_t PlanExecutor::GetUsedMemoryBytes() const { return database_->instance->GetBufferManager().GetUsedMemory(); }
+
 uint64_t PlanExecutor::GetSpilledBytes() const { return database_->instance->GetBufferManager().GetUsedSwap(); }
 
 void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {

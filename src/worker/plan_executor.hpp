@@ -40,7 +40,8 @@ public:
                      SpillMode spill_mode = SpillMode::kAtLimit);
     /// Sets the size at which the operators of the next plans spill.
     void SetMemoryLimit(uint64_t limit_bytes);
-    /// Takes no lock, so a signal handler can call it during ExecutePlan.
+    // These take no lock, so a signal handler can call them during ExecutePlan.
+    [[nodiscard]] uint64_t GetUsedMemoryBytes() const;
     [[nodiscard]] uint64_t GetSpilledBytes() const;
     void PreventReuse() { is_reusable_ = false; }
     /// Returns false after an internal error, which can leave the instance in any state.

@@ -7,7 +7,7 @@ namespace splitplan {
 namespace {
 
 /// Covers the vectors and I/O buffers of an ordinary task.
-constexpr uint64_t kVectorBytes = 32 << 20;
+constexpr uint64_t kVectorBytes = 16 << 20;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ void TaskLimits::CheckLimits(uint64_t memory_bytes) {
         ChargeCpuTime();
         const TaskFootprint footprint = get_footprint_();
         disk_.UpdateUsage(footprint.disk_bytes);
-        ReserveMemory(memory_bytes - std::min(memory_bytes, footprint.output_memory_bytes));
+        ReserveMemory(memory_bytes - std::min(memory_bytes, footprint.output_memory_bytes), footprint.spillable_bytes);
         CheckCancellation();
     }
 }
@@ -50,7 +50,7 @@ bool TaskLimits::TryReacquireMemory() {
     if (!memory_.IsRevoked()) {
         return false;
     }
-    RecordEvictedCpuTime(charged_cpu_time_ - std::exchange(start_cpu_time_, charged_cpu_time_));
+    RecordEvictedCpuTime("memory", memory_.GetCpuTime());
     checked_memory_bytes_ = 0;
     disk_.UpdateUsage(0);
     memory_.ReleaseRevokedMemory();
@@ -60,22 +60,24 @@ bool TaskLimits::TryReacquireMemory() {
 
 void TaskLimits::ChargeCpuTime() {
     const auto cpu_time = GetThreadCpuTime();
-    stage_.outputs->GetUsage().cpu_microseconds +=
-        (cpu_time - std::exchange(charged_cpu_time_, cpu_time)) / std::chrono::microseconds(1);
+    const auto added_time =
+        std::chrono::duration_cast<std::chrono::microseconds>(cpu_time - std::exchange(charged_cpu_time_, cpu_time));
+    stage_.outputs->GetUsage().cpu_microseconds += added_time.count();
+    memory_.AddCpuTime(added_time);
 }
 
-void TaskLimits::ReserveMemory(uint64_t memory_bytes) {
-    // Beyond a grant, and as much again for what cannot spill, a task borrows memory that the process is not using.
-    // The excess is counted twice, because it can be allocated but not yet resident, and other tasks must grow too.
-    const uint64_t grant_bytes = stage_.worker.operator_memory.GetTaskLimitBytes();
+void TaskLimits::ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes) {
+    // A task can hold a grant's worth of state that cannot spill. Beyond that it borrows memory that the process is
+    // not using. That state is counted twice, because a growing array needs room for its own copy.
+    const uint64_t unspillable_bytes = memory_bytes - std::min(memory_bytes, spillable_bytes);
     const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
-    if (memory_bytes > (2 * grant_bytes) + kVectorBytes &&
-        !TryShrinkResidentMemory(limit_bytes - std::min(memory_bytes - grant_bytes, limit_bytes))) {
+    if (unspillable_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() + kVectorBytes &&
+        !TryShrinkResidentMemory(limit_bytes - std::min(unspillable_bytes, limit_bytes))) {
         throw Error(ErrorCode::kLimitExceeded,
                     "a task needs byte_count={} that cannot spill (as for large strings or lists, mode, quantile or "
                     "windows) and cannot grow within the worker's memory_limit_bytes={}; use smaller values or groups, "
                     "or raise that limit",
-                    memory_bytes, limit_bytes);
+                    unspillable_bytes, limit_bytes);
     }
     if (!memory_.UpdateUsage(memory_bytes)) {
         scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });

@@ -7,9 +7,10 @@
 
 namespace splitplan {
 
-/// The sizes of a task's data that ExecutionGuard does not report.
+/// The sizes of a task's data, beside the total that ExecutionGuard reports.
 struct TaskFootprint {
     uint64_t output_memory_bytes = 0;  ///< BatchStorage has its own budget for them.
+    uint64_t spillable_bytes = 0;      ///< Within DuckDB's own memory limit.
     uint64_t disk_bytes = 0;
 };
 
@@ -36,7 +37,7 @@ public:
 
 private:
     void ChargeCpuTime();
-    void ReserveMemory(uint64_t memory_bytes);
+    void ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes);
 
     const StageContext& stage_;
     ScheduledTask& scheduled_task_;
@@ -46,7 +47,6 @@ private:
     DiskReservation disk_;
     uint64_t checked_memory_bytes_ = 0;
     std::chrono::nanoseconds charged_cpu_time_;
-    std::chrono::nanoseconds start_cpu_time_ = charged_cpu_time_;  ///< Of the task, or of its last restart.
 };
 
 }  // namespace splitplan

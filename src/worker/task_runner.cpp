@@ -138,6 +138,7 @@ private:
     [[nodiscard]] TaskFootprint GetFootprint() const {
         const BatchBuffer& batches = output_->GetBatches();
         return {.output_memory_bytes = batches.GetByteCount() - batches.GetSpilledBytes(),
+                .spillable_bytes = executor_->GetUsedMemoryBytes(),
                 .disk_bytes = batches.GetSpilledBytes() + executor_->GetSpilledBytes()};
     }
 

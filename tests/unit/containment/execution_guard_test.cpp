@@ -5,6 +5,8 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/database.hpp>
 
+#include <fstream>
+
 #include "base/memory_clearing.hpp"
 #include "base/thread.hpp"
 #include "containment/unwinding.hpp"
@@ -112,6 +114,32 @@ TEST_F(ExecutionGuardTest, FreesTheMemoryOfAnAbandonedCall) {
         },
         ThrowsErrorCode(ErrorCode::kCancelled));
     EXPECT_LT(get_heap_bytes(), initial_bytes + (8 << 20));
+}
+
+TEST_F(ExecutionGuardTest, FreesTheMemoryOfACallWithNestedExpressions) {
+    const auto get_resident_bytes = [] {
+        duckdb::Allocator::FlushAll();
+        malloc_trim(0);
+        int64_t page_count = 0;
+        std::ifstream("/proc/self/statm") >> page_count >> page_count;
+        return page_count * getpagesize();
+    };
+    const auto cancel_sort = [](std::chrono::milliseconds cpu_time) {
+        EXPECT_THAT(
+            [&] {
+                RunGuardedQuery(
+                    "SELECT max(list_sort(list_transform(range(1000 + i % 2), x -> hash(x + i)))[1]) "
+                    "FROM range(1_000_000_000) t(i)",
+                    CancelAfter(cpu_time));
+            },
+            ThrowsErrorCode(ErrorCode::kCancelled));
+    };
+    cancel_sort(500ms);
+    const int64_t initial_bytes = get_resident_bytes();
+    for (auto cpu_time = 50ms; cpu_time < 400ms; cpu_time += 30ms) {
+        cancel_sort(cpu_time);
+    }
+    EXPECT_LT(get_resident_bytes(), initial_bytes + (32 << 20));
 }
 
 TEST(UnwindingTest, DetectsNoexceptCallers) {
