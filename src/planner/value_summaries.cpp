@@ -71,8 +71,13 @@ private:
         const uint64_t width = static_cast<uint64_t>(maximum) - minimum;
         if (width < kBitmapBits) {
             // It is all zeros between calls, so the cost does not depend on `width`.
-            thread_local std::vector<uint64_t> bitmap(kBitmapBits / 64);
-            const auto get_word = [words = bitmap.data(), minimum](int64_t value) -> uint64_t& {
+            // It outlives the query, so it must not come from operator new, whose blocks an ExecutionGuard can free.
+            thread_local const std::unique_ptr<uint64_t, decltype(&free)> kBitmap(
+                static_cast<uint64_t*>(calloc(kBitmapBits / 64, sizeof(uint64_t))), free);
+            if (!kBitmap) {
+                throw std::bad_alloc();
+            }
+            const auto get_word = [words = kBitmap.get(), minimum](int64_t value) -> uint64_t& {
                 return words[static_cast<uint64_t>(value - minimum) / 64];
             };
             KeepValues([&](int64_t value) {

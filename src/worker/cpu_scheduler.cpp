@@ -61,6 +61,12 @@ bool ScheduledTask::YieldCpu() {
     return true;
 }
 
+void ScheduledTask::MarkQueryLarge() {
+    const std::scoped_lock lock(scheduler_->mutex_);
+    scheduler_->run_queue_.MarkGroupLarge(*group_);
+    scheduler_->DispatchTasks();
+}
+
 void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     if (is_blocked_) {
         operation();

@@ -36,6 +36,9 @@ public:
     bool TryRestart();
     /// Runs the task's next slice before those of other tasks. Any thread can call it while the task is started.
     void PromoteTask();
+    /// For a task that is blocked for long. Its query gains no service, and would otherwise keep the room for started
+    /// tasks that typical queries need.
+    void MarkQueryLarge();
 
 private:
     friend class CpuScheduler;

@@ -21,6 +21,9 @@ constexpr uint32_t kMaxPoolRevocationCount = 2;
 /// Short queries lose at most about this fraction of the worker's CPU time to revocations, after a burst. Otherwise a
 /// stream of similar large queries discards a third of its work.
 constexpr int kLostWorkDivisor = 64;
+/// A quarter of the pool is for tasks that have run for less than this. They are revoked regardless of the budget, up
+/// to twice this time, so a small query finds memory even when the budget is spent.
+constexpr std::chrono::milliseconds kNewTaskCpuTime{50};
 /// A confined task reserves this part of the pool at once. The rest of its reservation covers what cannot spill.
 constexpr uint64_t kConfinedPoolPercent = 75;
 constexpr uint64_t kConfinedSpillPercent = 60;
@@ -64,11 +67,14 @@ bool OperatorMemory::Reservation::UpdateUsage(uint64_t required_bytes) {
     return TryAdmit();
 }
 
-void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_token) {
+void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_token, std::function<void()> on_long_wait) {
     std::unique_lock lock(memory_.mutex_);
-    wait_start_time_ = Clock::now();
+    const auto start_time = wait_start_time_.emplace(Clock::now());
     const auto can_continue = [this] { return is_revoked_ || TryAdmit(); };
     while (!can_continue() && !stop_token.stop_requested()) {
+        if (on_long_wait && Clock::now() - start_time >= memory_.quantum_ / 4) {
+            std::exchange(on_long_wait, nullptr)();
+        }
         RevokePoolMemory();
         RevokeGrant(Clock::now());
         if (ShouldConfine()) {
@@ -107,7 +113,7 @@ bool OperatorMemory::Reservation::TryEndConfinement() { return std::exchange(is_
 
 bool OperatorMemory::Reservation::TryAdmit() {
     const bool fits_in_pool =
-        CanUsePool() && memory_.pool_used_bytes_ - pool_bytes_ + required_bytes_ <= memory_.pool_capacity_bytes_;
+        CanUsePool() && memory_.pool_used_bytes_ - pool_bytes_ + required_bytes_ <= GetUsablePoolBytes();
     const bool prefers_pool = required_bytes_ <= kSmallTaskBytes ||
                               (fits_in_pool && required_bytes_ <= memory_.pool_capacity_bytes_ / kPoolShareDivisor);
     if (!prefers_pool && memory_.free_grant_count_ > 0 && IsNextForGrant()) {
@@ -146,8 +152,8 @@ void OperatorMemory::Reservation::RevokePoolMemory() {
         }
     }
     std::ranges::sort(candidates);
-    const bool can_fit = used_bytes - revocable_bytes <= memory_.pool_capacity_bytes_;
-    for (; can_fit && used_bytes > memory_.pool_capacity_bytes_; candidates.pop_back()) {
+    const bool can_fit = used_bytes - revocable_bytes <= GetUsablePoolBytes();
+    for (; can_fit && used_bytes > GetUsablePoolBytes(); candidates.pop_back()) {
         used_bytes -= candidates.back().second->pool_bytes_;
         candidates.back().second->Revoke();
     }
@@ -195,8 +201,8 @@ void OperatorMemory::Reservation::Revoke() {
 
 bool OperatorMemory::Reservation::IsRevocable(Clock::time_point now) const {
     // The burst is a quarter of a quantum per thread.
-    return query_ != nullptr &&
-           (!IsShort() || memory_.lost_work_end_time_ < now + (memory_.quantum_ * kLostWorkDivisor / 4));
+    return query_ != nullptr && (!IsShort() || GetCpuTime() < 2 * kNewTaskCpuTime ||
+                                 memory_.lost_work_end_time_ < now + (memory_.quantum_ * kLostWorkDivisor / 4));
 }
 
 bool OperatorMemory::Reservation::ShouldConfine() const {
@@ -216,9 +222,14 @@ bool OperatorMemory::Reservation::IsShort() const {
     return query_ != nullptr && query_->cpu_microseconds < memory_.max_short_cpu_microseconds_;
 }
 
+uint64_t OperatorMemory::Reservation::GetUsablePoolBytes() const {
+    const uint64_t capacity_bytes = memory_.pool_capacity_bytes_;
+    return GetCpuTime() < kNewTaskCpuTime ? capacity_bytes : capacity_bytes - (capacity_bytes / kPoolShareDivisor);
+}
+
 bool OperatorMemory::Reservation::CanUsePool() const {
     return revocation_count_ < kMaxPoolRevocationCount &&
-           required_bytes_ <= memory_.pool_capacity_bytes_ / (IsShort() ? 1 : kPoolShareDivisor);
+           required_bytes_ <= (IsShort() ? GetUsablePoolBytes() : memory_.pool_capacity_bytes_ / kPoolShareDivisor);
 }
 
 uint64_t OperatorMemory::Reservation::GetCpuMicroseconds() const {

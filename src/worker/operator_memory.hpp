@@ -48,8 +48,9 @@ public:
         [[nodiscard]] std::chrono::microseconds GetCpuTime() const {
             return std::chrono::microseconds(cpu_microseconds_);
         }
-        /// Returns when the task can continue, the reservation is revoked or `stop_token` is set.
-        void WaitForMemory(const std::stop_token& stop_token);
+        /// Returns when the task can continue, the reservation is revoked or `stop_token` is set. Calls
+        /// `on_long_wait`, which must not block, once after a quarter of a quantum.
+        void WaitForMemory(const std::stop_token& stop_token, std::function<void()> on_long_wait = {});
         /// If true, the task must free its memory, then call ReleaseRevokedMemory and WaitForMemory.
         [[nodiscard]] bool IsRevoked() const { return is_revoked_; }
         void ReleaseRevokedMemory();
@@ -71,6 +72,7 @@ public:
         [[nodiscard]] bool ShouldConfine() const;
         [[nodiscard]] bool IsShort() const;
         [[nodiscard]] bool IsPaused() const;
+        [[nodiscard]] uint64_t GetUsablePoolBytes() const;
         [[nodiscard]] bool CanUsePool() const;
         [[nodiscard]] uint64_t GetCpuMicroseconds() const;
         [[nodiscard]] bool IsNextForGrant() const;

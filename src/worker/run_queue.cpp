@@ -107,6 +107,11 @@ void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
     UpdateGroup(group);
 }
 
+void RunQueue::MarkGroupLarge(Group& group) {
+    group.min_size_class = SizeClass::kLarge;
+    UpdateGroup(group);
+}
+
 void RunQueue::RequeueTask(Group& group, ScheduledTask& task) {
     group.started_tasks.push_front(&task);
     UpdateGroup(group);
@@ -180,7 +185,7 @@ RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
 
 bool RunQueue::UpdateGroup(Group& group) {
     started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
-    group.size_class = ClassifyService(group.attained_service / reference_service_);
+    group.size_class = std::max(ClassifyService(group.attained_service / reference_service_), group.min_size_class);
     started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
 
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();

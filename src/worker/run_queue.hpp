@@ -69,6 +69,7 @@ public:
         uint32_t started_task_count = 0;               ///< Waiting, running or blocked.
         std::chrono::nanoseconds attained_service{0};  ///< Per slot.
         SizeClass size_class = SizeClass::kTypical;
+        SizeClass min_size_class = SizeClass::kTypical;
         TimePoint last_finish_time;
         std::map<std::string, uint32_t>::iterator user;  ///< Valid while the group has unfinished tasks.
         /// Set while the group has waiting tasks.
@@ -86,6 +87,8 @@ public:
     void StartTask(Group& group);
     void ChargeService(Group& group, std::chrono::nanoseconds service);
     /// Queues a started task.
+    /// Subjects the group to the quota of large groups, whatever its service. Its priority does not change.
+    void MarkGroupLarge(Group& group);
     void RequeueTask(Group& group, ScheduledTask& task);
     /// Queues a started task that has exited, as an unstarted one.
     void RestartTask(Group& group, ScheduledTask& task);

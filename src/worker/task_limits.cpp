@@ -54,8 +54,13 @@ bool TaskLimits::TryReacquireMemory() {
     checked_memory_bytes_ = 0;
     disk_.UpdateUsage(0);
     memory_.ReleaseRevokedMemory();
-    scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
+    WaitForMemory();
     return true;
+}
+
+void TaskLimits::WaitForMemory() {
+    scheduled_task_.RunBlocking(
+        [this] { memory_.WaitForMemory(stop_token_, [this] { scheduled_task_.MarkQueryLarge(); }); });
 }
 
 void TaskLimits::ChargeCpuTime() {
@@ -80,7 +85,7 @@ void TaskLimits::ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes) 
                     unspillable_bytes, limit_bytes);
     }
     if (!memory_.UpdateUsage(memory_bytes)) {
-        scheduled_task_.RunBlocking([this] { memory_.WaitForMemory(stop_token_); });
+        WaitForMemory();
     }
 }
 

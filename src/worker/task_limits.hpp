@@ -36,6 +36,7 @@ public:
     DiskReservation& GetDisk() { return disk_; }
 
 private:
+    void WaitForMemory();
     void ChargeCpuTime();
     void ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes);
 

@@ -129,7 +129,9 @@ def has_spill_files(cluster):
 
 
 def test_spill_beyond_the_query_limit_fails(cluster, client):
-    sql = "SELECT max(id) FROM (SELECT lag(id) OVER (ORDER BY repeat(visitor::VARCHAR, 10)) AS id FROM wh.events)"
+    # DuckDB can compress spill files, so the sort key is incompressible.
+    sort_key = "list_transform(range(36), x -> hash(xor(visitor, x::UBIGINT)))"
+    sql = f"SELECT max(id) FROM (SELECT lag(id) OVER (ORDER BY {sort_key}) AS id FROM wh.events)"
     with pytest.raises(duckdb.Error, match=f"LIMIT_EXCEEDED.*max_query_disk_bytes={MAX_QUERY_DISK_BYTES}"):
         client.execute(sql)
     wait_until(lambda: not has_spill_files(cluster))
