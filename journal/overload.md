@@ -1,5 +1,7 @@
 # A coordinator that amplifies its own overload
 
+[One queue delay](scheduler-core.md#structure) has since replaced the limit on recent queries and the timeout extension.
+
 **The fixes below were not repeated on 1,000 machines.** One machine reproduces a collapse with the same symptoms, and the
 fixes remove it there. That experiment slows only the coordinator, so a second cause in the workers or the network would not show.
 

@@ -1,5 +1,7 @@
 # The worker's run queue under real peak traffic
 
+[Measured service](measured-service.md) has since replaced the row estimate that this entry arrives at.
+
 **Problem.** [The first policy](worker-scheduling.md) had fixed priority levels, and within a level it alternated between
 users. Its simulation predicted a short-query p99 of 31 ms with 150 queries in flight. The first run of `bench.traffic`
 measured 10 s, which is no better than the peer's FIFO queue at a third of our throughput.

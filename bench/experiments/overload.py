@@ -23,6 +23,7 @@ import psutil
 
 from bench.testbed import restrict_cores
 from harness.catalog import run_etcdctl
+from harness.cluster import REPOSITORY_ROOT
 from harness.deployment import DeployedHost, run_deployment
 from harness.metrics import fetch_metrics
 
@@ -33,6 +34,8 @@ ROW_COUNT = 64 * SEGMENT_ROW_COUNT
 
 def register_worker_names(catalog_host: DeployedHost, worker_hosts: list[DeployedHost], name_count: int) -> None:
     (member_name,) = (process["name"] for process in catalog_host.processes if process["role"] == "catalog")
+    header = (REPOSITORY_ROOT / "src" / "catalog" / "membership.hpp").read_text()
+    exchange_version = int(header.partition("kExchangeVersion = ")[2].partition(";")[0])
     for index in range(len(worker_hosts), name_count):
         zero_count, host_index = divmod(index, len(worker_hosts))
         (config_path,) = worker_hosts[host_index].data_directory.glob("worker-*/config.json")
@@ -40,7 +43,7 @@ def register_worker_names(catalog_host: DeployedHost, worker_hosts: list[Deploye
         # Leading zeros in the port make a distinct address, and so a distinct channel, for the same socket.
         name, address = f"alias-{index}", config["internal_address"].replace(":", ":" + "0" * zero_count)
         # A NodeRecord in protobuf's wire format: name, address and exchange_version.
-        node_record = f"\x0a{len(name):c}{name}\x12{len(address):c}{address}\x28\x01"
+        node_record = f"\x0a{len(name):c}{name}\x12{len(address):c}{address}\x28{exchange_version:c}"
         tls_arguments = [
             f"--{option}={config['security'][field]}"
             for option, field in (("cacert", "ca_file"), ("cert", "certificate_file"), ("key", "private_key_file"))

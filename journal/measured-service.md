@@ -1,0 +1,82 @@
+# Priority by measured service
+
+**Problem.** [Accumulating priority](traffic-scheduling.md#accumulating-priority) took a query's size from its row estimate, with a step
+that was fitted to the freight queries. A `max` or top-k over a whole table was classed as large, and a slow plan over few rows as small.
+On the tuning half of the varied benchmark, `ad3ebeb` had a short p99 of 10.4 to 11.2 s at peak, as long as its long p99.
+
+The formula stays: a query's priority is its age divided by a delay factor. The factor now depends only on the CPU time that the query
+has used. A worker adds its own measurements to the total that the coordinator sends with each call. It reads the thread's CPU clock,
+because elapsed time would demote a short query whose thread the kernel had descheduled; that gain was not measured.
+
+M is the mean latency, which in a closed loop is 150 queries divided by the throughput, under any policy.
+
+## What a query is compared with
+
+| Reference | Outcome |
+|---|---|
+| The 90th percentile of the queries that ended in the last 10 s | Fits freight, where a tenth are long. In the varied mix a fifth are, so it lies among the long queries and most of them stay typical. Rejected by calculation. |
+| Their mean | Twice the mean separates short from long queries in both mixes. But it oscillated in the simulator: while large queries wait, none ends, so the mean falls and they wait longer. In one mix the short p99 moved between 4 and 18 s. |
+| **A moving average of the service given, per query that arrives** | It does not depend on which queries end. A query counts up to 16 means, so that a runaway does not make all others typical. With it alone, that mix still moved between 7 and 15 s; the rest of the cause is below. |
+
+## Large queries start like any other
+
+This is why a step in attained service was not built earlier. A query is recognized as large only while its tasks run, and each preempted task
+keeps a thread and a DuckDB instance. About 120 of the 150 queries in flight are large, and a worker of 4 threads can start 48 tasks.
+Without a remedy, a short query waits until a long task ends.
+
+Large and background queries therefore have quotas of started tasks. If no room is left, the least advanced task of a class above its quota
+is evicted, and runs again later. Tasks are repeatable anyway, and the eviction also ends a wait for memory.
+
+**A wrong guess: more room is better.** The simulator, which does not evict, had that mix's short p99 at 8.8 s with room for 48 tasks and 2.5 s with 128.
+A real cluster agreed at a factor of 20: 12.5 s against 6.3 s, one round each on a machine with a load average of 60 to 100, where M was 11 to 12 s.
+So the limit was raised. At a factor of 100 the order reversed (below), and it was lowered again. Preempted tasks probably cost more in memory than
+evictions do in repeated work; we did not isolate that.
+
+## The delay factor
+
+Freight's q07 is long but costs little more than q02, so measured service finds 5% of its queries large, where the estimate found 10%. The same
+short p99 then needs a higher factor. These are single rounds on 8 server cores, with 4,000 freight or 2,400 varied requests. Both
+benchmarks ran at once on one otherwise idle virtual machine, whose CPUs waited 150 to 430 s per 200 s run for the host. Two runs with
+more such waiting or with the loading of the data timed out, and gave no figures. **`ad3ebeb` did not run on this machine**, so compare multiples of M.
+No query failed or was retried. "Proportional up to" is the service, in means, below which the factor is less than 1.
+
+| Freight: factor | Proportional up to | Room | Queries/s | Short p50, ms | Short p99, ms | Short p99 / M | Long p99 / M |
+|---|---|---|---|---|---|---|---|
+| `ad3ebeb`, as published | | 48 | 164 | 479 | 615 | 0.67 | 6.9 |
+| 12 | 1/4 | 144 | 129 | 739 | 902 | 0.78 | 11 |
+| 20 | 1/4 | 144 | 133 | 598 | 811 | 0.72 | 14 |
+| 40 | 1/4 | 144 | 122 | 431 | 666 | 0.54 | 17 |
+| **100** | **1/4** | 144 | 130 | 269 | 578 | 0.50 | 17 |
+| 100 | 1 | 144 | 133 | 175 | 792 | 0.70 | 18 |
+| 100 | 1 | **48** | 126 | 173 | 749 | 0.63 | 19 |
+| 1,000 | 1 | 144 | 90 | 187 | 1,260 | 0.76 | 18 |
+
+| Varied: factor | Proportional up to | Room | Queries/s | Short p50, ms | Short p99, ms | Long p99, s |
+|---|---|---|---|---|---|---|
+| `ad3ebeb`, on another machine | | 48 | 45 to 48 | | 10,400 to 11,200 | 11 to 12 |
+| 40 | 1 | 144 | 32 | 81 | 579 | 65 |
+| **100** | **1/4** | 144 | 30 | 109 | 619 | 69 |
+| 100 | 1 | 288 | 26 | 76 | 621 | 65 |
+| 100 | 1 | **48** | 34 | 58 | 306 | 54 |
+| 1,000 | 1 | 144 | 26 | 77 | 1,044 | 84 |
+
+The chosen values are in bold; their combination was not among these rounds. A step at 1 or 1.5 means instead of 2, and a higher factor for a query
+that already has a running task, showed no gain.
+
+**The trade.** The short p99 of the varied mix falls more than tenfold, and long queries pay for it: the freight long p99 is about 2.5 times
+its earlier multiple of M, and the varied one about 3.5 times. Little's law forces most of that. If short queries no longer wait, the 5% or 15% that are
+large make up nearly all 150 in flight, and average 20 or 7 M. Below saturation there is no queue to reorder. An operator who prefers long queries lowers
+`large_query_delay_factor`.
+
+With the chosen values, three scaled-down five-minute queries (`--scenario-count 100`, 20 million rows, 4 cores of a busy machine) ended with right answers after 31 to 38 s
+at peak. Each needed 2 CPU seconds. The 5,347 queries beside them had a short p99 of 579 ms, or 0.48 M. The full-size round was not repeated.
+
+Throughput is lower than `ad3ebeb`'s in both tables. The machine explains some of it, since single freight queries also used more CPU time than published.
+These rounds cannot tell how much evictions and held memory add.
+
+## Not solved
+
+- A large query that builds a shared index can be preempted while a short one waits for that index. The builder does not inherit the waiter's priority.
+- Service is CPU time only. A scan that mostly waits for storage is demoted late, and holds started tasks meanwhile.
+- A short query that exceeds two means waits like a long one. That, or a shared index, is probably why t17's p99 was 27 to 31 s in three of four
+  rounds on the busy machine; on the idle one it was 0.5 to 1.5 s.
