@@ -32,6 +32,9 @@ std::optional<LeafColumn> TraceColumn(duckdb::LogicalOperator& node, duckdb::Col
         }
         return LeafColumn{.leaf = leaf, .column_index = *index};
     }
+    if (node.type == duckdb::LogicalOperatorType::LOGICAL_UNION) {
+        return std::nullopt;  // Merged branches have equal bindings, but each holds only a part of the values.
+    }
     if (const auto* definition = FindDefinition(node, binding)) {
         const auto source = GetEqualColumn(*definition);
         return source ? TraceColumn(*node.children[0], *source, requires_input) : std::nullopt;
