@@ -99,6 +99,7 @@ have the causes.
 | 63000 | 51,520 | 2 | `<>` in `EXISTS`; a breach of P4 by a materialized CTE whose readers had been optimized away |
 | 65000 | 47,840 | 0 | 8 further seeds were lost when plain 1.4.3 crashed on an ASOF join in the fuzzer's process. That oracle now has its own. |
 | 66000 | 52,800 | 0 | |
+| 67000 | 52,800 | 4 | Two from a new key filter, which took the keys of only the first branch of a shuffled union; a `UNION` in a recursive term that was distributed as `UNION ALL`; an `INTERNAL` error for an `IN` list on a local input, still open |
 
 Several kinds occurred once in 50,000 queries, so a clean run of that size does not show that none is left. Reading the source around each
 cause found neighbours that no run had hit: `IS DISTINCT FROM` in `EXISTS`, `CUBE` over both keys of a join, and a predicate on the right side of an
@@ -122,3 +123,6 @@ model-labelled from the SQL, without profiles:
 | Correlated aggregates | 25 to 34 |
 | `IN` with a NULL element, and top-k without a filter | 17 to 20 |
 | `LEFT JOIN` with a predicate on its left side | 6 to 12 |
+
+At `749a46d`, after the indexed joins and wider pruning, the same command reported 46 of 469 queries, and the worst ratio was 86, for a lateral
+aggregate. The generator had changed, so the two runs have different queries.

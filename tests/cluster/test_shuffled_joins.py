@@ -41,6 +41,11 @@ def client(cluster):
         yield connection
 
 
+def test_join_to_a_shuffled_union_keeps_the_keys_of_every_branch(client):
+    branches = " UNION ALL ".join(f"SELECT id FROM {{0}}.narrow WHERE id % 20000 = {index}" for index in (1, 2))
+    assert_equal_to_local_result(client, f"SELECT id FROM {{0}}.wide JOIN ({branches}) USING (id) ORDER BY id")
+
+
 def test_key_range_prunes_only_a_side_without_unmatched_output(client):
     for join_type, row_count, pruned_count in (("INNER", 20_000, 3), ("LEFT", 200_000, 0)):
         sql = f"SELECT count(*) FROM wh.wide {join_type} JOIN wh.narrow USING (id)"

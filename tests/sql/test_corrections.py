@@ -153,6 +153,12 @@ def test_asof_right_join_refuses_a_predicate_on_its_right_side(table_path, clien
         client.execute(f"FROM wh.t a ASOF RIGHT JOIN wh.t b ON a.i >= b.i AND {predicate}")
 
 
+def test_union_in_a_recursive_term_removes_duplicates(assert_equivalent):
+    sql = """WITH RECURSIVE steps(n) AS (SELECT 0::BIGINT UNION ALL SELECT row_count FROM steps,
+        (SELECT count(*) row_count FROM (SELECT i % 3 FROM t UNION SELECT i % 5 FROM t)) WHERE n = 0) FROM steps"""
+    assert_equivalent(sql, "FROM (VALUES (0), (5))")
+
+
 def test_lead_with_argument_order_refuses_ignore_nulls(table_path, client):
     with pytest.raises(duckdb.Error, match=r"UNSUPPORTED.*IGNORE NULLS"):
         client.execute("SELECT lead(mode ORDER BY ts IGNORE NULLS) OVER (ORDER BY i) FROM wh.t")

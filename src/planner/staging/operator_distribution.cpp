@@ -5,6 +5,7 @@
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
 #include <duckdb/planner/operator/logical_sample.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include "planner/determinism.hpp"
@@ -206,7 +207,8 @@ DistributionRule GetDistributionRule(const StageBuilder& builder, LogicalOperato
         case LOGICAL_UNION:
         case LOGICAL_EXCEPT:
         case LOGICAL_INTERSECT:
-            return DistributeSetOperation;
+            // Normalization removes the distinct forms, except in the recursive term of a CTE.
+            return node.Cast<duckdb::LogicalSetOperation>().setop_all ? DistributeSetOperation : RunInOneTask;
         case LOGICAL_MATERIALIZED_CTE:
             return DistributeCte<DistributeOperator>;
         case LOGICAL_WINDOW:
