@@ -8,6 +8,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 
 import duckdb
@@ -27,7 +28,13 @@ TABLES = {
 }
 ONE_ROW = "FROM wh.small WHERE id = 1"
 PAIRS = "FROM wh.large a, wh.large b"
+# Functions that can initialize static variables, which an abandoned call in the same expression must not free.
+LAZY_CALLS = """concat(timezone('Asia/Tokyo', to_timestamp(id)), icu_sort_key(note, 'de'), to_json([id])->'$[0]',
+    regexp_replace(note, '(?i)\\pL' || id, 'x'), strftime(to_timestamp(id), '%c %Z'), format('{:,}', id),
+    sha256(note), nfc_normalize(note || 'é'), list_sort([note, 'a'])[1], list_aggregate([id, 1], 'median'),
+    ([note]::VARCHAR::VARCHAR[])[1])"""
 RUNAWAY_QUERIES = {
+    "lazy_calls": f"SELECT levenshtein(repeat({LAZY_CALLS}, 4000), repeat('b', 900_000)) {ONE_ROW}",
     "levenshtein": f"SELECT levenshtein(repeat(note, 400_000), repeat('b', 900_000)) {ONE_ROW}",
     "try": f"SELECT TRY(levenshtein(repeat(note, 400_000), repeat('b', 900_000))) {ONE_ROW}",
     "jaro": "SELECT sum(jaro_winkler_similarity(repeat(note, 300), repeat(reverse(note), 300))) FROM wh.large",
@@ -85,6 +92,7 @@ RUNAWAY_QUERIES = {
                          ROWS 90_000 PRECEDING EXCLUDE CURRENT ROW) AS m FROM wh.large)""",
 }
 CHECKED_QUERIES = (
+    f"SELECT sum(hash({LAZY_CALLS})) FROM wh.small WHERE id < 50",
     "SELECT note, sum(id) FROM wh.small GROUP BY ALL ORDER BY ALL",
     "SELECT s.note, count(*), max(l.note) FROM wh.large l JOIN wh.small s ON s.id = l.bucket GROUP BY ALL ORDER BY ALL",
     "SELECT count(DISTINCT note[:5]) FROM wh.large WHERE id < 200_000",
@@ -98,12 +106,17 @@ CHECKED_QUERIES = (
 )
 
 
-def run_checked_queries(cluster: LocalCluster, stop_event: threading.Event, seed: int) -> list[dict]:
+@cache
+def compute_expected_rows() -> dict[str, list]:
     with connect_plain_duckdb(threads=1) as oracle:
         oracle.execute("ATTACH ':memory:' AS wh")
         for name, sql in TABLES.items():
             oracle.execute(f"CREATE TABLE wh.{name} AS {sql}")
-        expected_rows = {sql: oracle.execute(sql).fetchall() for sql in CHECKED_QUERIES}
+        return {sql: oracle.execute(sql).fetchall() for sql in CHECKED_QUERIES}
+
+
+def run_checked_queries(cluster: LocalCluster, stop_event: threading.Event, seed: int) -> list[dict]:
+    expected_rows = compute_expected_rows()
     generator = random.Random(seed)
     records = []
     with cluster.connect_client(threads=1) as connection:
