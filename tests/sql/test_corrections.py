@@ -153,6 +153,21 @@ def test_asof_right_join_refuses_a_predicate_on_its_right_side(table_path, clien
         client.execute(f"FROM wh.t a ASOF RIGHT JOIN wh.t b ON a.i >= b.i AND {predicate}")
 
 
+@pytest.mark.parametrize("key", ["7", "CASE WHEN i > 3 THEN 7 ELSE 7 END"])
+@pytest.mark.parametrize(
+    "join",
+    [
+        "a ANTI JOIN b ON a.k = b.k",
+        "a ANTI JOIN b ON a.k < CASE WHEN b.i > 3 THEN 8 ELSE 9 END",
+        "a WHERE NOT EXISTS (SELECT 1 FROM b WHERE a.k = b.k)",
+    ],
+)
+def test_anti_join_on_constants_keeps_rows_if_right_side_is_empty(assert_equivalent, key, join):
+    inputs = f"WITH a AS (SELECT {key} AS k, i FROM t), b AS (SELECT {key} AS k, i FROM t WHERE i % 2 = {{}})"
+    assert_equivalent(f"{inputs.format(2)} SELECT count(*) FROM {join}", "SELECT count(*) FROM t")
+    assert_equivalent(f"{inputs.format(1)} SELECT count(*) FROM {join}", "SELECT 0::BIGINT")
+
+
 def test_union_in_a_recursive_term_removes_duplicates(assert_equivalent):
     sql = """WITH RECURSIVE steps(n) AS (SELECT 0::BIGINT UNION ALL SELECT row_count FROM steps,
         (SELECT count(*) row_count FROM (SELECT i % 3 FROM t UNION SELECT i % 5 FROM t)) WHERE n = 0) FROM steps"""

@@ -2,16 +2,20 @@
 
 #include <duckdb/optimizer/rule/comparison_simplification.hpp>
 #include <duckdb/optimizer/rule/in_clause_simplification.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
+#include <duckdb/planner/operator/logical_projection.hpp>
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "planner/staging/join_properties.hpp"
@@ -109,13 +113,87 @@ void GuardCorrelatedComparisons(duckdb::LogicalComparisonJoin& join,
     }
 }
 
+/// TRY has no statistics. The two guards around it tell it from a TRY of the query.
+void HideStatistics(ExpressionPointer& expression) {
+    const auto type = expression->return_type;
+    expression = MakeUnaryOperator(OPERATOR_TRY, type, std::move(expression));
+    GuardExpression(expression);
+    GuardExpression(expression);
+}
+
+/// Scans have no statistics here, so only an expression that returns constants gives a column any.
+bool CanHaveStatistics(const ExpressionPointer& expression) {
+    bool has_case = false;
+    duckdb::ExpressionIterator::VisitExpressionClass(*expression, duckdb::ExpressionClass::BOUND_CASE,
+                                                     [&](const duckdb::Expression&) { has_case = true; });
+    return has_case || expression->IsFoldable();
+}
+
+/// Moves the expressions of `projection` to a new one below it, so that constant folding cannot remove their guards.
+void HideColumnStatistics(duckdb::Binder& binder, duckdb::LogicalProjection& projection) {
+    auto source =
+        duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(projection.expressions));
+    projection.expressions.clear();
+    for (const auto& expression : source->expressions) {
+        const duckdb::ColumnBinding binding(source->table_index, projection.expressions.size());
+        projection.expressions.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(
+            expression->GetName(), expression->return_type, binding));
+        if (CanHaveStatistics(expression)) {
+            HideStatistics(projection.expressions.back());
+        }
+    }
+    source->children.swap(projection.children);
+    projection.AddChild(std::move(source));
+}
+
+/// DuckDB makes an anti join empty if statistics prove its condition, although an empty right side keeps every row.
+void GuardAntiJoins(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
+    bool has_anti_join = false;
+    std::set<const duckdb::LogicalOperator*> unread_projections{&plan};
+    std::vector<duckdb::LogicalProjection*> projections;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+            if (node.type == LOGICAL_DELIM_JOIN && join->join_type == duckdb::JoinType::MARK) {
+                has_anti_join = true;  // NOT EXISTS becomes one.
+                unread_projections.insert(node.children[staging::kRightSide].get());
+            } else if (join->join_type == duckdb::JoinType::ANTI) {
+                has_anti_join = true;
+                for (auto& condition : join->conditions) {
+                    if (CanHaveStatistics(condition.right)) {
+                        HideStatistics(condition.right);
+                    }
+                }
+            }
+        } else if (node.type == LOGICAL_PROJECTION && !unread_projections.contains(&node) &&
+                   std::ranges::any_of(node.expressions, CanHaveStatistics)) {
+            projections.push_back(&node.Cast<duckdb::LogicalProjection>());
+        }
+    });
+    for (auto* projection : has_anti_join ? std::span(projections) : std::span<duckdb::LogicalProjection*>()) {
+        HideColumnStatistics(binder, *projection);
+    }
+}
+
+/// Returns the operand of `expression` if that is an operator of `type` with one operand, and otherwise nullptr.
+ExpressionPointer* FindOperand(ExpressionPointer* expression, duckdb::ExpressionType type) {
+    if (expression == nullptr || (*expression)->type != type) {
+        return nullptr;
+    }
+    auto& operands = (*expression)->Cast<duckdb::BoundOperatorExpression>().children;
+    return operands.size() == 1 ? operands.data() : nullptr;
+}
+
 void RemoveExpressionGuards(ExpressionPointer& expression) {
+    if (auto* hidden =
+            FindOperand(FindOperand(FindOperand(&expression, OPERATOR_COALESCE), OPERATOR_COALESCE), OPERATOR_TRY)) {
+        expression = std::move(*hidden);
+        RemoveExpressionGuards(expression);
+        return;
+    }
     duckdb::ExpressionIterator::EnumerateChildren(*expression,
                                                   [](ExpressionPointer& child) { RemoveExpressionGuards(child); });
-    if (expression->type == OPERATOR_COALESCE) {
-        if (auto& operands = expression->Cast<duckdb::BoundOperatorExpression>().children; operands.size() == 1) {
-            expression = std::move(operands[0]);
-        }
+    if (auto* operand = FindOperand(&expression, OPERATOR_COALESCE)) {
+        expression = std::move(*operand);
     }
 }
 
@@ -137,7 +215,8 @@ void KeepLossyCasts(const PassContext& context, OperatorPointer& /*plan*/) {
     ReplaceRule<duckdb::InClauseSimplificationRule>(context.optimizer->rewriter);
 }
 
-void AddOptimizerGuards(const PassContext& /*context*/, OperatorPointer& plan) {
+void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
+    GuardAntiJoins(context.optimizer->binder, *plan);
     std::set<duckdb::idx_t> tested_table_indexes;
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         if (node.type == LOGICAL_FILTER) {

@@ -9,12 +9,13 @@ namespace splitplan {
 /// merge values. This limits them to casts between numeric types, other than TRY_CAST.
 void KeepLossyCasts(const PassContext& context, OperatorPointer& plan);
 
-/// Inserts operations without effect that hide three patterns from the optimizer:
+/// Inserts operations without effect that hide four patterns from the optimizer:
 /// - It merges grouping keys that are the same column, even if they belong to different grouping sets. Such keys get a
 ///   COALESCE of one operand.
 /// - It merges the inequalities of a correlated subquery into the outer join with wrong rules for NULL, and leaves a
 ///   partial change behind if it gives up. One operand of each inequality gets such a COALESCE.
 /// - It replaces an outer ASOF join by an empty result if either input is empty. Such inputs get a sort without keys.
+/// - It replaces an anti join by an empty result if statistics prove its condition. Constant columns get a TRY.
 void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan);
 void RemoveOptimizerGuards(const PassContext& context, OperatorPointer& plan);
 
