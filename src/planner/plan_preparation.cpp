@@ -46,6 +46,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kExecutable, .run = PartitionWindowsByBytes},
     {.phase = PlanPhase::kExecutable, .run = BufferTryOperands},
     {.phase = PlanPhase::kExecutable, .run = CompleteUnionCasts},
+    {.phase = PlanPhase::kExecutable, .run = CheckFloatCasts},
     {.phase = PlanPhase::kFinal, .run = FlattenSingleRowGroups},
 });
 

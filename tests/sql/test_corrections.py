@@ -168,6 +168,20 @@ def test_anti_join_on_constants_keeps_rows_if_right_side_is_empty(assert_equival
     assert_equivalent(f"{inputs.format(1)} SELECT count(*) FROM {join}", "SELECT 0::BIGINT")
 
 
+@pytest.mark.parametrize(
+    ("source_type", "target_type", "maximum"),
+    [("FLOAT", "TINYINT", 127), ("DOUBLE", "INTEGER", 2**31 - 1), ("DOUBLE", "USMALLINT", 65535)],
+)
+def test_float_that_rounds_above_maximum_does_not_wrap(table_path, client, source_type, target_type, maximum):
+    def build_sql(cast_name):
+        cast = f"{cast_name}(({maximum} + i % 3 / 4)::{source_type} AS {target_type})"
+        return f"SELECT DISTINCT i % 3, {cast} FROM wh.t ORDER BY 1"
+
+    assert client.execute(build_sql("TRY_CAST")).fetchall() == [(0, maximum), (1, maximum), (2, None)]
+    with pytest.raises(duckdb.Error, match="out of range"):
+        client.execute(build_sql("CAST"))
+
+
 def test_union_in_a_recursive_term_removes_duplicates(assert_equivalent):
     sql = """WITH RECURSIVE steps(n) AS (SELECT 0::BIGINT UNION ALL SELECT row_count FROM steps,
         (SELECT count(*) row_count FROM (SELECT i % 3 FROM t UNION SELECT i % 5 FROM t)) WHERE n = 0) FROM steps"""

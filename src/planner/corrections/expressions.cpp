@@ -12,6 +12,7 @@
 
 #include <algorithm>
 
+#include "planner/corrections/float_casts.hpp"
 #include "planner/corrections/union_casts.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
@@ -109,6 +110,10 @@ void BufferTryOperands(const PassContext& /*context*/, OperatorPointer& plan) {
 
 void CompleteUnionCasts(const PassContext& /*context*/, OperatorPointer& plan) {
     VisitPlanSubexpressions<CompleteUnionCast>(*plan);
+}
+
+void CheckFloatCasts(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitPlanSubexpressions<CheckRoundedRange>(*plan);
 }
 
 }  // namespace splitplan
