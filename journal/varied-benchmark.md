@@ -79,3 +79,52 @@ One run's q04 took 1.2 s instead of 78 to 94 ms; the cause is unknown.
 
 On a machine with a load average of 90, the same remote placement gave a latency ratio of 1.97, nearly three times the quiet one. Contention removes
 the peer's parallelism, so latency ratios from a busy machine cannot be used.
+
+## The first run of the rebuilt scheduler on the validation half
+
+Commit `0d870f8`, seed 4102; [the manual](../docs/benchmarks.md#varied) has the tables. In the order of the runs:
+
+| | `0d870f8` | `ad3ebeb` |
+|---|---|---|
+| Varied, queries per second | 26.9, 20.2, 29.3 | 30.7, 39.1, 34.8 |
+| Varied, short p99, s | 1.8, 5.3, 1.8 | 18.2, 14.4, 18.0 |
+| Freight, queries per second | 122, 108, 143 | 130, 176, 138 |
+| Freight, short p99, ms | 711, 685, 673 | 737, 558, 716 |
+| Seconds that the machine's CPUs waited for the host | 47, 632, 1 | 240, 1, 178 |
+
+The host's contention was uneven. In the quietest run of each (the third and the second), the new commit had 0.75 times the varied throughput and 0.81 times
+the freight throughput, and 265 against 203 and 54 against 44 ms of CPU per query. So both have probably regressed, although the ranges on freight overlap.
+
+The short p99 fell tenfold, but the long p99 rose from 17 to 112 s, and 7 to 24 requests a round reached the timeout, mostly of v25 and v26, two of the most
+expensive templates. A round stopped issuing requests after 120 s, so it may understate the starvation. One short template, v22, had a p99 of 10 to 20 s,
+although it takes 80 ms alone. CPU time per query was 176 to 250 ms under steady load and 265 to 342 ms at peak; the cancelled work is part of that difference. No cause was examined.
+One at a time, the largest gaps are long templates with a large intermediate result: v26 at 6.5 times the peer's latency, and v29 and v30 at 5 to 7.
+A change prompted by these templates retires them from the validation half.
+
+The rounds with runaway queries were cut off by the measurement's own time limit in all three runs. One run on a busy machine at `f1a7e74` (3 million rows, 720 requests)
+gave a short p50 of 582 ms without them and 1,295 ms with them, a short p99 of 5.2 and 2.9 s, and idle workers 3.6 s after the cancellation. Before operators could be
+preempted, that had taken 195 s on 1 million rows. The peer's configuration was not searched again on freight.
+
+## Freight against a peer in arrival order
+
+These were the published figures, at `ca5f275` with seed 7207: 7.0 times the peer's throughput and a short p99 14 times lower. Against the peer that admits short queries
+first, `ad3ebeb` has about 5 times the throughput and a short p99 1.3 times lower. That peer's long p99 is 56 s instead of 10 s.
+
+| | Peak, ours | Peak, peer | Steady, ours | Steady, peer |
+|---|---|---|---|---|
+| Requests per round | 4,000 | 1,000 | 500 | 500 |
+| Queries per second | 164 (140 to 167) | 23.3 (22.4 to 23.4) | 16.3 (16.1 to 16.4) | 16.2 (15.8 to 16.3) |
+| Short p50, ms | 479 (455 to 512) | 6,392 (6,202 to 6,617) | 25 (25 to 27) | 150 (110 to 257) |
+| Short p99, ms | 615 (580 to 665) | 8,956 (8,616 to 9,136) | 86 (85 to 93) | 843 (796 to 1,995) |
+| Short p99 with the ramp-up, ms | 623 (594 to 936) | 8,922 (8,579 to 9,124) | 85 (85 to 88) | 917 (820 to 1,875) |
+| Long p50, ms | 5,171 (4,737 to 5,225) | 7,031 (6,975 to 7,149) | 66 (63 to 71) | 350 (264 to 497) |
+| Long p99, ms | 6,337 (5,997 to 7,378) | 10,274 (9,302 to 10,429) | 286 (284 to 653) | 1,384 (1,087 to 3,932) |
+| Server CPU per query, ms | 47 (46 to 55) | 335 (334 to 349) | 60 (58 to 63) | 386 (372 to 390) |
+| Client CPU per query, ms | 22 (21 to 31) | 1 | 29 (27 to 32) | 1 |
+| Slowest commit, ms | 370 (349 to 451) | 8,392 (7,468 to 8,469) | 223 (216 to 237) | 184 (33 to 451) |
+| Mean bytes up | 235,942 | | 218,821 | |
+| Mean bytes down | 3,143 | | 3,125 | |
+
+None of our 13,500 queries failed or was retried, and the 1,430 sampled answers equaled plain DuckDB's on the reported
+snapshot. Most uploaded bytes are q08's, which sends about 5 million rows unless its session has sent the same ones before.
+Of the 47 ms at peak, the workers use 40.9, the coordinator 5.1 and the catalog 1.0.
