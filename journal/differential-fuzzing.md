@@ -88,7 +88,7 @@ the four results of each query; the queries were not minimized.
 
 ## Runs with the second oracle
 
-Each run had fresh seeds and one process per core on virtual machines of 8 cores. All but the first and the last repeated their cached queries after
+Each run had fresh seeds and one process per core on virtual machines of 8 cores. All but those from 61000 and 68000 repeated their cached queries after
 an append. A run of 50,000 queries takes about 6 minutes on 15 machines. [The corrections](duckdb-corrections.md#defects-that-the-second-oracle-found)
 have the causes.
 
@@ -99,8 +99,10 @@ have the causes.
 | 63000 | 51,520 | 2 | `<>` in `EXISTS`; a breach of P4 by a materialized CTE whose readers had been optimized away |
 | 65000 | 47,840 | 0 | 8 further seeds were lost when plain 1.4.3 crashed on an ASOF join in the fuzzer's process. That oracle now has its own. |
 | 66000 | 52,800 | 0 | |
-| 67000 | 52,800 | 4 | Two from a new key filter, which took the keys of only the first branch of a shuffled union; a `UNION` in a recursive term that was distributed as `UNION ALL`; an `INTERNAL` error for an `IN` list on a local input, still open |
-| 68000 | 55,200, without appends | 1 | An anti join on an always true comparison of constants, still open. DuckDB's statistics propagation replaces such a join by an empty result |
+| 67000 | 52,800 | 4 | Two from a new key filter, which took the keys of only the first branch of a shuffled union; a `UNION` in a recursive term that was distributed as `UNION ALL`; an `INTERNAL` error for an `IN` list, which plain 1.4.3's join order optimizer also gives and which is not corrected |
+| 68000 | 55,200, without appends | 1 | An anti join on an always true comparison of constants. DuckDB's statistics propagation replaces such a join by an empty result. That optimizer can be disabled only for the whole instance, so constant columns are hidden behind a `TRY` while it runs |
+| 80016 | 54,400 | 1 | `TRY_CAST(127.5::DOUBLE AS TINYINT)` is -128 in 1.4.3, even without its optimizer. The cast is corrected at execution, so a folded constant keeps the defect |
+| 90000 | 54,400 | 0 | |
 
 Several kinds occurred once in 50,000 queries, so a clean run of that size does not show that none is left. Reading the source around each
 cause found neighbours that no run had hit: `IS DISTINCT FROM` in `EXISTS`, `CUBE` over both keys of a join, and a predicate on the right side of an
