@@ -42,6 +42,7 @@ proto::NodeRecord MakeNodeRecord(const NodeDescription& node) {
     record.set_thread_count(node.thread_count);
     record.set_memory_limit_bytes(node.memory_limit_bytes);
     record.set_exchange_version(node.exchange_version);
+    record.set_format_version(kStorageFormatVersion);
     return record;
 }
 
@@ -65,6 +66,19 @@ std::future<bool> RequestConfirmation(ChannelPool& channels, const NodeDescripti
 }
 
 }  // namespace
+
+uint32_t ReadSupportedFormatVersion(EtcdClient& client) {
+    uint32_t format_version = kStorageFormatVersion;
+    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kWorker}) {
+        client.ScanRange(MakePrefixRange(GetKeyPrefix(role)), [&](const etcdserverpb::KeyValue& entry) {
+            if (proto::NodeRecord record; record.ParseFromString(entry.value())) {
+                format_version = std::clamp(record.format_version(), 1U, format_version);
+            }
+            return true;
+        });
+    }
+    return format_version;
+}
 
 void CheckExchangeVersion(std::string_view node_name, uint32_t exchange_version) {
     if (exchange_version != kExchangeVersion) {

@@ -6,13 +6,20 @@
 #include <string>
 #include <vector>
 
+#include "catalog/etcd_client.hpp"
 #include "proto/config.pb.h"
 #include "rpc/channel.hpp"
 
 namespace splitplan {
 
 /// The version of the tasks and batches that nodes exchange. Clients do not depend on it.
-inline constexpr uint32_t kExchangeVersion = 2;
+inline constexpr uint32_t kExchangeVersion = 3;
+
+/// The latest storage format that this release reads and writes. It also reads all earlier ones.
+inline constexpr uint32_t kStorageFormatVersion = 2;
+
+/// Returns the latest storage format that all registered nodes support.
+uint32_t ReadSupportedFormatVersion(EtcdClient& client);
 
 /// Throws VERSION_MISMATCH unless `exchange_version`, that of the node `node_name`, is kExchangeVersion.
 void CheckExchangeVersion(std::string_view node_name, uint32_t exchange_version);

@@ -77,15 +77,17 @@ std::vector<std::string> FindMissingObjects(ObjectStore& object_store, ManifestS
 /// Returns the first commit of the new epoch, which marks where the epoch branches off the previous one.
 proto::CommitRecord WriteRestoreLayer(ManifestStore& manifests, const proto::SnapshotReference& parent,
                                       uint64_t catalog_epoch) {
+    const auto parent_manifest = manifests.ReadManifest(parent);
+    const uint32_t format_version = parent_manifest->format_version();
     proto::Manifest manifest;
     *manifest.mutable_parent() = parent;
-    *manifest.mutable_tables() = manifests.ReadManifest(parent)->tables();
+    *manifest.mutable_tables() = parent_manifest->tables();
     ManifestBuilder builder(0);  // No lease is needed: every collector is fenced or finds no head.
-    auto record =
-        MakeCommitRecord({.catalog_epoch = catalog_epoch, .snapshot_id = parent.snapshot_id() + 1}, "restore");
+    auto record = MakeCommitRecord({.catalog_epoch = catalog_epoch, .snapshot_id = parent.snapshot_id() + 1}, "restore",
+                                   format_version);
     record.mutable_snapshot()->set_manifest_key(builder.GetKey());
     record.mutable_snapshot()->set_manifest_digest(
-        manifests.WriteManifest(builder.GetKey(), builder.FinishManifest(std::move(manifest))));
+        manifests.WriteManifest(builder.GetKey(), builder.FinishManifest(std::move(manifest), format_version)));
     return record;
 }
 

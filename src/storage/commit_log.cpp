@@ -76,9 +76,9 @@ LogPosition GetLogPosition(const proto::CommitRecord& record) {
     return {.catalog_epoch = record.snapshot().catalog_epoch(), .snapshot_id = record.snapshot().snapshot_id()};
 }
 
-proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation) {
+proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation, uint32_t format_version) {
     proto::CommitRecord record;
-    record.set_format_version(kStorageFormatVersion);
+    record.set_format_version(format_version);
     record.mutable_snapshot()->set_catalog_epoch(position.catalog_epoch);
     record.mutable_snapshot()->set_snapshot_id(position.snapshot_id);
     record.set_commit_time_microseconds(absl::ToUnixMicros(absl::Now()));
@@ -86,7 +86,9 @@ proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_vi
     return record;
 }
 
-proto::CommitRecord MakeInitialRecord() { return MakeCommitRecord({.catalog_epoch = 1}, "initialize"); }
+proto::CommitRecord MakeInitialRecord() {
+    return MakeCommitRecord({.catalog_epoch = 1}, "initialize", /*format_version=*/1);
+}
 
 void CommitLog::WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time) {
     const std::string content = record.SerializeAsString();

@@ -23,7 +23,7 @@ struct LogPosition {
 LogPosition GetLogPosition(const proto::CommitRecord& record);
 
 /// Returns a record with the current time and no manifest.
-proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation);
+proto::CommitRecord MakeCommitRecord(const LogPosition& position, std::string_view operation, uint32_t format_version);
 
 /// Returns the record of snapshot_id=0, the empty database, which only the catalog stores.
 proto::CommitRecord MakeInitialRecord();

@@ -166,7 +166,9 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
     const LeaseId lease_id = commit.write.lease_id;
     auto segment_check = std::async([&] { CheckSegmentsStored(lease_id, commit.change); });
     auto verification = std::async([&] { database_.VerifyHead(parent.GetRecord()); });
-    auto [manifest_content, record] = BuildLayer(database_.GetManifests(), parent, commit.change, lease_id);
+    const uint32_t format_version = std::max(parent.GetRecord().format_version(), database_.GetWritableFormatVersion());
+    auto [manifest_content, record] =
+        BuildLayer(database_.GetManifests(), parent, commit.change, lease_id, format_version);
     record.set_batch_id(commit.write.batch_id);
     record.set_content_digest(commit.write.content_digest);
     ReachFaultPoint("commit.before_manifest");

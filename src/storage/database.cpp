@@ -185,6 +185,17 @@ void Database::VerifyHead(const proto::CommitRecord& head) {
     }
 }
 
+uint32_t Database::GetWritableFormatVersion() {
+    uint32_t known_version = writable_format_version_;
+    if (known_version < kStorageFormatVersion) {
+        const uint32_t version = std::max(catalog_.ReadHead().head.value_or(proto::CommitRecord()).format_version(),
+                                          ReadSupportedFormatVersion(catalog_.GetClient()));
+        while (known_version < version && !writable_format_version_.compare_exchange_weak(known_version, version)) {
+        }
+    }
+    return writable_format_version_;
+}
+
 std::unique_ptr<RenewedLease> Database::CreateWriter() {
     auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), catalog_.GetLeaseTtl());
     catalog_.RegisterWriter(lease->GetId(), holder_);

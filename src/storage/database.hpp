@@ -67,6 +67,10 @@ public:
     /// fenced.
     void VerifyHead(const proto::CommitRecord& head);
 
+    /// Returns a lower bound on the format_version of this process's later commits: that of the head, or the latest
+    /// that all registered nodes support. It never decreases, and needs no I/O once it is kStorageFormatVersion.
+    uint32_t GetWritableFormatVersion();
+
     Catalog& GetCatalog() { return catalog_; }
     ObjectStore& GetObjectStore() { return object_store_; }
     ManifestStore& GetManifests() { return manifests_; }
@@ -104,6 +108,7 @@ private:
     KnownHead known_head_;
     std::function<std::vector<uint64_t>()> count_catalog_connections_;
     std::atomic<bool> is_catalog_stale_ = false;
+    std::atomic<uint32_t> writable_format_version_ = 1;
     BatchedCall<SnapshotPointer> head_call_;
     BatchedCall<SnapshotPointer> published_head_call_;
     PeriodicTask pin_task_;

@@ -34,9 +34,9 @@ std::shared_ptr<Message> ParseMessage(const std::string& content, const std::str
 }  // namespace
 
 void CheckFormatVersion(uint32_t format_version, std::string_view object_key) {
-    if (format_version != kStorageFormatVersion) {
+    if (format_version == 0 || format_version > kStorageFormatVersion) {
         throw Error(ErrorCode::kVersionMismatch,
-                    "object_key={} has format_version={}, but this release reads format_version={}; upgrade splitplan",
+                    "object_key={} has format_version={}, but this release reads versions 1 to {}; upgrade splitplan",
                     object_key, format_version, kStorageFormatVersion);
     }
 }
@@ -121,8 +121,8 @@ proto::NodeReference ManifestBuilder::AddNode(const proto::TreeNode& node) {
     return reference;
 }
 
-std::string ManifestBuilder::FinishManifest(proto::Manifest manifest) {
-    manifest.set_format_version(kStorageFormatVersion);
+std::string ManifestBuilder::FinishManifest(proto::Manifest manifest, uint32_t format_version) {
+    manifest.set_format_version(format_version);
     return std::move(content_) + manifest.SerializeAsString();
 }
 

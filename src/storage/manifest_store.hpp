@@ -5,13 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "catalog/membership.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/manifest.pb.h"
 #include "storage/metadata_cache.hpp"
 
 namespace splitplan {
-
-inline constexpr uint32_t kStorageFormatVersion = 1;
 
 /// The nodes of a larger manifest are parsed on demand, because queries wait while a new head is read.
 inline constexpr size_t kMaxEagerManifestBytes = size_t{2} << 20;
@@ -58,7 +57,7 @@ public:
     /// Appends `node` and returns a reference with its location and digest.
     proto::NodeReference AddNode(const proto::TreeNode& node);
     /// Returns the content of the object: the added nodes followed by `manifest`.
-    std::string FinishManifest(proto::Manifest manifest);
+    std::string FinishManifest(proto::Manifest manifest, uint32_t format_version = kStorageFormatVersion);
 
 private:
     std::string manifest_key_;

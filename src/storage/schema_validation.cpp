@@ -52,6 +52,9 @@ std::string_view FindInconsistency(const proto::Segment& segment, const ColumnId
     if (segment.column_ids().empty() || !ContainsAll(column_ids, segment.column_ids())) {
         return "column_ids is not a non-empty subset of the table's columns";
     }
+    if (segment.has_deletion_vector()) {
+        return "a new segment cannot have a deletion_vector";
+    }
     return {};
 }
 

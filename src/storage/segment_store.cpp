@@ -17,9 +17,13 @@ std::vector<uint64_t> ComputeBlockChecksums(std::string_view content) {
     return checksums;
 }
 
+std::string GenerateSegmentKey(int64_t writer_lease_id) {
+    return MakeWriterPrefix(writer_lease_id) + GenerateRandomId() + ".parquet";
+}
+
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content) {
     proto::Segment segment;
-    segment.set_object_key(MakeWriterPrefix(writer_lease_id) + GenerateRandomId() + ".parquet");
+    segment.set_object_key(GenerateSegmentKey(writer_lease_id));
     segment.set_byte_count(content.size());
     std::ranges::copy(ComputeBlockChecksums(content),
                       google::protobuf::RepeatedFieldBackInserter(segment.mutable_block_checksums()));

@@ -13,6 +13,9 @@ namespace splitplan {
 /// Returns the value of Segment.block_checksums for `content`.
 std::vector<uint64_t> ComputeBlockChecksums(std::string_view content);
 
+/// Returns an unused key for a Parquet file of the writer.
+std::string GenerateSegmentKey(int64_t writer_lease_id);
+
 /// Stores `content` under a new key of the writer, and returns a segment with object_key, byte_count and
 /// block_checksums.
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content);

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "storage/column_ranges.hpp"
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
@@ -30,7 +31,8 @@ proto::NodeReference SummarizeSegment(const proto::Segment& segment) {
     summary.set_first_partition_value(segment.partition_value());
     summary.set_first_segment_id(segment.segment_id());
     summary.set_segment_count(1);
-    summary.set_row_count(segment.row_count());
+    summary.set_row_count(CountLiveRows(segment));
+    summary.set_deleted_row_count(segment.deletion_vector().row_count());
     summary.set_min_segment_row_count(segment.row_count());
     summary.set_min_segment_byte_count(segment.byte_count());
     return summary;
@@ -46,6 +48,7 @@ void AddToSummary(proto::NodeReference& summary, const proto::NodeReference& ent
     }
     summary.set_segment_count(summary.segment_count() + entry.segment_count());
     summary.set_row_count(summary.row_count() + entry.row_count());
+    summary.set_deleted_row_count(summary.deleted_row_count() + entry.deleted_row_count());
     summary.set_min_segment_row_count(std::min(summary.min_segment_row_count(), entry.min_segment_row_count()));
     summary.set_min_segment_byte_count(std::min(summary.min_segment_byte_count(), entry.min_segment_byte_count()));
     WidenRanges(*summary.mutable_column_ranges(), ranges);
@@ -88,14 +91,20 @@ proto::TreeNode EditLeaf(const proto::TreeNode& leaf, std::span<const TreeEdit> 
         for (; next != end && GetSegmentKey(*next) < GetEditKey(edit); ++next) {
             *entries.add_segments() = *next;
         }
-        if (!edit.is_removal) {
+        if (!edit.is_removal && edit.deletion_vector == nullptr) {
             *entries.add_segments() = *edit.segment;
-        } else if (next != end && next->object_key() == edit.segment->object_key()) {
-            ++next;
-        } else {
-            throw Error(ErrorCode::kCommitConflict, "a concurrent commit removed object_key={}; repeat the operation",
+            continue;
+        }
+        if (next == end || GetContentId(*next) != GetContentId(*edit.segment)) {
+            throw Error(ErrorCode::kCommitConflict,
+                        "a concurrent commit removed object_key={} or deleted rows from it; repeat the operation",
                         edit.segment->object_key());
         }
+        if (edit.deletion_vector != nullptr) {
+            proto::Segment& updated = *entries.add_segments() = *next;
+            *updated.mutable_deletion_vector() = *edit.deletion_vector;
+        }
+        ++next;
     }
     entries.mutable_segments()->Add(next, end);
     return entries;

@@ -27,10 +27,11 @@ SegmentList SearchTree(ManifestStore& manifests, const proto::NodeReference& roo
 struct TreeEdit {
     const proto::Segment* segment = nullptr;
     bool is_removal = false;
+    const proto::DeletionVector* deletion_vector = nullptr;  ///< If set, replaces that of `segment` in the tree.
 };
 
 /// Adds the changed nodes to `builder` and returns the new root. An inserted segment must have an unused segment_id.
-/// Throws COMMIT_CONFLICT if a removed segment is not in the tree.
+/// Throws COMMIT_CONFLICT if the tree lacks the content id of a removed or updated segment.
 proto::NodeReference UpdateTree(ManifestStore& manifests, const proto::NodeReference& root, std::vector<TreeEdit> edits,
                                 ManifestBuilder& builder);
 

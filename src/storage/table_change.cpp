@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "storage/commit_log.hpp"
+#include "storage/deletion_vector.hpp"
 #include "storage/schema_validation.hpp"
 #include "storage/segment_tree.hpp"
 
@@ -112,12 +113,19 @@ void UpdateSegments(ManifestStore& manifests, const TableChange& change, proto::
         edits.push_back({.segment = &segment, .is_removal = true});
         manifest.add_removed_object_keys(segment.object_key());
     }
+    for (const auto& [segment, deletion_vector] : change.updated_segments) {
+        edits.push_back({.segment = &segment, .deletion_vector = &deletion_vector});
+    }
     *table.mutable_root() = UpdateTree(manifests, table.root(), std::move(edits), builder);
 }
 
 uint64_t CountDeletedRows(const TableChange& change) {
-    const uint64_t input_row_count = SumRowCounts(change.removed_segments);
-    const uint64_t output_row_count = SumRowCounts(change.rewritten_segments);
+    uint64_t input_row_count = SumRowCounts(change.removed_segments);
+    uint64_t output_row_count = SumRowCounts(change.rewritten_segments);
+    for (const auto& [segment, deletion_vector] : change.updated_segments) {
+        input_row_count += CountLiveRows(segment);
+        output_row_count += segment.row_count() - deletion_vector.row_count();
+    }
     if (change.operation == TableOperation::kReplace ? output_row_count > input_row_count
                                                      : output_row_count != input_row_count) {
         throw Error(ErrorCode::kInternal, "a rewrite of table \"{}\" turned {} rows into {}; nothing was committed",
@@ -131,7 +139,7 @@ uint64_t CountDeletedRows(const TableChange& change) {
 uint64_t SumRowCounts(std::span<const proto::Segment> segments) {
     uint64_t row_count = 0;
     for (const auto& segment : segments) {
-        row_count += segment.row_count();
+        row_count += CountLiveRows(segment);
     }
     return row_count;
 }
@@ -143,7 +151,7 @@ bool ContainsCommit(const proto::TableState& table, const proto::CommitRecord& c
 }
 
 Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
-                 LeaseId writer_lease_id) {
+                 LeaseId writer_lease_id, uint32_t format_version) {
     proto::TableState table = ResolveTable(parent, change);
     if (change.operation == TableOperation::kAddColumn) {
         AddColumn(table, change.added_column);
@@ -167,7 +175,7 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
 
     proto::CommitRecord record =
         MakeCommitRecord({.catalog_epoch = parent.GetReference().catalog_epoch(), .snapshot_id = parent.GetId() + 1},
-                         kOperationNames.at(static_cast<size_t>(change.operation)));
+                         kOperationNames.at(static_cast<size_t>(change.operation)), format_version);
     record.mutable_snapshot()->set_manifest_key(builder.GetKey());
     record.set_table_name(table.schema().name());
     record.set_table_id(table.schema().table_id());
@@ -177,7 +185,8 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
         record.set_added_row_count(table.root().row_count());
         record.set_removed_row_count(parent_table ? parent_table->root().row_count() : 0);
     }
-    return {.manifest_content = builder.FinishManifest(std::move(manifest)), .record = std::move(record)};
+    return {.manifest_content = builder.FinishManifest(std::move(manifest), format_version),
+            .record = std::move(record)};
 }
 
 }  // namespace splitplan

@@ -13,6 +13,12 @@ enum class TableOperation : uint8_t { kAppend, kReplace, kCompact, kAddColumn, k
 /// CommitRecord.operation of the only kind of commit that can name objects which its parent does not.
 inline constexpr const char* kRollbackOperationName = "rollback";
 
+/// Replaces the deletion vector of a segment, which keeps its segment_id.
+struct SegmentUpdate {
+    proto::Segment segment;  ///< As in the parent snapshot.
+    proto::DeletionVector deletion_vector;
+};
+
 struct TableChange {
     TableOperation operation = TableOperation::kAppend;
     /// The schema of the new segments; table_id=0 creates the table. Operations without segments use only the name.
@@ -20,6 +26,7 @@ struct TableChange {
     std::vector<proto::Segment> added_segments;
     std::vector<proto::Segment> removed_segments;
     std::vector<proto::Segment> rewritten_segments;  ///< The rows of removed_segments that remain in the table.
+    std::vector<SegmentUpdate> updated_segments;
     proto::ColumnSchema added_column;
     /// kReplace conflicts with any segment that overlaps replace_ranges and has an id above last_examined_segment_id.
     std::vector<proto::ColumnRange> replace_ranges;
@@ -32,6 +39,7 @@ struct Layer {
     proto::CommitRecord record;  ///< Lacks the manifest's digest, the batch id and the content digest.
 };
 
+/// Does not count deleted rows.
 uint64_t SumRowCounts(std::span<const proto::Segment> segments);
 
 /// Returns false if `table` was dropped, or rolled back past `commit`, since that commit.
@@ -40,6 +48,6 @@ bool ContainsCommit(const proto::TableState& table, const proto::CommitRecord& c
 /// Returns the layer that applies `change` to `parent`. Throws COMMIT_CONFLICT if a commit since the change was
 /// prepared invalidates it.
 Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
-                 LeaseId writer_lease_id);
+                 LeaseId writer_lease_id, uint32_t format_version);
 
 }  // namespace splitplan

@@ -8,18 +8,19 @@
 
 #include "base/digest.hpp"
 #include "coordinator/cache/result_cache_merger.hpp"
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
 
 struct RowGroupIdHash {
-    size_t operator()(const RowGroupId& id) const { return id.placement_hash; }
+    size_t operator()(const RowGroupId& id) const { return id.content_hash; }
 };
 using RowGroupMap = absl::flat_hash_map<RowGroupId, RowGroupReference, RowGroupIdHash>;
 
 RowGroupId GetRowGroupId(const RowGroupReference& row_group) {
     return {.segment_id = row_group.segment->segment_id(),
-            .placement_hash = row_group.placement_hash,
+            .content_hash = ComputeChecksum(GetContentId(*row_group.segment), row_group.row_group_index),
             .row_group_index = row_group.row_group_index};
 }
 
@@ -162,7 +163,7 @@ const std::string& CachedStages::GetOutputFingerprint(uint32_t stage_id) {
         DigestBuilder builder;
         builder.AddBytes(fingerprint);
         for (const proto::Segment& segment : query_.stage_segments[stage_id]) {
-            builder.AddBytes(segment.object_key());
+            builder.AddBytes(GetContentId(segment));
             builder.AddBytes("\n");
         }
         position->second = builder.FinishDigest();

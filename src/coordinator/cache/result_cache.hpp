@@ -11,7 +11,7 @@ namespace splitplan {
 /// Identifies a row group within one table.
 struct RowGroupId {
     uint64_t segment_id = 0;
-    uint64_t placement_hash = 0;  ///< A restored catalog can assign an unacknowledged commit's segment_id again.
+    uint64_t content_hash = 0;  ///< Of GetContentId. Deletions keep a segment_id, and a restored catalog can reuse one.
     uint64_t row_group_index = 0;
 
     bool operator==(const RowGroupId&) const = default;

@@ -9,6 +9,7 @@
 #include "coordinator/query/query_profiler.hpp"
 #include "coordinator/query/result_stream.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
@@ -25,7 +26,7 @@ TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans)
     TableSize size;
     if (planned.returns_whole_table && stage.has_scan()) {
         for (const proto::Segment& segment : scans.ResolveScan(stage.scan()).segments) {
-            size.row_count += segment.row_count();
+            size.row_count += CountLiveRows(segment);
             size.stored_bytes += segment.byte_count();
         }
     }

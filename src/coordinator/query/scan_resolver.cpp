@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "containment/execution_guard.hpp"
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
@@ -53,7 +54,7 @@ const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& sc
                                   snapshot.FindSegments(table_id, {scan.ranges().begin(), scan.ranges().end()})};
         resolved.pruned_segment_count = snapshot.GetSegmentCount(table_id) - resolved.segments.size();
         for (const proto::Segment& segment : resolved.segments) {
-            resolved.row_count += segment.row_count();
+            resolved.row_count += CountLiveRows(segment);
         }
         resolved_scans_.emplace(serialized_key, std::move(resolved));
     }

@@ -2,6 +2,7 @@
 
 #include "bridge/distinct_sketch.hpp"
 #include "storage/column_ranges.hpp"
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
@@ -67,7 +68,7 @@ double EstimateRangeSelectivity(ScanResolver& scans, const proto::StageScan& sca
         for (const proto::ColumnRange& bounds : segment.column_ranges()) {
             overlap = std::min(overlap, MeasureOverlap(bounds, scan.ranges()));
         }
-        row_count += overlap * static_cast<double>(segment.row_count());
+        row_count += overlap * static_cast<double>(CountLiveRows(segment));
     }
     return row_count / std::max(1.0, static_cast<double>(resolved.row_count));
 }

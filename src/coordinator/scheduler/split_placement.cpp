@@ -38,6 +38,20 @@ void CopyScannedFields(const proto::Segment& source, proto::Segment& destination
     destination.set_segment_id(source.segment_id());
 }
 
+/// A split carries only the bitmaps of its own row groups, which must be added in ascending order.
+void CopyDeletedRows(const RowGroupReference& row_group, proto::Segment& destination) {
+    const auto& bitmaps = row_group.segment->deletion_vector().row_groups();
+    const auto index = static_cast<int>(row_group.row_group_index);
+    if (index >= bitmaps.size() || bitmaps[index].run_lengths().empty()) {
+        return;
+    }
+    proto::DeletionVector& vector = *destination.mutable_deletion_vector();
+    while (vector.row_groups_size() < index) {
+        vector.add_row_groups();
+    }
+    *vector.add_row_groups() = bitmaps[index];
+}
+
 /// Replaces the first choice of row groups whose first worker is above its share.
 void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<const double> shares,
                     std::vector<WorkerChoices>& choices) {
@@ -148,6 +162,7 @@ void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::
             }
             split->set_first_row_group(row_group.row_group_index);
         }
+        CopyDeletedRows(row_group, *split->mutable_segment());
         split->set_row_group_count(split->row_group_count() + 1);
     }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "storage/deletion_vector.hpp"
 
 namespace splitplan {
 namespace {
@@ -35,7 +36,7 @@ uint64_t GetRowsPerMillisecond(const proto::StageScan& scan) {
 uint64_t CountScannedRows(const ExecutableQuery& query, const proto::Stage& stage) {
     uint64_t row_count = 0;
     for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
-        row_count += segment.row_count();
+        row_count += CountLiveRows(segment);
     }
     return row_count;
 }

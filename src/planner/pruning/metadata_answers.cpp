@@ -21,9 +21,10 @@ using duckdb::LogicalTypeId;
 using duckdb::Value;
 using enum duckdb::LogicalOperatorType;
 
-/// One column of one segment. An infinite bound is unknown.
+/// One column of one segment. An infinite bound is unknown. The counts and bounds include deleted rows.
 struct ColumnSummary {
     uint64_t row_count = 0;
+    uint64_t deleted_row_count = 0;
     std::optional<uint64_t> null_count;
     Point minimum = NegativeInfinity();
     Point maximum = PositiveInfinity();
@@ -49,7 +50,7 @@ std::vector<ColumnSummary> SummarizeColumn(const StagePlannerOptions& options, c
                                            uint32_t column_id) {
     std::vector<ColumnSummary> summaries;
     options.visit_segments(staging::DescribeScan(scan), [&](const proto::Segment& segment) {
-        ColumnSummary& summary = summaries.emplace_back(segment.row_count());
+        ColumnSummary& summary = summaries.emplace_back(segment.row_count(), segment.deletion_vector().row_count());
         const auto range = std::ranges::find(segment.column_ranges(), column_id, &proto::ColumnRange::column_id);
         if (std::ranges::count(segment.column_ids(), column_id) == 0) {
             summary.null_count = segment.row_count();
@@ -95,19 +96,23 @@ std::optional<Value> AnswerAggregate(const StagePlannerOptions& options, Logical
     if (name == "count") {
         int64_t value_count = 0;
         for (const ColumnSummary& summary : summaries) {
-            if (!summary.null_count) {
+            if (!summary.null_count || (summary.null_count != 0 && summary.deleted_row_count > 0)) {
                 return std::nullopt;
             }
-            value_count += static_cast<int64_t>(summary.row_count - *summary.null_count);
+            value_count += static_cast<int64_t>(summary.row_count - *summary.null_count - summary.deleted_row_count);
         }
         return Value::BIGINT(value_count);
     }
     if (summaries.empty()) {
         return Value(call.return_type);
     }
-    return DecodeExactBound(name == "min" ? std::ranges::min_element(summaries, {}, &ColumnSummary::minimum)->minimum
-                                          : std::ranges::max_element(summaries, {}, &ColumnSummary::maximum)->maximum,
-                            call.return_type);
+    const auto bound = name == "min" ? &ColumnSummary::minimum : &ColumnSummary::maximum;
+    const auto [least, greatest] = std::ranges::minmax_element(summaries, {}, bound);
+    const Point& extremum = *(name == "min" ? least : greatest).*bound;
+    const bool is_live = std::ranges::any_of(summaries, [&](const ColumnSummary& summary) {
+        return summary.deleted_row_count == 0 && summary.*bound == extremum;
+    });
+    return is_live ? DecodeExactBound(extremum, call.return_type) : std::nullopt;
 }
 
 /// Returns the values that contain the first `row_limit` rows in `order`, if those are known to have no NULL.
@@ -121,11 +126,12 @@ ValueSet FindLeadingValues(const std::vector<ColumnSummary>& summaries, const du
             return {};
         }
         const Point& first = is_descending ? summary.maximum : summary.minimum;
-        const uint64_t first_count = std::holds_alternative<int64_t>(first) ? 1 : 0;  // A string can be truncated.
+        // A string can be truncated, and the first row can be deleted.
+        const uint64_t first_count = std::holds_alternative<int64_t>(first) && summary.deleted_row_count == 0 ? 1 : 0;
         const uint64_t value_count = summary.row_count - summary.null_count.value_or(summary.row_count);
         entries.emplace_back(first, first_count);
         entries.emplace_back(is_descending ? summary.minimum : summary.maximum,
-                             value_count - std::min(value_count, first_count));
+                             value_count - std::min(value_count, first_count + summary.deleted_row_count));
     }
     std::ranges::sort(entries);
     if (is_descending) {

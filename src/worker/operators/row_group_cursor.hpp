@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "scan/column_filter.hpp"
+#include "storage/deletion_vector.hpp"
 #include "worker/operators/scan_task.hpp"
 
 namespace splitplan {
@@ -35,6 +36,10 @@ public:
     }
     [[nodiscard]] const std::optional<ColumnBounds>& GetBounds(size_t column_index) const {
         return row_groups_.front().bounds[column_index];
+    }
+    /// Returns the deleted rows of the current row group. Its row count, statistics and columns include them.
+    [[nodiscard]] std::vector<DeletedRange> ListDeletedRanges() const {
+        return splitplan::ListDeletedRanges(*row_groups_.front().segment, row_groups_.front().row_group_index);
     }
     /// Waits for a column of the current row group.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);

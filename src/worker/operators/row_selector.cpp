@@ -1,6 +1,7 @@
 #include "worker/operators/row_selector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace splitplan {
 namespace {
@@ -14,6 +15,25 @@ uint64_t CountRows(const std::vector<RowRun>& runs) {
         row_count += run.end - run.begin;
     }
     return row_count;
+}
+
+/// A run with deleted rows in its middle becomes several runs with the same key_id.
+void RemoveDeletedRows(const std::vector<DeletedRange>& deleted_ranges, std::vector<RowRun>& runs) {
+    if (deleted_ranges.empty()) {
+        return;
+    }
+    for (RowRun run : std::exchange(runs, {})) {
+        for (auto deleted = std::ranges::upper_bound(deleted_ranges, run.begin, {}, &DeletedRange::end);
+             deleted != deleted_ranges.end() && deleted->begin < run.end; ++deleted) {
+            if (deleted->begin > run.begin) {
+                runs.emplace_back(run).end = deleted->begin;
+            }
+            run.begin = deleted->end;
+        }
+        if (run.begin < run.end) {
+            runs.push_back(run);
+        }
+    }
 }
 
 /// A filter on a dictionary of up to this size is cheap to bind, and can rule out the row group.
@@ -110,6 +130,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     if (task_.options.use_run_index) {
         SplitRunsByKey(row_count);
     }
+    RemoveDeletedRows(cursor_.ListDeletedRanges(), runs_);
     remaining_runs_ = runs_;
 }
 

@@ -1,0 +1,72 @@
+#include "storage/deletion_vector.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "storage/segment_store.hpp"
+
+namespace splitplan {
+
+std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint32_t row_group_index) {
+    const auto& bitmaps = segment.deletion_vector().row_groups();
+    if (std::cmp_greater_equal(row_group_index, bitmaps.size())) {
+        return {};
+    }
+    const auto& run_lengths = bitmaps[static_cast<int>(row_group_index)].run_lengths();
+    std::vector<DeletedRange> ranges;
+    uint64_t end = 0;
+    for (int index = 0; index + 1 < run_lengths.size(); index += 2) {
+        const uint64_t begin = end + run_lengths[index];
+        end = begin + run_lengths[index + 1];
+        ranges.push_back({.begin = begin, .end = end});
+    }
+    return ranges;
+}
+
+std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment) {
+    std::vector<DeletedRange> ranges;
+    uint64_t first_row = 0;
+    for (uint32_t index = 0; const uint32_t row_count : segment.row_group_row_counts()) {
+        for (const auto& [begin, end] : ListDeletedRanges(segment, index++)) {
+            ranges.push_back({.begin = first_row + begin, .end = first_row + end});
+        }
+        first_row += row_count;
+    }
+    return ranges;
+}
+
+proto::DeletionVector ExtendDeletionVector(const proto::Segment& segment, std::vector<DeletedRange> ranges,
+                                           int64_t writer_lease_id) {
+    std::ranges::copy(ListDeletedRanges(segment), std::back_inserter(ranges));
+    std::ranges::sort(ranges, {}, &DeletedRange::begin);
+
+    proto::DeletionVector vector;
+    vector.set_content_key(GenerateSegmentKey(writer_lease_id));
+    uint64_t encoded_end = 0;
+    uint64_t row_group_end = 0;
+    for (const DeletedRange& range : ranges) {
+        if (range.end > segment.row_count()) {
+            throw Error(ErrorCode::kCorruptObject, "object_key={} has a row at index {}, but row_count={}",
+                        segment.object_key(), range.end - 1, segment.row_count());
+        }
+        for (uint64_t begin = std::max(range.begin, encoded_end); begin < range.end; begin = encoded_end) {
+            while (begin >= row_group_end) {
+                encoded_end = row_group_end;
+                row_group_end += segment.row_group_row_counts(vector.row_groups_size());
+                vector.add_row_groups();
+            }
+            auto& run_lengths = *vector.mutable_row_groups()->rbegin()->mutable_run_lengths();
+            if (run_lengths.empty() || begin > encoded_end) {
+                run_lengths.Add(begin - encoded_end);
+                run_lengths.Add(0);
+            }
+            encoded_end = std::min(range.end, row_group_end);
+            *run_lengths.rbegin() += encoded_end - begin;
+            vector.set_row_count(vector.row_count() + encoded_end - begin);
+        }
+    }
+    return vector;
+}
+
+}  // namespace splitplan
