@@ -21,6 +21,7 @@ FULL_DAY_COUNT = 540
 class FreightDataset(Workload):
     fact_table_name = "shipments"
     row_id_column = "shipment_id"
+    plan_day_count = FULL_DAY_COUNT
 
     def __init__(self, parent_directory: Path, row_count: int, seed: int, batch_row_count: int = 10_000) -> None:
         super().__init__(parent_directory / f"freight-{row_count}-{seed}", row_count, seed, batch_row_count)
@@ -63,8 +64,7 @@ class FreightDataset(Workload):
 
     def generate_claims(self, begin_row: int, end_row: int) -> Path:
         suffix = "" if (begin_row, end_row) == (0, self.claim_count) else f"_{begin_row}_{end_row}"
-        source = f"generate_claims({begin_row}, {end_row}, {self.row_count}, {self.seed})"
-        return self._generate_file(f"claims{suffix}.parquet", source)
+        return self._generate_file(f"claims{suffix}.parquet", self.select_claims(begin_row, end_row))
 
     def generate_customers(self) -> Path:
         return self._generate_file("customers.parquet", f"generate_customers({self.seed})")
@@ -76,9 +76,16 @@ class FreightDataset(Workload):
         with ThreadPoolExecutor() as executor:
             return list(executor.map(self.generate_route_plan, analysts))
 
-    def generate_daily_plan(self, day_count: int = FULL_DAY_COUNT) -> Path:
+    def generate_daily_plan(self, day_count: int | None = None) -> Path:
+        day_count = day_count or self.plan_day_count
         return self._generate_file(f"daily_plan_{day_count}.csv", f"generate_daily_plan(0, {day_count}, {self.seed})")
 
     def generate_fact_rows(self, begin_row: int, end_row: int) -> Path:
-        source = f"generate_shipments({begin_row}, {end_row}, {self.row_count}, {self.seed})"
+        source = self.select_shipments(begin_row, end_row)
         return self._generate_file(f"shipments_{begin_row}_{end_row}.parquet", source)
+
+    def select_shipments(self, begin_row: int, end_row: int) -> str:
+        return f"generate_shipments({begin_row}, {end_row}, {self.row_count}, {self.seed})"
+
+    def select_claims(self, begin_row: int, end_row: int) -> str:
+        return f"generate_claims({begin_row}, {end_row}, {self.row_count}, {self.seed})"

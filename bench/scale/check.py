@@ -8,7 +8,8 @@ from pathlib import Path
 from bench.five_minute_queries import list_five_minute_queries
 from bench.freight.workload import Request, list_queries
 from bench.scale.client import SAMPLED_ANALYST
-from bench.scale.dataset import ScaleDataset, create_argument_parser
+from bench.scale.dataset import ScaleDataset
+from bench.scale.options import create_argument_parser, create_dataset
 from bench.scale.records import Record, read_records
 from bench.scale.reference import PlanReference
 from bench.scale.totals import ExpectedTotals
@@ -30,6 +31,11 @@ class AnswerChecker:
         answers = [record for record in read_records(record_directory, "*.requests.jsonl") if "error" not in record]
         self._answers = sorted(answers, key=lambda answer: answer["snapshot_id"])
 
+    def run_checks(self) -> None:
+        for check in (self.check_freshness, self.check_totals, self.check_results):
+            counts = dict(sorted(check().items()))
+            print(f"{check.__name__}: {sum(counts.values())} answers are correct: {counts}", flush=True)
+
     def check_freshness(self) -> Counter[str]:
         for answer in self._answers:
             latest_time = answer["start_time"] - MAX_CLOCK_SKEW_SECONDS
@@ -49,6 +55,8 @@ class AnswerChecker:
 
     def check_results(self) -> Counter[str]:
         answers = [answer for answer in self._answers if "result_file" in answer]
+        if not answers:
+            return Counter()
         dataset = self._dataset
         reference = PlanReference(dataset, SAMPLED_ANALYST, dataset.get_row_count(len(self._commits)))
         plan_paths = (dataset.generate_route_plan(SAMPLED_ANALYST), dataset.generate_daily_plan())
@@ -69,10 +77,7 @@ def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("record_directory", type=Path, help="holds the output directories of all hosts")
     options = parser.parse_args()
-    checker = AnswerChecker(ScaleDataset(options), options.record_directory, options.scenario_count)
-    for check in (checker.check_freshness, checker.check_totals, checker.check_results):
-        counts = check()
-        print(f"{check.__name__}: {counts.total()} answers are correct: {dict(sorted(counts.items()))}", flush=True)
+    AnswerChecker(create_dataset(options), options.record_directory, options.scenario_count).run_checks()
 
 
 if __name__ == "__main__":

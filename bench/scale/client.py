@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import functools
+import hashlib
 import itertools
 import os
 import time
@@ -14,7 +15,8 @@ from bench.five_minute_queries import list_five_minute_queries
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
 from bench.load_generator import Arrival, LoadGenerator
 from bench.scale.commands import run_splitplan
-from bench.scale.dataset import ScaleDataset, add_host_arguments, create_argument_parser
+from bench.scale.dataset import ScaleDataset
+from bench.scale.options import add_host_arguments, create_argument_parser, create_dataset
 from bench.scale.session import RecordingSession
 from bench.traffic_mix import MAX_STREAM_PLAN_COUNT, TrafficMix, list_session_weights
 
@@ -24,8 +26,10 @@ SESSION_START_SECONDS = 4
 
 def get_token(directory: Path, session_index: int) -> str:
     """Creates the session's token on first use."""
-    path = directory / f"analyst-{session_index}.token"
+    cluster_digest = hashlib.sha256(os.environ["SPLITPLAN_TOKEN"].encode()).hexdigest()[:16]
+    path = directory / f"tokens-{cluster_digest}" / f"analyst-{session_index}.token"
     if not path.exists():
+        path.parent.mkdir(exist_ok=True)
         path.write_text(run_splitplan("token", "create", path.stem, "--tables", "*")["token"])
     return path.read_text()
 
@@ -74,6 +78,7 @@ def parse_options() -> argparse.Namespace:
         default="mix",
         help="the traffic mix, each query once, the three five-minute queries, or q01 with a new plan each time",
     )
+    parser.add_argument("--queries", default="", metavar="REGEX", help="the mix has only the queries that match")
     parser.add_argument("--session-count", type=int, default=400, help="sessions of all hosts")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight from all hosts")
     parser.add_argument("--request-count", type=int, default=2000, help="upper limit for this host")
@@ -86,7 +91,8 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    dataset = ScaleDataset(options)
+    dataset = create_dataset(options)
+    dataset.query_name_pattern = options.queries
     host_sessions = [range(index, options.session_count, options.host_count) for index in range(options.host_count)]
     sessions = host_sessions[options.host_index]
     weights = [0, *itertools.accumulate(sum(list_session_weights(indexes)) for indexes in host_sessions)]

@@ -3,9 +3,10 @@
 import time
 from pathlib import Path
 
-from bench.freight.dataset import SHIPMENT_LAYOUT
+from bench.dense.dataset import SORTED_RUN_LAYOUT, DenseDataset
+from bench.freight.dataset import SHIPMENT_TABLE_LAYOUT
 from bench.scale.commands import run_splitplan
-from bench.scale.dataset import ScaleDataset, add_host_arguments, create_argument_parser
+from bench.scale.options import add_host_arguments, create_argument_parser, create_dataset
 
 
 def load_and_delete_files(table_name: str, paths: list[Path], *arguments: str) -> None:
@@ -19,8 +20,10 @@ def main() -> None:
     parser = create_argument_parser(__doc__)
     add_host_arguments(parser)
     parser.add_argument("--load-row-count", type=int, default=64_000_000, help="rows that one load sorts and commits")
+    parser.add_argument("--arrival-order", action="store_true", help="divide a slice by time, not into sorted runs")
+    parser.add_argument("--memory-limit", help="passed to `splitplan load`")
     options = parser.parse_args()
-    dataset = ScaleDataset(options)
+    dataset = create_dataset(options)
 
     def list_ranges(row_count: int, range_row_count: int) -> list[tuple[int, int]]:
         begin_rows = range(0, row_count, range_row_count)[options.host_index :: options.host_count]
@@ -31,8 +34,13 @@ def main() -> None:
         load_and_delete_files("customers", [dataset.generate_customers()])
     for row_range in list_ranges(dataset.claim_count, min(options.load_row_count, 4_000_000)):
         load_and_delete_files("claims", [dataset.generate_claims(*row_range)])
-    for row_range in list_ranges(dataset.row_count, options.load_row_count):
-        load_and_delete_files("shipments", dataset.generate_shipment_files(*row_range), *SHIPMENT_LAYOUT)
+    if isinstance(dataset, DenseDataset) and not options.arrival_order:
+        layout, loads = SORTED_RUN_LAYOUT, dataset.list_sorted_run_loads(options.load_row_count)
+    else:
+        layout, loads = SHIPMENT_TABLE_LAYOUT, dataset.list_shipment_loads(options.load_row_count)
+    memory_arguments = ["--memory-limit", options.memory_limit] if options.memory_limit else []
+    for generate_files in loads[options.host_index :: options.host_count]:
+        load_and_delete_files("shipments", generate_files(), *layout.list_load_arguments(), *memory_arguments)
     print(f"load_seconds={time.monotonic() - start_time:.0f}")
 
 

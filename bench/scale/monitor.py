@@ -1,4 +1,4 @@
-"""Records the CPU time, memory, threads and connections of this host's cluster processes until it is killed."""
+"""Records the CPU time, disk reads, memory, threads and connections of this host's cluster processes."""
 
 import argparse
 import json
@@ -17,6 +17,9 @@ def measure_process_tree(pid: int) -> Record:
     return {
         "time": round(time.time(), 2),
         "cpu_seconds": round(sum(sum(process.cpu_times()[:2]) for process in processes), 2),
+        "disk_bytes": sum(process.io_counters().read_bytes for process in processes),
+        "file_bytes": sum(process.io_counters().read_chars for process in processes),  # Includes page cache hits.
+        "read_call_count": sum(process.io_counters().read_count for process in processes),
         "resident_mib": sum(process.memory_info().rss for process in processes) >> 20,
         "thread_count": sum(process.num_threads() for process in processes),
         "connection_count": sum(bool(item.raddr) for process in processes for item in process.net_connections("tcp")),

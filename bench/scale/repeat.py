@@ -7,7 +7,7 @@ from pathlib import Path
 from bench.freight.workload import Request, list_queries
 from bench.load_generator import Arrival, Response
 from bench.scale.client import SAMPLED_ANALYST, get_token
-from bench.scale.dataset import ScaleDataset, create_argument_parser
+from bench.scale.options import create_argument_parser, create_dataset
 from bench.scale.records import Record, read_records
 from bench.scale.session import RecordingSession
 from bench.traffic_mix import MAX_STREAM_PLAN_COUNT
@@ -43,7 +43,7 @@ def main() -> None:
     parser.add_argument("phase_index", type=int, help="a number that no earlier phase has used")
     parser.add_argument("--round-count", type=int, default=5, help="each has a new user, who has nothing cached")
     options = parser.parse_args()
-    dataset = ScaleDataset(options)
+    dataset = create_dataset(options)
     query = next(query for query in list_queries() if query.name == "q07")
     request = Request(query, dataset.generate_route_plan(SAMPLED_ANALYST), Path())
     record_path = options.output_directory / f"{options.phase_index}.requests.jsonl"

@@ -34,8 +34,12 @@ REPORTS = [
        FROM (SELECT count(*) AS request_count, min(start_time) AS start_time, max(end_time) AS end_time,
                     max(session_socket_bytes) AS bytes FROM requests GROUP BY session)""",
     """SELECT role, count(*) AS process_count, round(avg(cores), 2) AS mean_cores, round(min(cores), 2) AS min_cores,
-              round(max(cores), 2) AS max_cores, max(COLUMNS('resident_mib|thread_count|connection_count'))
+              round(max(cores), 2) AS max_cores, round(sum(COLUMNS('_per_second$')), 1),
+              max(COLUMNS('resident_mib|thread_count|connection_count'))
        FROM (SELECT role, (max(cpu_seconds) - min(cpu_seconds)) / (max(time) - min(time)) AS cores,
+                    regr_slope(disk_bytes, time) / 1e6 AS disk_mb_per_second,
+                    regr_slope(file_bytes, time) / 1e6 AS file_mb_per_second,
+                    regr_slope(read_call_count, time) AS read_calls_per_second,
                     max(COLUMNS('resident_mib|thread_count|connection_count'))
              FROM samples, bounds WHERE time BETWEEN first_time AND last_time
              GROUP BY role, name, pid HAVING count(*) > 1)

@@ -64,11 +64,9 @@ class ExpectedTotals:
         self._max_charges = RouteTotals(date(2026, 11, 1), date(2026, 12, 1), np.maximum)
         self._claims = RouteTotals(date(2025, 12, 2), date(2026, 1, 1))
         self._get_plan = functools.lru_cache(1000)(self._generate_plan)
-        # No row is shipped after its arrival, so earlier rows count toward none of the shipment totals.
-        first_row = dataset.row_count * (date(2026, 5, 31) - FIRST_DATE).days // (END_DATE - FIRST_DATE).days
         with ThreadPoolExecutor() as executor:
             for add_rows, begin_row, end_row in (
-                (self._add_shipments, first_row, dataset.row_count),
+                (self._add_shipments, dataset.first_recent_row, dataset.row_count),
                 (self._add_claims, 0, dataset.claim_count),
             ):
                 begin_rows = range(begin_row, end_row, CHUNK_ROW_COUNT)
@@ -86,8 +84,9 @@ class ExpectedTotals:
         dates = [date.fromisoformat(text) for text in re.findall(r"DATE '([\d-]+)'", request.render_sql())]
         plan = self._get_plan(0 if request.query.name == "q08" else analyst)
         if request.query.name == "q03":
-            return {0: int(self._max_charges.get_totals(dates[0], plan["route_id"]).max())}
-        totals = np.bincount(plan["region_index"], self._compute_route_values(request.query.name, dates, plan))
+            totals = self._max_charges.get_totals(dates[0], plan["route_id"]).max(keepdims=True)
+        else:
+            totals = np.bincount(plan["region_index"], self._compute_route_values(request.query.name, dates, plan))
         return {index: int(total) for index, total in enumerate(totals) if total}
 
     def _compute_route_values(self, query_name: str, dates: list[date], plan: Columns) -> Any:
@@ -121,20 +120,20 @@ class ExpectedTotals:
             FROM generate_route_plan({analyst}::BIGINT, {self._dataset.seed}) ORDER BY route_id""")
 
     def _add_shipments(self, begin_row: int, end_row: int) -> None:
+        late_counts = (f"count_if(delivery_hours > {hours})::INTEGER AS late_{hours}" for hours in SLA_HOURS)
         rows = self._fetch_columns(f"""
-            SELECT route_id, {DAY_EXPRESSION} AS day, status = 'lost' AS is_lost,
-                   if(status = 'delivered', transit_hours, 0) AS delivery_hours, (100 * charge_usd)::INTEGER AS cents
-            FROM generate_shipments({begin_row}, {end_row}, {self._dataset.row_count}, {self._dataset.seed})""")
-        self._shipments.add_rows(rows, np.ones_like(rows["day"]))
-        self._lost_shipments.add_rows(rows, rows["is_lost"])
-        self._max_charges.add_rows(rows, rows["cents"])
+            SELECT route_id, {DAY_EXPRESSION} AS day, count(*) AS row_count, {", ".join(late_counts)},
+                   count_if(status = 'lost')::INTEGER AS lost_count, (100 * max(charge_usd))::INTEGER AS max_cents
+            FROM (SELECT *, if(status = 'delivered', transit_hours, 0) AS delivery_hours
+                  FROM {self._dataset.select_shipments(begin_row, end_row)})
+            GROUP BY route_id, day""")
+        self._shipments.add_rows(rows, rows["row_count"])
+        self._lost_shipments.add_rows(rows, rows["lost_count"])
+        self._max_charges.add_rows(rows, rows["max_cents"])
         for hours, totals in self._late_shipments.items():
-            totals.add_rows(rows, rows["delivery_hours"] > hours)
+            totals.add_rows(rows, rows[f"late_{hours}"])
 
     def _add_claims(self, begin_row: int, end_row: int) -> None:
-        row_count, seed = self._dataset.row_count, self._dataset.seed
-        rows = self._fetch_columns(f"""
-            SELECT draw_route_id(shipment_id, {seed}) AS route_id,
-                   draw_shipped_at(shipment_id, {row_count}, {seed}) AS shipped_at, {DAY_EXPRESSION} AS day
-            FROM generate_claims({begin_row}, {end_row}, {row_count}, {seed})""")
+        source = self._dataset.select_claimed_shipments(begin_row, end_row)
+        rows = self._fetch_columns(f"SELECT route_id, {DAY_EXPRESSION} AS day FROM {source}")
         self._claims.add_rows(rows, np.ones_like(rows["day"]))

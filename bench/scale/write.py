@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from bench.scale.commands import run_splitplan
-from bench.scale.dataset import ScaleDataset, create_argument_parser
+from bench.scale.options import create_argument_parser, create_dataset
 from bench.scale.records import append_record, read_records
 from bench.writer import BatchWriter
 
@@ -28,7 +28,7 @@ def main() -> None:
         append_record(options.output_directory / COMMITS_FILE_NAME, commit | times)
         return int(commit["snapshot_id"])
 
-    writer = BatchWriter(ScaleDataset(options), commit_batch, options.interval)
+    writer = BatchWriter(create_dataset(options), commit_batch, options.interval)
     writer.snapshot_ids += [
         commit["snapshot_id"] for commit in read_records(options.output_directory, COMMITS_FILE_NAME)
     ]
