@@ -1,0 +1,198 @@
+#include "planner/views/view_statement.hpp"
+
+#include <absl/strings/str_join.h>
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/keyword_helper.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/subexpressions.hpp"
+#include "planner/plan_preparation.hpp"
+#include "planner/views/view_definition.hpp"
+
+namespace splitplan::views {
+namespace {
+
+using duckdb::ExpressionClass;
+using duckdb::ParsedExpression;
+
+void CheckExpression(const ParsedExpression& expression) {
+    static const std::map<ExpressionClass, std::string_view> kViolations = {
+        {ExpressionClass::SUBQUERY, "is a subquery"},
+        {ExpressionClass::STAR, "would change when a column is added; list the columns"},
+        {ExpressionClass::PARAMETER, "is a parameter"},
+        {ExpressionClass::POSITIONAL_REFERENCE, "is a positional reference; name the column"},
+        {ExpressionClass::COLLATE, "has a collation; a view of the plain column answers queries in any collation"}};
+    if (const auto entry = kViolations.find(expression.GetExpressionClass()); entry != kViolations.end()) {
+        RequireViewProperty(false, expression.ToString(), entry->second);
+    }
+    if (const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(&expression)) {
+        RequireViewProperty(!call->function_name.starts_with("current_") && call->function_name != "getvariable",
+                            call->function_name, "depends on the session");
+    }
+    duckdb::ParsedExpressionIterator::EnumerateChildren(expression, CheckExpression);
+}
+
+void CheckClauses(duckdb::QueryNode& node) {
+    RequireViewProperty(node.type == duckdb::QueryNodeType::SELECT_NODE && node.cte_map.map.empty(), "it",
+                        "has a WITH clause or a set operation");
+    const auto& select = node.Cast<duckdb::SelectNode>();
+    const auto* table = dynamic_cast<const duckdb::BaseTableRef*>(select.from_table.get());
+    RequireViewProperty(table != nullptr && !table->at_clause && table->column_name_alias.empty(), "its FROM clause",
+                        "is not the name of one table");
+    RequireViewProperty(!select.sample && !select.from_table->sample, "it", "samples rows");
+    RequireViewProperty(select.modifiers.empty(), "it", "has DISTINCT, ORDER BY or LIMIT; use GROUP BY or QUALIFY");
+    RequireViewProperty(!select.having, "HAVING", "depends on rows that are added later");
+    RequireViewProperty(select.groups.grouping_sets.size() <= 1, "it",
+                        "has several grouping sets; a view of the finest one answers them all");
+    duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
+        node, [](duckdb::unique_ptr<ParsedExpression>& expression) { CheckExpression(*expression); });
+}
+
+std::optional<int64_t> GetIntegerConstant(const ParsedExpression& expression) {
+    const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&expression);
+    return constant != nullptr && constant->value.type().id() == duckdb::LogicalTypeId::INTEGER
+               ? std::optional(constant->value.GetValue<int64_t>())
+               : std::nullopt;
+}
+
+bool HasTimeZone(const duckdb::Expression& expression) {
+    return duckdb::TypeVisitor::Contains(expression.return_type, duckdb::LogicalTypeId::TIMESTAMP_TZ) ||
+           duckdb::TypeVisitor::Contains(expression.return_type, duckdb::LogicalTypeId::TIME_TZ);
+}
+
+bool CanReadTimeZone(const duckdb::Expression& node) {
+    bool has_time_zone = HasTimeZone(node);
+    duckdb::ExpressionIterator::EnumerateChildren(
+        node, [&](const duckdb::Expression& child) { has_time_zone |= HasTimeZone(child); });
+    return has_time_zone && (node.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION ||
+                             node.GetExpressionClass() == ExpressionClass::BOUND_CAST);
+}
+
+}  // namespace
+
+void RequireViewProperty(bool holds, std::string_view subject, std::string_view violation) {
+    if (!holds) {
+        throw Error(ErrorCode::kUnsupported, "the query cannot be a materialized view: {} {}", subject, violation);
+    }
+}
+
+bool IsAggregateCall(duckdb::ClientContext& context, const ParsedExpression& expression) {
+    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(&expression);
+    if (call == nullptr) {
+        return false;
+    }
+    const duckdb::EntryLookupInfo lookup(duckdb::CatalogType::AGGREGATE_FUNCTION_ENTRY, call->function_name);
+    const auto entry = duckdb::Catalog::GetSystemCatalog(context).GetEntry(context, DEFAULT_SCHEMA, lookup,
+                                                                           duckdb::OnEntryNotFound::RETURN_NULL);
+    return entry && entry->type == duckdb::CatalogType::AGGREGATE_FUNCTION_ENTRY;
+}
+
+ViewStatement::ViewStatement(const std::string& sql) {
+    duckdb::Parser parser;
+    try {
+        parser.ParseQuery(sql);
+    } catch (const duckdb::Exception& exception) {
+        throw Error(ErrorCode::kInvalidArgument, "the query of a materialized view does not parse: {}",
+                    duckdb::ErrorData(exception).RawMessage());
+    }
+    RequireViewProperty(
+        parser.statements.size() == 1 && parser.statements[0]->type == duckdb::StatementType::SELECT_STATEMENT, "it",
+        "is not one SELECT statement");
+    node_ = std::move(parser.statements[0]->Cast<duckdb::SelectStatement>().node);
+    CheckClauses(*node_);
+}
+
+const std::string& ViewStatement::GetTableName() const {
+    return GetSelect().from_table->Cast<duckdb::BaseTableRef>().table_name;
+}
+
+const std::string& ViewStatement::GetTableAlias() const {
+    return GetSelect().from_table->alias.empty() ? GetTableName() : GetSelect().from_table->alias;
+}
+
+bool ViewStatement::IsAggregation(duckdb::ClientContext& context) const {
+    const duckdb::SelectNode& select = GetSelect();
+    return !select.groups.group_expressions.empty() ||
+           select.aggregate_handling == duckdb::AggregateHandling::FORCE_AGGREGATES ||
+           std::ranges::any_of(select.select_list, [&](const auto& item) { return IsAggregateCall(context, *item); });
+}
+
+std::pair<const duckdb::WindowExpression*, uint64_t> ViewStatement::GetRowLimit() const {
+    using enum duckdb::ExpressionType;
+    const ParsedExpression& condition = *GetSelect().qualify;
+    const duckdb::WindowExpression* window = nullptr;
+    int64_t row_limit = 0;
+    if (condition.type == COMPARE_LESSTHANOREQUALTO || condition.type == COMPARE_LESSTHAN ||
+        condition.type == COMPARE_EQUAL) {
+        const auto& comparison = condition.Cast<duckdb::ComparisonExpression>();
+        window = dynamic_cast<const duckdb::WindowExpression*>(comparison.left.get());
+        row_limit = GetIntegerConstant(*comparison.right).value_or(0) - (condition.type == COMPARE_LESSTHAN ? 1 : 0);
+    }
+    RequireViewProperty(window != nullptr && window->type == WINDOW_ROW_NUMBER && !window->orders.empty() &&
+                            window->arg_orders.empty() && row_limit > 0,
+                        "its QUALIFY clause", "is not row_number() OVER ([PARTITION BY ...] ORDER BY ...) <= N");
+    return {window, row_limit};
+}
+
+duckdb::unique_ptr<ParsedExpression> ViewStatement::ResolveOutputReference(const proto::TableSchema& table,
+                                                                           const ParsedExpression& key) const {
+    const auto& items = GetSelect().select_list;
+    if (const auto position = GetIntegerConstant(key); position && *position >= 1 && *position <= std::ssize(items)) {
+        return items[*position - 1]->Copy();
+    }
+    const auto* column = dynamic_cast<const duckdb::ColumnRefExpression*>(&key);
+    const auto has_name = [&](const std::string& name) {
+        return column != nullptr && !column->IsQualified() &&
+               duckdb::StringUtil::CIEquals(name, column->GetColumnName());
+    };
+    const auto item = std::ranges::find_if(items, has_name, &ParsedExpression::alias);
+    return item != items.end() && std::ranges::none_of(table.columns(), has_name, &proto::ColumnSchema::name)
+               ? (*item)->Copy()
+               : key.Copy();
+}
+
+ExpressionPointer ViewStatement::BindRowExpression(duckdb::ClientContext& context, const proto::TableSchema& table,
+                                                   const std::string& sql) {
+    const auto quote_name = [](const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); };
+    const auto append_column = [&](std::string* text, const proto::ColumnSchema& column) {
+        text->append(std::format("NULL::{} AS {}", column.type(), quote_name(column.name())));
+    };
+    // Parts are built from the same text, so they agree with the result even if the text was not printed faithfully.
+    duckdb::Parser parser;
+    parser.ParseQuery(std::format("SELECT {} FROM (SELECT {}) AS {}", sql,
+                                  absl::StrJoin(table.columns(), ", ", append_column), quote_name(GetTableAlias())));
+    const auto binder = duckdb::Binder::CreateBinder(context);
+    auto plan = binder->Bind(*parser.statements[0]).plan;
+    RequireViewProperty(parser.statements.size() == 1 && plan->expressions.size() == 1 &&
+                            !ContainsOperator(*plan,
+                                              [](duckdb::LogicalOperator& node) {
+                                                  return node.type != duckdb::LogicalOperatorType::LOGICAL_PROJECTION &&
+                                                         node.type != duckdb::LogicalOperatorType::LOGICAL_DUMMY_SCAN;
+                                              }),
+                        sql, "is not a function of one row; select each aggregate call by itself");
+    uses_time_zone_ = false;
+    ForEachSubexpression(*plan, [&](duckdb::Expression& node) {
+        RequireViewProperty(node.IsConsistent(), sql, "changes between evaluations");
+        uses_time_zone_ |= CanReadTimeZone(node);
+    });
+    duckdb::Optimizer optimizer(*binder, context);
+    PreparePlan(PlanPhase::kBound, {.client = context, .optimizer = &optimizer}, plan);
+    optimizer.rewriter.VisitOperator(*plan);
+    PreparePlan(PlanPhase::kOptimized, {.client = context}, plan);
+    return ReplaceReferences(*plan->expressions[0], [&](const duckdb::BoundColumnRefExpression& column) {
+        return MakeBaseColumn(context, table, table.columns(static_cast<int>(column.binding.column_index)).column_id());
+    });
+}
+
+}  // namespace splitplan::views
