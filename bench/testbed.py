@@ -7,6 +7,7 @@ import shutil
 import signal
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -22,6 +23,7 @@ from bench.tpch.workload import TpchWorkload
 from bench.varied.workload import VariedWorkload
 from bench.workload import Workload
 from harness.cluster import REPOSITORY_ROOT, LocalCluster, run_cluster, wait_until
+from harness.metrics import fetch_metrics
 
 DATA_DIRECTORY = REPOSITORY_ROOT / "build" / "data"
 # Each factory takes the data directory, the fact table's row count and the seed. The number is the default row count.
@@ -83,6 +85,16 @@ def list_node_pids(node_pid: int) -> list[int]:
 def get_cpu_seconds(pids: Iterable[int]) -> float:
     """Sums the processes' CPU clocks. The clock id is the one that clock_getcpuclockid(3) returns on Linux."""
     return sum(time.clock_gettime((~pid << 3) | 2) for node_pid in pids for pid in list_node_pids(node_pid))
+
+
+def fetch_evicted_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
+    """Returns the work that all workers have discarded, by the resource that they reclaimed."""
+    seconds: Counter[str] = Counter()
+    for worker in (process for process in cluster.processes if process["role"] == "worker"):
+        for name, value in fetch_metrics(worker["metrics_address"]).items():
+            if name.startswith("splitplan_evicted_task_cpu_seconds_total"):
+                seconds[name.split('"')[1]] += round(value)
+    return seconds
 
 
 def get_peak_resident_mib(pid: int) -> int:

@@ -22,6 +22,7 @@ from bench.testbed import (
     Testbed,
     create_argument_parser,
     create_testbed,
+    fetch_evicted_cpu_seconds,
     get_cpu_seconds,
     get_peak_resident_mib,
     raise_on_sigterm,
@@ -256,6 +257,7 @@ class TrafficBenchmark:
         system.writer.commit_seconds.clear()
         pids_by_role = system.list_pids_by_role() | {"client": system.generator.list_pids()}
         start_cpu_seconds = {role: get_cpu_seconds(pids) for role, pids in pids_by_role.items()}
+        start_evicted_seconds = fetch_evicted_cpu_seconds(self._testbed.cluster)
         with restrict_cores(self._testbed.client_cores), system.writer:
             if gaps_seconds:
                 responses = system.generator.run_open_loop(list(arrivals), gaps_seconds)
@@ -270,6 +272,7 @@ class TrafficBenchmark:
                 **summarize_responses(responses, sum(cpu_seconds.values()) - cpu_seconds["client"], ramp_up_share),
                 **summarize_commits(system.writer.commit_seconds),
                 "role_cpu_ms": {role: round(1000 * value / len(responses), 1) for role, value in cpu_seconds.items()},
+                "evicted_cpu_seconds": fetch_evicted_cpu_seconds(self._testbed.cluster) - start_evicted_seconds,
                 "role_peak_mib": {role: max(map(get_peak_resident_mib, pids)) for role, pids in pids_by_role.items()},
                 "query_p50_p99_cpu_ms": summarize_queries(omit_ramp_up(responses, ramp_up_share)),
                 "checked_count": self._check_answers(responses, system.writer),

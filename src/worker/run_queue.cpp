@@ -208,17 +208,35 @@ bool RunQueue::UpdateGroup(Group& group) {
     return true;
 }
 
+RunQueue::Group* RunQueue::FindRunnableGroup(const GroupsByClass::value_type& entry, bool can_start_task) const {
+    const auto& [priority_class, groups] = entry;
+    if (priority_class.next_task == NextTask::kStarted) {
+        return groups.begin()->second;
+    }
+    // A query becomes large while its tasks run. Until its own turn, they would hold memory that older queries need.
+    if (priority_class.size_class == SizeClass::kLarge) {
+        const auto& [first_class, first_groups] =
+            *waiting_groups_.lower_bound({.size_class = SizeClass::kLarge, .delay_factor = 0});
+        if (first_class.next_task == NextTask::kStarted && first_class.delay_factor <= priority_class.delay_factor) {
+            return first_groups.begin()->second;
+        }
+    }
+    return can_start_task && CanStartTask(priority_class) ? groups.begin()->second : nullptr;
+}
+
 RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const {
     const bool prefers_background = background_debt_.count() <= 0;
     Group* selected_group = nullptr;
     std::pair<bool, double> max_priority;
-    for (const auto& [priority_class, groups] : waiting_groups_) {
-        const auto [start_time, group] = *groups.begin();
-        const std::chrono::duration<double> age = now + options_.time_slice - start_time;
+    for (const auto& entry : waiting_groups_) {
+        const auto& [priority_class, groups] = entry;
+        const std::chrono::duration<double> age = now + options_.time_slice - groups.begin()->first;
         const std::pair priority((priority_class.size_class == SizeClass::kBackground) == prefers_background,
                                  age.count() / priority_class.delay_factor);
-        if ((selected_group == nullptr || priority > max_priority) &&
-            (priority_class.next_task == NextTask::kStarted || (can_start_task && CanStartTask(priority_class)))) {
+        if (selected_group != nullptr && priority <= max_priority) {
+            continue;
+        }
+        if (Group* group = FindRunnableGroup(entry, can_start_task)) {
             selected_group = group;
             max_priority = priority;
         }

@@ -86,9 +86,9 @@ public:
     void RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate);
     void StartTask(Group& group);
     void ChargeService(Group& group, std::chrono::nanoseconds service);
-    /// Queues a started task.
     /// Subjects the group to the quota of large groups, whatever its service. Its priority does not change.
     void MarkGroupLarge(Group& group);
+    /// Queues a started task.
     void RequeueTask(Group& group, ScheduledTask& task);
     /// Queues a started task that has exited, as an unstarted one.
     void RestartTask(Group& group, ScheduledTask& task);
@@ -108,6 +108,8 @@ private:
     [[nodiscard]] PriorityClass ClassifyGroup(const Group& group) const;
     /// Moves `group` to its current class, or dequeues it if it has no waiting task. Returns false if nothing changed.
     bool UpdateGroup(Group& group);
+    /// Returns the group that runs with the priority of the class in `entry`, or nullptr if none can.
+    [[nodiscard]] Group* FindRunnableGroup(const GroupsByClass::value_type& entry, bool can_start_task) const;
     [[nodiscard]] Group* SelectGroup(TimePoint now, bool can_start_task) const;
     /// Does nothing if the group has already attained `service`.
     void RaiseService(Group& group, std::chrono::nanoseconds service);
