@@ -109,7 +109,7 @@ NUMBER_TEMPLATES = [
     *(f"({{}} {operator} {constant})" for operator in ("+", "-", "*", "/", "//", "%") for constant in (3, -2, "0.5")),
     *(f"{name}({{}})" for name in ("-", "floor", "ceil", "round", "trunc", "abs")),
     *(f"({{}} * {factor})" for factor in ("1.2345678", "-987.6", "123456789.123456789")),
-    "TRY_CAST({} + 0.5 AS TINYINT)",
+    "round_to_tinyint({} + 0.5)",
     "(100 - {})",
     "(7 / {})",
     "round({}, 1)",
@@ -185,6 +185,9 @@ def test_derived_ranges_keep_every_matching_row(client, plain_duckdb, samples_sq
     plain_duckdb.execute(f"ATTACH ':memory:' AS wh; CREATE TABLE wh.samples AS {samples_sql}")
     plain_duckdb.execute("CREATE TABLE wh.recent AS FROM wh.samples WHERE id BETWEEN 11 AND 27")
     plain_duckdb.execute("PRAGMA disable_optimizer")
+    # Plain DuckDB casts 127.5 to -128; see src/planner/corrections/float_casts.hpp.
+    plain_duckdb.execute("CREATE MACRO round_to_tinyint(x) AS TRY_CAST(TRY_CAST(x AS BIGINT) AS TINYINT)")
+    client.execute("CREATE OR REPLACE TEMP MACRO round_to_tinyint(x) AS TRY_CAST(x AS TINYINT)")
     for connection in (client, plain_duckdb):
         connection.execute(f"SET TimeZone = '{TIME_ZONES[seed % len(TIME_ZONES)]}'")
     pruned_query_count = 0
