@@ -29,7 +29,18 @@ nlohmann::ordered_json FormatPins(const proto::ListPinsResponse& response) {
     return pins;
 }
 
-std::string FormatFiles(const proto::ListFilesResponse& response) { return absl::StrJoin(response.urls(), "\n"); }
+std::string FormatFiles(const proto::ListFilesResponse& response) {
+    std::vector<std::string> lines(response.urls().begin(), response.urls().end());
+    for (size_t file_index = 0; const auto& rows : response.deleted_rows()) {
+        auto ranges = nlohmann::ordered_json::array();
+        for (int index = 0; index + 1 < rows.range_bounds_size(); index += 2) {
+            ranges.push_back({rows.range_bounds(index), rows.range_bounds(index + 1)});
+        }
+        std::string& line = lines.at(file_index++);
+        line = nlohmann::ordered_json{{"url", line}, {"deleted_rows", ranges}}.dump();
+    }
+    return absl::StrJoin(lines, "\n");
+}
 
 }  // namespace
 
@@ -61,6 +72,9 @@ void AddMaintenanceCommands(CLI::App& app) {
     files->add_option_function<uint64_t>(
         "--snapshot", [listing](uint64_t snapshot_id) { listing->set_snapshot_id(snapshot_id); },
         "Snapshot id (default: the latest)");
+    files->add_flag_callback(
+        "--deleted-rows", [listing] { listing->set_lists_deleted_rows(true); },
+        "Print JSON lines with the deleted rows of each file, instead of storing copies without those rows");
 }
 
 }  // namespace splitplan

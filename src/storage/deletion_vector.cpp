@@ -29,7 +29,10 @@ std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment) {
     uint64_t first_row = 0;
     for (uint32_t index = 0; const uint32_t row_count : segment.row_group_row_counts()) {
         for (const auto& [begin, end] : ListDeletedRanges(segment, index++)) {
-            ranges.push_back({.begin = first_row + begin, .end = first_row + end});
+            if (ranges.empty() || ranges.back().end != first_row + begin) {
+                ranges.push_back({.begin = first_row + begin});
+            }
+            ranges.back().end = first_row + end;
         }
         first_row += row_count;
     }

@@ -98,8 +98,10 @@ void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, s
     }
     ExcludeWriters(object_keys, writer_prefixes);
     for (const proto::SnapshotReference& snapshot : traversed_snapshots) {
-        const auto objects = ListSnapshotObjects(database.GetManifests(), snapshot);
-        std::erase_if(object_keys, [&](const std::string& key) { return objects.contains(key); });
+        std::set<std::string> content_keys;
+        const auto objects = ListSnapshotObjects(database.GetManifests(), snapshot, &content_keys);
+        std::erase_if(object_keys,
+                      [&](const std::string& key) { return objects.contains(key) || content_keys.contains(key); });
     }
 }
 

@@ -8,6 +8,19 @@
 #include "storage/object_keys.hpp"
 
 namespace splitplan {
+namespace {
+
+proto::Segment StoreContent(ObjectStore& object_store, const std::string& object_key, std::string_view content) {
+    proto::Segment segment;
+    segment.set_object_key(object_key);
+    segment.set_byte_count(content.size());
+    std::ranges::copy(ComputeBlockChecksums(content),
+                      google::protobuf::RepeatedFieldBackInserter(segment.mutable_block_checksums()));
+    object_store.PutObject(segment.object_key(), content);
+    return segment;
+}
+
+}  // namespace
 
 std::vector<uint64_t> ComputeBlockChecksums(std::string_view content) {
     std::vector<uint64_t> checksums;
@@ -22,16 +35,14 @@ std::string GenerateSegmentKey(int64_t writer_lease_id) {
 }
 
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, std::string_view content) {
-    proto::Segment segment;
-    segment.set_object_key(GenerateSegmentKey(writer_lease_id));
-    segment.set_byte_count(content.size());
-    std::ranges::copy(ComputeBlockChecksums(content),
-                      google::protobuf::RepeatedFieldBackInserter(segment.mutable_block_checksums()));
-    object_store.PutObject(segment.object_key(), content);
-    return segment;
+    return StoreContent(object_store, GenerateSegmentKey(writer_lease_id), content);
 }
 
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, const File& file) {
+    return StoreSegmentAt(object_store, GenerateSegmentKey(writer_lease_id), file);
+}
+
+proto::Segment StoreSegmentAt(ObjectStore& object_store, const std::string& object_key, const File& file) {
     const uint64_t byte_count = file.GetSize();
     if (byte_count == 0) {
         throw Error(ErrorCode::kInvalidArgument, "a segment has byte_count=0; it must be a Parquet file");
@@ -41,7 +52,7 @@ proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, 
         ThrowSystemError("mmap", "a segment file");
     }
     const absl::Cleanup unmap_file = [&] { munmap(mapping, byte_count); };
-    return StoreSegment(object_store, writer_lease_id, std::string_view(static_cast<const char*>(mapping), byte_count));
+    return StoreContent(object_store, object_key, std::string_view(static_cast<const char*>(mapping), byte_count));
 }
 
 }  // namespace splitplan

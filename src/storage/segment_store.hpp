@@ -22,5 +22,6 @@ proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, 
 
 /// Stores the content of `file`, which must be readable, without copying it into memory.
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, const File& file);
+proto::Segment StoreSegmentAt(ObjectStore& object_store, const std::string& object_key, const File& file);
 
 }  // namespace splitplan

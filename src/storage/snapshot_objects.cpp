@@ -32,7 +32,8 @@ bool ObjectChecksums::IsValidContent(std::string_view content) const {
     });
 }
 
-SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::SnapshotReference& snapshot) {
+SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::SnapshotReference& snapshot,
+                                    std::set<std::string>* content_keys) {
     SnapshotObjects objects;
     if (snapshot.snapshot_id() > 0) {
         objects[snapshot.manifest_key()].ExpectDigest(snapshot.manifest_digest());
@@ -43,6 +44,9 @@ SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::Snaps
     };
     const auto visit_segment = [&](const proto::Segment& segment) {
         objects[segment.object_key()].ExpectSegment(segment);
+        if (content_keys != nullptr && segment.has_deletion_vector()) {
+            content_keys->insert(segment.deletion_vector().content_key());
+        }
     };
     const auto manifest = manifests.ReadManifest(snapshot);
     for (const auto& table : manifest->tables()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "storage/manifest_store.hpp"
 
@@ -29,6 +30,8 @@ private:
 using SnapshotObjects = std::map<std::string, ObjectChecksums>;
 
 /// Returns, by key, the manifests and segments that are needed to read `snapshot`. Verifies every node that it fetches.
-SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::SnapshotReference& snapshot);
+/// `content_keys`, if given, receives the keys of the optional content files of its deletion vectors.
+SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::SnapshotReference& snapshot,
+                                    std::set<std::string>* content_keys = nullptr);
 
 }  // namespace splitplan

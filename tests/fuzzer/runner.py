@@ -41,7 +41,7 @@ def compute_score(digest):
 class FuzzDatabase:
     """The tables of one seed: in a cluster, as local tables and files of a client, and in plain DuckDB."""
 
-    def __init__(self, generator, tables, cluster, proxy, directory):
+    def __init__(self, generator, tables, cluster, proxy, directory, has_deleted_rows):
         self.tables, self.cluster, self.proxy, self.directory = tables, cluster, proxy, directory
         self.time_zone = generator.choice(TIME_ZONES)
         self.exit_stack = ExitStack()
@@ -49,9 +49,16 @@ class FuzzDatabase:
             connection.execute("SET TimeZone = 'UTC'")
             for table in self.tables:
                 connection.execute(f"COPY ({table.render_sql(0, table.row_count)}) TO {self.get_file_literal(table)}")
+                rows = f"FROM {self.get_file_literal(table)}"
+                if has_deleted_rows:
+                    other_rows = table.render_sql(table.row_count, table.row_count * 5 // 4)
+                    replacements = f"(id - {table.row_count}) * 4 AS id, 'deleted' AS digest"
+                    rows += f" UNION ALL SELECT * REPLACE ({replacements}) FROM ({other_rows})"
                 for layer_index in range(table.layer_count):
-                    sql = f"FROM {self.get_file_literal(table)} WHERE id % {table.layer_count} = {layer_index}"
+                    sql = f"FROM ({rows}) WHERE id % {table.layer_count} = {layer_index}"
                     cluster.load_query(table.name, sql, *([] if layer_index else ["--create", *table.load_arguments]))
+                if has_deleted_rows:
+                    cluster.load_files(table.name, "--replace-where", "digest = 'deleted'")
         self.open_connections()
 
     def get_file_literal(self, table, suffix=""):
@@ -122,7 +129,7 @@ def generate_cluster_arguments(generator, directory):
 
 
 @contextmanager
-def create_fuzz_database(generator, large_row_count=None):
+def create_fuzz_database(generator, large_row_count=None, has_deleted_rows=False):
     """With `large_row_count`, the largest table has that many rows and the cluster has the default settings."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitplan-fuzz-")))
@@ -134,7 +141,7 @@ def create_fuzz_database(generator, large_row_count=None):
         tables = generate_tables(generator, large_row_count)
         cluster = stack.enter_context(run_cluster(directory / "cluster", *cluster_arguments))
         proxy = stack.enter_context(CountingProxy(cluster.endpoint))
-        yield stack.enter_context(closing(FuzzDatabase(generator, tables, cluster, proxy, directory)))
+        yield stack.enter_context(closing(FuzzDatabase(generator, tables, cluster, proxy, directory, has_deleted_rows)))
 
 
 def generate_distinct_queries(seed, tables, query_count, excluded_patterns):
@@ -172,7 +179,7 @@ def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
         return hit_count or miss_count
 
     generator = random.Random(seed)
-    with create_fuzz_database(generator) as database:
+    with create_fuzz_database(generator, has_deleted_rows=seed % 2 == 1) as database:
         queries = generate_distinct_queries(seed, database.tables, max(query_indexes) + 1, excluded_patterns)
         cached_query_indexes = list(filter(run_query, query_indexes))
         for append_index in range(append_count):

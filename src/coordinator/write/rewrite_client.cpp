@@ -22,6 +22,7 @@ constexpr std::chrono::milliseconds kBackoffIncrement(100);
 void Rewrite::AddToChange(TableChange& change) const {
     absl::c_copy(removed_segments, std::back_inserter(change.removed_segments));
     absl::c_copy(output_segments, std::back_inserter(change.rewritten_segments));
+    absl::c_copy(updated_segments, std::back_inserter(change.updated_segments));
 }
 
 RewriteClient::RewriteClient(const NodeDirectory& workers, ChannelPool& channels,
@@ -58,6 +59,8 @@ void RewriteClient::RunRewrite(proto::RewriteSegmentsRequest request, size_t wor
         for (const auto& segment : rewrite.input_segments) {
             if (absl::c_contains(response.removed_object_keys(), segment.object_key())) {
                 rewrite.removed_segments.push_back(segment);
+            } else if (response.deletion_vectors().contains(segment.object_key())) {
+                rewrite.updated_segments.emplace_back(segment, response.deletion_vectors().at(segment.object_key()));
             }
         }
     } catch (const std::exception&) {
@@ -87,6 +90,9 @@ proto::RewriteSegmentsResponse RewriteClient::CallWorker(const proto::RewriteSeg
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
     const NodeDescription& worker = (*workers)[worker_index % workers->size()];
+    if (absl::c_any_of(request.segments(), std::mem_fn(&proto::Segment::has_deletion_vector))) {
+        CheckExchangeVersion(worker.name, worker.exchange_version);  // An older worker would copy the deleted rows.
+    }
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();
     const std::stop_callback cancel_call(stop_token_, [&] { context->TryCancel(); });

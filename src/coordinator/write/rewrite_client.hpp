@@ -19,6 +19,7 @@ struct Rewrite {
     SegmentGroup input_segments;
     SegmentGroup removed_segments;  ///< The inputs that output_segments replace.
     SegmentGroup output_segments;
+    std::vector<SegmentUpdate> updated_segments;
     std::exception_ptr error;  ///< If set, the rewrite has no removed or output segments.
 
     void AddToChange(TableChange& change) const;

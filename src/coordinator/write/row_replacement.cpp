@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "storage/column_ranges.hpp"
+#include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/schema_validation.hpp"
@@ -21,17 +22,18 @@ using KeySet = absl::flat_hash_set<std::string_view>;
 
 void InsertKeys(const SegmentGroup& segments, KeySet& keys) {
     for (const auto& segment : segments) {
-        keys.insert(segment.object_key());
+        keys.insert(GetContentId(segment));
     }
 }
 
-/// Discards the rewrites that replace a segment that is no longer among `live_segments`.
+/// Discards the rewrites that change a segment whose content is no longer among `live_segments`.
 void DiscardStaleRewrites(const SegmentGroup& live_segments, std::vector<Rewrite>& rewrites) {
     KeySet live_keys;
     InsertKeys(live_segments, live_keys);
+    const auto is_live = [&](const proto::Segment& segment) { return live_keys.contains(GetContentId(segment)); };
     std::erase_if(rewrites, [&](const Rewrite& rewrite) {
-        return !std::ranges::all_of(rewrite.removed_segments,
-                                    [&](const auto& segment) { return live_keys.contains(segment.object_key()); });
+        return !std::ranges::all_of(rewrite.removed_segments, is_live) ||
+               !std::ranges::all_of(rewrite.updated_segments, is_live, &SegmentUpdate::segment);
     });
 }
 
@@ -43,7 +45,7 @@ std::vector<SegmentGroup> GroupUnexaminedSegments(const SegmentGroup& segments, 
     std::vector<SegmentGroup> groups;
     uint64_t byte_count = 0;
     for (const auto& segment : segments) {
-        if (examined_keys.contains(segment.object_key())) {
+        if (examined_keys.contains(GetContentId(segment))) {
             continue;
         }
         if (groups.empty() || groups.back().size() == kMaxGroupSegmentCount || byte_count >= kMaxGroupBytes) {
@@ -78,7 +80,8 @@ proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient
         return std::move(*record);
     }
     request.set_lease_id(write.lease_id);
-    // Each attempt rewrites only the segments that were committed during the preceding one.
+    request.set_allows_deletion_vectors(committer.GetDatabase().GetWritableFormatVersion() >= 2);
+    // Each attempt examines only the segments that were added or changed during the preceding one.
     std::vector<Rewrite> completed_rewrites;
     for (int attempt_count = 1;; ++attempt_count) {
         const SnapshotPointer head = committer.GetDatabase().PinHead();

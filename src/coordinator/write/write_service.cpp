@@ -6,12 +6,12 @@
 #include "coordinator/write/row_replacement.hpp"
 #include "coordinator/write/segment_receiver.hpp"
 #include "coordinator/write/table_compaction.hpp"
+#include "coordinator/write/table_files.hpp"
 #include "ingest/table_definition.hpp"
 #include "proto/write.grpc.pb.h"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
 #include "storage/schema_validation.hpp"
-#include "storage/segment_tree.hpp"
 
 namespace splitplan {
 namespace {
@@ -199,13 +199,8 @@ public:
                      proto::ListFilesResponse* response) override {
         return HandleCall([&] {
             Authorize(*context, Role::kReader).RequireTableGrant(request->table_name());
-            const SnapshotPointer snapshot =
-                request->has_snapshot_id() ? database_.PinSnapshot(request->snapshot_id()) : database_.PinHead();
-            const auto add_url = [&](const proto::Segment& segment) {
-                response->add_urls(std::format("s3://{}/{}", config_.object_store().bucket(), segment.object_key()));
-            };
-            VisitTree(database_.GetManifests(), snapshot->GetTable(request->table_name()).root(),
-                      {.visit_segment = add_url, .cache_policy = CachePolicy::kBypass});
+            *response = ListTableFiles(database_, RewriteClient(workers_, channels_, context),
+                                       config_.object_store().bucket(), *request);
         });
     }
 

@@ -9,6 +9,7 @@
 #include "ingest/temporary_directory.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
+#include "worker/compaction/row_deletion.hpp"
 #include "worker/compaction/segment_rewriter.hpp"
 
 namespace splitplan {
@@ -95,6 +96,9 @@ proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::Rewrit
     const TemporaryDirectory directory(directory_);
     const IngestResources resources{.directory = directory.GetPath(),
                                     .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)};
+    if (IsDeletionRequest(request)) {
+        return DeleteRows(object_store_, request, resources, stop_token);
+    }
     return splitplan::RewriteSegments(object_store_, request, resources, stop_token);
 }
 

@@ -1,4 +1,4 @@
-// Merges segments and drops rows from them.
+// Merges the live rows of segments.
 #pragma once
 
 #include <stop_token>

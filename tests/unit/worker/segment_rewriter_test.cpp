@@ -3,6 +3,7 @@
 #include "storage/segment_store.hpp"
 #include "unit/ingest/ingest_fixture.hpp"
 #include "unit/object_store/memory_object_store.hpp"
+#include "worker/compaction/row_deletion.hpp"
 
 namespace splitplan {
 namespace {
@@ -21,9 +22,10 @@ public:
     proto::RewriteSegmentsResponse RunRewrite(uint64_t memory_limit_bytes = 512 << 20) {
         const TemporaryDirectory rewrite_directory(directory.GetPath());
         *request.mutable_table() = table;
+        const auto rewrite = IsDeletionRequest(request) ? DeleteRows : RewriteSegments;
         auto response =
-            RewriteSegments(object_store, request,
-                            {.directory = rewrite_directory.GetPath(), .memory_limit_bytes = memory_limit_bytes}, {});
+            rewrite(object_store, request,
+                    {.directory = rewrite_directory.GetPath(), .memory_limit_bytes = memory_limit_bytes}, {});
         segments.assign(response.added_segments().begin(), response.added_segments().end());
         for (auto& segment : segments) {
             segment.set_object_key(WriteTextFile(GenerateRandomId(), object_store.GetObject(segment.object_key())));
