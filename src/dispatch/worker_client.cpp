@@ -38,8 +38,8 @@ void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request, std::fun
     StartCall(stub_, &CallbackStub::ReleaseQueries, std::move(request), std::move(on_done));
 }
 
-void WorkerClient::WarmCache(proto::WarmCacheRequest request) {
-    StartCall(stub_, &CallbackStub::WarmCache, std::move(request), [](bool) {});
+void WorkerClient::WarmCache(proto::WarmCacheRequest request, std::function<void(bool is_ok)> on_done) {
+    StartCall(stub_, &CallbackStub::WarmCache, std::move(request), std::move(on_done));
 }
 
 void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker) {

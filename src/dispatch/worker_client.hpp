@@ -17,7 +17,7 @@ public:
 
     /// After a failure, the units expire on the worker.
     void ReleaseQueries(proto::ReleaseQueriesRequest request, std::function<void(bool is_ok)> on_done = [](bool) {});
-    void WarmCache(proto::WarmCacheRequest request);
+    void WarmCache(proto::WarmCacheRequest request, std::function<void(bool is_ok)> on_done = [](bool) {});
 
 private:
     std::shared_ptr<grpc::Channel> channel_;

@@ -1,8 +1,24 @@
 #include "coordinator/cache/commit_prefetcher.hpp"
 
+#include <future>
+
 #include "coordinator/cache/cache_warmer.hpp"
+#include "dispatch/worker_client.hpp"
 
 namespace splitplan {
+namespace {
+
+constexpr std::chrono::milliseconds kStopCheckInterval{100};
+
+SegmentList MakeSegmentList(std::span<const proto::Segment> segments) {
+    SegmentList segment_list;
+    for (const proto::Segment& segment : segments) {
+        segment_list.AddSegment(segment, /*owner=*/nullptr);
+    }
+    return segment_list;
+}
+
+}  // namespace
 
 void CommitPrefetcher::RecordQuery(const ExecutableQuery& query, SchedulerTime now) {
     const std::scoped_lock lock(mutex_);
@@ -40,10 +56,7 @@ proto::StageScan CommitPrefetcher::DescribeRecentScans(uint64_t table_id, Schedu
 
 void CommitPrefetcher::PrefetchSegments(uint64_t table_id, std::span<const proto::Segment> segments,
                                         SchedulerTime now) {
-    SegmentList segment_list;
-    for (const proto::Segment& segment : segments) {
-        segment_list.AddSegment(segment, /*owner=*/nullptr);
-    }
+    const SegmentList segment_list = MakeSegmentList(segments);
     const auto row_groups = ListRowGroups(segment_list);
     const auto workers = worker_pool_.ListRegisteredWorkers();
     std::unique_lock lock(mutex_);
@@ -59,6 +72,46 @@ void CommitPrefetcher::PrefetchSegments(uint64_t table_id, std::span<const proto
             proto::WarmCacheRequest request = BuildWarmRequest(scan, placement[index]);
             request.set_loads_into_memory(true);
             StartWarmCall(RouteWarmRequest(std::move(request), (*workers)[index], routes, now));
+        }
+    }
+}
+
+void CommitPrefetcher::WarmRewrittenSegments(uint64_t table_id, std::span<const proto::Segment> segments,
+                                             const std::stop_token& stop_token) {
+    const SchedulerTime start_time = SchedulerClock::now();
+    const auto workers = worker_pool_.ListRegisteredWorkers();
+    std::unique_lock lock(mutex_);
+    const proto::StageScan scan = DescribeRecentScans(table_id, start_time);
+    lock.unlock();
+    if (scan.column_ids().empty() || workers->empty()) {
+        return;
+    }
+    const SegmentList segment_list = MakeSegmentList(segments);
+    const std::vector<uint64_t> worker_hashes = ListNameHashes(*workers);
+    std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
+    for (const RowGroupReference& row_group : ListRowGroups(segment_list)) {
+        const WorkerChoices choices = RankWorkers(row_group, worker_hashes);
+        for (const size_t worker_index : std::set{choices[0], choices[1]}) {
+            row_groups_by_worker[worker_index].push_back(row_group);
+        }
+    }
+    // A relay would not wait for the load, so these calls are direct.
+    std::map<size_t, std::future<void>> completions;
+    for (const auto& [worker_index, row_groups] : row_groups_by_worker) {
+        const auto completion = std::make_shared<std::promise<void>>();
+        completions[worker_index] = completion->get_future();
+        (*workers)[worker_index]->GetClient().WarmCache(BuildWarmRequest(scan, row_groups),
+                                                        [completion](bool) { completion->set_value(); });
+    }
+    for (const auto& [worker_index, completion] : completions) {
+        while (completion.wait_for(kStopCheckInterval) != std::future_status::ready) {
+            const SchedulerTime now = SchedulerClock::now();
+            if (stop_token.stop_requested() || now > start_time + kWarmingTimeout) {
+                return;
+            }
+            if (!(*workers)[worker_index]->IsResponsive(now)) {
+                break;
+            }
         }
     }
 }

@@ -42,6 +42,15 @@ TEST(CommitPrefetcherTest, PrefetchesOnlySmallCommitsToRecentlyScannedTables) {
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     EXPECT_EQ(worker.warmed_row_group_count, 1);
+
+    // The outputs of a compaction are warmed at any size, before the call returns.
+    prefetcher.RecordQuery(query, SchedulerClock::now());
+    proto::Segment output;
+    output.mutable_row_group_row_counts()->resize(4, CommitPrefetcher::kMaxScanWeight);
+    for (const uint64_t table_id : {2, 1}) {
+        prefetcher.WarmRewrittenSegments(table_id, {&output, 1}, {});
+    }
+    EXPECT_EQ(worker.warmed_row_group_count, 5);
 }
 
 }  // namespace
