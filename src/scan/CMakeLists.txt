@@ -1,3 +1,5 @@
 add_module(scan MODULES bridge object_store LIBRARIES hwy::hwy hwy::hwy_contrib absl::flat_hash_map)
 target_link_libraries(splitplan_scan PRIVATE duckdb_parquet)
 target_compile_options(splitplan_scan PRIVATE -O3)  # -O2 vectorizes only loops with a constant trip count.
+
+add_executable(page_reads_experiment EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/experiments/page_reads.cpp)

@@ -72,7 +72,7 @@ void ByteKeySet::LookUpKeys(std::span<const std::string_view> keys, const uint32
 }
 
 void ByteKeySet::ReadNumbers(RowSelection selection, uint32_t* numbers) const {
-    UnpackCodes(column_->GetCodes(), selection, numbers);
+    UnpackCodes(column_->GetCodes(selection), selection, numbers);
     for (uint32_t& code : std::span(numbers, selection.count)) {
         code = entry_numbers_[code];
     }

@@ -1,5 +1,6 @@
 #include "scan/column_cache.hpp"
 
+#include <spdlog/spdlog.h>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/common/types/type_map.hpp>
@@ -12,8 +13,13 @@ namespace {
 /// Loader threads mostly wait for the object store, so there are more of them than decoders.
 constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
-constexpr uint32_t kMinDiskReaderCount = 4;
+constexpr uint32_t kMinDiskReaderCount = 8;
+constexpr uint32_t kDiskReadersPerDecoder = 2;
 constexpr double kPrefetchDelayFactor = 100;
+/// A smaller file is read whole, which costs about as much as reading its head and one range.
+constexpr uint64_t kMinPagedFileBytes = 2 * kMaxHeadSectionBytes;
+/// The share of a column that a request counts as, before RecordUse reports the real one.
+constexpr double kRequestWeight = 1.0 / 64;
 
 uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 32, 64 << 20);
@@ -38,13 +44,22 @@ const std::string& SerializeType(const duckdb::LogicalType& type) {
     return bytes;
 }
 
-std::string MakeColumnKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+std::string MakeEntryKey(const std::string& key, bool is_for_head) { return is_for_head ? "head:" + key : key; }
+
+std::shared_ptr<const CachedColumn> MakeCompleteColumn(const duckdb::LogicalType& type, ColumnImage image) {
+    return std::make_shared<CachedColumn>(
+        CachedColumn{.column = std::make_shared<EncodedColumn>(type, std::move(image))});
+}
+
+}  // namespace
+
+std::string ColumnCache::MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
     const std::string& type = SerializeType(chunk_id.type);
     return std::format("{}:{}:{}:{}:{}:{}", kColumnImageVersion, chunk_id.row_group_index, chunk_id.column_id,
                        type.size(), type, segment.object_key());
 }
 
-}  // namespace
+std::string ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
@@ -53,30 +68,75 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
       disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
-      disk_loads_(std::max(kMinDiskReaderCount, options.thread_count)) {}
+      disk_loads_(std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count)) {}
 
 ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
-                                                     const std::function<LoadPriority()>& get_priority) {
-    const std::string key = MakeColumnKey(segment, chunk_id);
-    const auto lookup = columns_.LookUpValue(key);
-    if (lookup.value.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+                                                     const PrioritySource& get_priority) {
+    return RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, /*is_for_head=*/false, /*access_weight=*/1,
+                        get_priority);
+}
+
+ColumnCache::ColumnFuture ColumnCache::RequestColumnOrFile(const std::string& key, const proto::Segment& segment,
+                                                           const ColumnChunkId& chunk_id,
+                                                           const PrioritySource& get_priority) {
+    if (ColumnFuture column = columns_.FindValue(key); column.valid()) {
+        return column;
+    }
+    const bool is_for_head = !chunk_id.type.IsNested() && disk_cache_.GetFileBytes(key) >= kMinPagedFileBytes;
+    if (is_for_head) {
+        disk_cache_.RecordAccess(key);
+    }
+    return RequestEntry(key, segment, chunk_id, is_for_head, is_for_head ? 1 : kRequestWeight, get_priority);
+}
+
+ColumnCache::ColumnFuture ColumnCache::RequestEntry(const std::string& key, const proto::Segment& segment,
+                                                    const ColumnChunkId& chunk_id, bool is_for_head,
+                                                    double access_weight, const PrioritySource& get_priority) {
+    const std::string entry_key = MakeEntryKey(key, is_for_head);
+    const auto lookup = columns_.LookUpValue(entry_key, access_weight);
+    if (IsReady(lookup.value)) {
         return lookup.value;
     }
     const LoadPriority priority = get_priority ? get_priority() : LoadPriority();
     if (!lookup.is_miss) {
-        disk_loads_.RaisePriority(key, priority);
-        store_loads_.RaisePriority(key, priority);
-    } else if (disk_cache_.ContainsImage(key)) {
-        SubmitDiskLoad({.key = key, .segment = segment, .chunk_id = chunk_id}, priority);
+        disk_loads_.RaisePriority(entry_key, priority);
+        store_loads_.RaisePriority(entry_key, priority);
+        return lookup.value;
+    }
+    const ColumnLoad load{.key = key, .segment = segment, .chunk_id = chunk_id, .is_for_head = is_for_head};
+    if (!is_for_head) {
+        disk_cache_.RecordAccess(key);
+    }
+    if (disk_cache_.GetFileBytes(key) > 0) {
+        SubmitDiskLoad(load, priority);
     } else {
-        disk_cache_.RecordMiss(key);
-        SubmitStoreLoad({.key = key, .segment = segment, .chunk_id = chunk_id}, priority);
+        SubmitStoreLoad(load, priority);
     }
     return lookup.value;
 }
 
+void ColumnCache::RecordUse(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                            const CachedColumn& used_form, double used_share) {
+    columns_.RecordAccess(key, used_share);
+    if (used_form.file && columns_.IsWorthLoading(key, used_form.file->GetImageBytes())) {
+        RequestEntry(key, segment, chunk_id, /*is_for_head=*/false, kRequestWeight,
+                     [] { return LoadPriority{.delay_factor = kPrefetchDelayFactor}; });
+    }
+}
+
+std::future<bool> ColumnCache::ReadPages(std::shared_ptr<const ImageFile> file, std::vector<PageRange> ranges,
+                                         std::shared_ptr<char> image, const PrioritySource& get_priority) {
+    const auto read = std::make_shared<std::packaged_task<bool()>>(
+        [file = std::move(file), ranges = std::move(ranges), image = std::move(image)] {
+            return file->TryReadPages(ranges, image.get());
+        });
+    auto is_intact = read->get_future();
+    disk_loads_.SubmitLoad("", get_priority ? get_priority() : LoadPriority(), [read](LoadPriority) { (*read)(); });
+    return is_intact;
+}
+
 void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    const std::string key = MakeColumnKey(segment, chunk_id);
+    const std::string key = MakeKey(segment, chunk_id);
     if (!disk_cache_.ShouldPrefetchImage(key)) {
         return;
     }
@@ -92,26 +152,46 @@ void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChun
 
 void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) {
     disk_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority final_priority) {
-        if (auto image = disk_cache_.ReadImage(load.key)) {
-            columns_.LoadValue(load.key,
-                               [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, std::move(*image)); });
-        } else {
+        if (!TryLoadFromDisk(load)) {
             SubmitStoreLoad(load, final_priority);
         }
     });
 }
 
+bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
+    std::optional<ImageFile> file = disk_cache_.OpenImage(load.key);
+    if (file && load.is_for_head) {
+        columns_.LoadValue(load.GetEntryKey(), [&] {
+            return std::make_shared<CachedColumn>(CachedColumn{.file = std::make_shared<ImageFile>(std::move(*file))});
+        });
+        return true;
+    }
+    std::optional<ColumnImage> image = file ? file->ReadImage() : std::nullopt;
+    if (!file || !image) {
+        spdlog::warn("The cache file for column_id={} of object_key={} is missing or corrupt; reading the object store",
+                     load.chunk_id.column_id, load.segment.object_key());
+        return false;
+    }
+    columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(load.chunk_id.type, std::move(*image)); });
+    if (columns_.FindValue(load.key).valid()) {
+        file->DropCachedPages();
+    }
+    return true;
+}
+
 void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
-    store_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority) {
-        columns_.LoadValue(load.key,
-                           [&] { return std::make_shared<EncodedColumn>(load.chunk_id.type, TranscodeColumn(load)); });
+    store_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority) {
+        columns_.LoadValue(
+            load.GetEntryKey(), [&] { return MakeCompleteColumn(load.chunk_id.type, TranscodeColumn(load)); },
+            /*is_retained=*/!load.is_for_head);
     });
 }
 
 ColumnImage ColumnCache::TranscodeColumn(const ColumnLoad& load) {
     SegmentFile file(object_store_, blocks_, load.segment);
     ColumnImage image = segment_reader_.ReadColumn(file, load.chunk_id);
-    disk_cache_.WriteImage(load.key, image);
+    disk_cache_.WriteImage(load.key, image, ReadImageHeader(image).head_bytes);
+    columns_.RemoveValue(MakeEntryKey(load.key, /*is_for_head=*/true));
     return image;
 }
 

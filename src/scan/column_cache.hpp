@@ -19,18 +19,41 @@ struct ColumnCacheOptions {
     uint32_t thread_count = 1;  ///< The number of columns that are decoded at a time.
 };
 
+/// Holds one of the two.
+struct CachedColumn {
+    std::shared_ptr<const EncodedColumn> column;  ///< The complete column.
+    std::shared_ptr<const ImageFile> file;        ///< Its head, and the file with its pages.
+
+    [[nodiscard]] uint64_t GetMemoryBytes() const { return column ? column->GetMemoryBytes() : file->GetMemoryBytes(); }
+};
+
+/// Memory holds the complete columns that save the most reads per byte, and the heads of others. The kernel's page
+/// cache holds the pages that have been read from those. See journal/page-cache.md.
+///
 /// Loads run on the cache's own threads, so cancelling a task never fails another task that waits for the same column.
 /// Thread-safe.
 class ColumnCache {
 public:
-    using ColumnFuture = MemoryCache<EncodedColumn>::Future;
+    using ColumnFuture = MemoryCache<CachedColumn>::Future;
+    using PrioritySource = std::function<LoadPriority()>;
 
     ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options);
 
-    /// Returns without waiting. The future throws CORRUPT_OBJECT and the errors of ObjectStore. `get_priority`, if
-    /// set, is called unless the column is in memory.
+    static std::string MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+
+    /// Requests the complete column, and returns without waiting. The future throws CORRUPT_OBJECT and the errors of
+    /// ObjectStore. `get_priority`, if set, is called unless the result is in memory.
     ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
-                               const std::function<LoadPriority()>& get_priority = {});
+                               const PrioritySource& get_priority = {});
+    /// Like RequestColumn, but the result can be a file. `key` is the result of MakeKey. Call RecordUse afterwards.
+    ColumnFuture RequestColumnOrFile(const std::string& key, const proto::Segment& segment,
+                                     const ColumnChunkId& chunk_id, const PrioritySource& get_priority = {});
+    /// Counts a scan that needed `used_share` of the column. If `used_form` is a file, this can start to load it.
+    void RecordUse(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                   const CachedColumn& used_form, double used_share);
+    /// Queues ImageFile::TryReadPages. If that fails, RequestColumn repairs the file.
+    std::future<bool> ReadPages(std::shared_ptr<const ImageFile> file, std::vector<PageRange> ranges,
+                                std::shared_ptr<char> image, const PrioritySource& get_priority);
     /// Stores the column in the disk cache, at a low priority, unless that could evict another. Waits for the load.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// See DiskCache::ReleaseSpace.
@@ -44,9 +67,18 @@ private:
         std::string key;
         proto::Segment segment;
         ColumnChunkId chunk_id;
+        bool is_for_head = false;
+
+        /// Returns the key in `columns_` and in the queues.
+        [[nodiscard]] std::string GetEntryKey() const;
     };
 
+    /// `access_weight` is passed to EvictionPolicy::RecordAccess.
+    ColumnFuture RequestEntry(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                              bool is_for_head, double access_weight, const PrioritySource& get_priority);
     void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
+    /// Returns false after a miss.
+    bool TryLoadFromDisk(const ColumnLoad& load);
     void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
     /// Also stores the image in the disk cache.
     ColumnImage TranscodeColumn(const ColumnLoad& load);
@@ -54,7 +86,7 @@ private:
     ObjectStore& object_store_;
     SegmentReader segment_reader_;
     MemoryCache<SegmentBlock> blocks_;
-    MemoryCache<EncodedColumn> columns_;
+    MemoryCache<CachedColumn> columns_;
     DiskCache disk_cache_;
     /// Separate, so that a read from disk never waits for the object store or a decoder.
     LoadQueue store_loads_;

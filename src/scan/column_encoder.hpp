@@ -13,7 +13,8 @@ namespace splitplan {
 /// Not thread-safe.
 class ColumnEncoder {
 public:
-    explicit ColumnEncoder(const duckdb::LogicalType& type);
+    /// With `builds_zone_map`, a long unsorted column with the encoding kFrameOfReference gets a zone map.
+    explicit ColumnEncoder(const duckdb::LogicalType& type, bool builds_zone_map = false);
 
     /// Appends at most kVectorSize rows. Throws LIMIT_EXCEEDED beyond kMaxColumnRowCount rows in total.
     void AppendVector(duckdb::Vector& vector, size_t row_count, const BuildScheduler& scheduler = {});
@@ -31,6 +32,7 @@ private:
 
     duckdb::LogicalType type_;
     ColumnEncoding encoding_;
+    bool builds_zone_map_;
     uint32_t row_count_ = 0;
     IntegerBuffer integers_;  ///< The values or the dictionary codes.
     StringTable dictionary_;

@@ -28,6 +28,30 @@ bool IsRunIndexCheaper(const EncodedColumn& column, size_t key_count) {
     return key_count * (column.HasExactRunIndex() ? kRowsPerExactLookup : kRowsPerBucketSearch) <= column.GetRowCount();
 }
 
+struct CodeRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint32_t key_id = 0;
+};
+
+/// Appends the rows of each of `ranges` that has any. Requires a run index.
+void AppendRuns(const EncodedColumn& column, std::span<const CodeRange> ranges, std::vector<RowRun>& runs) {
+    std::vector<uint64_t> bounds(2 * ranges.size());
+    for (size_t index = 0; index < ranges.size(); ++index) {
+        bounds[2 * index] = ranges[index].begin;
+        bounds[(2 * index) + 1] = ranges[index].end;
+    }
+    column.FindFirstRows(bounds);
+    for (size_t index = 0; index < ranges.size(); ++index) {
+        const RowRun run{.begin = static_cast<uint32_t>(bounds[2 * index]),
+                         .end = static_cast<uint32_t>(bounds[(2 * index) + 1]),
+                         .key_id = ranges[index].key_id};
+        if (run.begin < run.end) {
+            runs.push_back(run);
+        }
+    }
+}
+
 class RangeFilter final : public ColumnFilter {
 public:
     RangeFilter(int64_t minimum, int64_t maximum) : minimum_(minimum), maximum_(maximum) {}
@@ -54,13 +78,15 @@ public:
     }
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
-        return SelectCodesInRange(column.GetCodes(), selection, minimum_code_, maximum_code_, indexes);
+        return SelectCodesInRange(column.GetCodes(selection), selection, minimum_code_, maximum_code_, indexes);
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        runs.push_back({.begin = column.FindFirstRow(minimum_code_), .end = column.FindFirstRow(maximum_code_ + 1)});
+        AppendRuns(column, std::array{GetCodeRange()}, runs);
         return true;
     }
+
+    [[nodiscard]] CodeRange GetCodeRange() const { return {.begin = minimum_code_, .end = maximum_code_ + 1}; }
 
 private:
     int64_t minimum_;
@@ -103,11 +129,13 @@ public:
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
+        std::vector<CodeRange> code_ranges;
         for (const ValueRange range : bound_ranges_) {
             if (RangeFilter filter(range.minimum, range.maximum); filter.BindColumn(column) != FilterOutcome::kNoRows) {
-                filter.TryFindRuns(column, runs);
+                code_ranges.push_back(filter.GetCodeRange());
             }
         }
+        AppendRuns(column, code_ranges, runs);
         return true;
     }
 
@@ -154,7 +182,7 @@ public:
         alignas(64) VectorArray<uint32_t> buffer;
         // Both domains span at most 2^30 values and they overlap, so bit indexes do not alias modulo 2^32.
         if (!keys.GetBitmap().empty() && column.HasNarrowCodes() && frame.step == 1 && frame.null_code <= 1 << 30) {
-            UnpackCodes(column.GetCodes(), selection, buffer.data());
+            UnpackCodes(column.GetCodes(selection), selection, buffer.data());
             const auto bit_offset = static_cast<uint32_t>(frame.base - keys.GetBitmapBase());
             return SelectCodesInBitmap({buffer.data(), selection.count}, frame.null_code, keys.GetBitmap(), bit_offset,
                                        indexes);
@@ -166,6 +194,10 @@ public:
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
+        if (column.GetListedRunCount() > 0 && column.GetListedRunCount() <= key_count_ * kRowsPerBucketSearch) {
+            AppendListedRuns(column, runs);
+            return true;
+        }
         if (!IsRunIndexCheaper(column, key_count_)) {
             return false;
         }
@@ -175,15 +207,14 @@ public:
             AppendExactRuns(column, keys, runs);
             return true;
         }
+        std::vector<CodeRange> code_ranges;
         for (size_t index = 0; index < keys.size(); ++index) {
             const uint64_t distance = GetDistance(frame, keys[index]);
-            const uint64_t code = distance / frame.step;
-            const uint32_t begin = column.FindFirstRow(code);
-            const uint32_t end = code * frame.step == distance ? column.FindFirstRow(code + 1) : begin;
-            if (begin < end) {
-                runs.push_back({.begin = begin, .end = end, .key_id = index_.GetKeyId(first_rank_ + index)});
+            if (const uint64_t code = distance / frame.step; code * frame.step == distance) {
+                code_ranges.push_back({.begin = code, .end = code + 1, .key_id = index_.GetKeyId(first_rank_ + index)});
             }
         }
+        AppendRuns(column, code_ranges, runs);
         return true;
     }
 
@@ -195,6 +226,27 @@ private:
         const IntegerKeySet& keys = index_.GetIntegerKeys();
         const uint32_t first_rank = range.minimum == INT64_MIN ? 0 : keys.CountKeysThrough(range.minimum - 1);
         return {first_rank, keys.CountKeysThrough(range.maximum) - first_rank};
+    }
+
+    /// Looks up the value of each run among the keys.
+    void AppendListedRuns(const EncodedColumn& column, std::vector<RowRun>& runs) const {
+        const PackedArray run_codes = column.GetRunCodes();
+        const PackedArray run_starts = column.GetRunIndex();
+        IntegerVector values;
+        values.has_null_flags = column.HasNulls();
+        VectorArray<uint32_t> key_ids;
+        VectorArray<uint32_t> indexes;
+        for (size_t first_run = 0; first_run < column.GetListedRunCount(); first_run += kVectorSize) {
+            const size_t count = std::min(kVectorSize, column.GetListedRunCount() - first_run);
+            DecodeIntegers(run_codes, column.GetFrame(), SelectRange(first_run, count, indexes), values);
+            index_.LookUpIntegers(values, count, key_ids.data());
+            const size_t match_count = SelectMatches({key_ids.data(), count}, indexes.data());
+            for (const uint32_t index : std::span(indexes).first(match_count)) {
+                runs.push_back({.begin = static_cast<uint32_t>(run_starts.GetValue(first_run + index)),
+                                .end = static_cast<uint32_t>(run_starts.GetValue(first_run + index + 1)),
+                                .key_id = key_ids[index]});
+            }
+        }
     }
 
     void AppendExactRuns(const EncodedColumn& column, std::span<const int64_t> keys, std::vector<RowRun>& runs) const {
@@ -235,11 +287,11 @@ public:
 
     size_t SelectRows(const EncodedColumn& column, RowSelection selection, uint32_t* indexes) override {
         if (matches_.back().code - matches_.front().code == matches_.size() - 1) {
-            return SelectCodesInRange(column.GetCodes(), selection, matches_.front().code, matches_.back().code,
-                                      indexes);
+            return SelectCodesInRange(column.GetCodes(selection), selection, matches_.front().code,
+                                      matches_.back().code, indexes);
         }
         alignas(64) VectorArray<uint32_t> codes;
-        UnpackCodes(column.GetCodes(), selection, codes.data());
+        UnpackCodes(column.GetCodes(selection), selection, codes.data());
         return SelectCodesInBitmap({codes.data(), selection.count}, kNoMatch, bitmap_, 0, indexes);
     }
 
@@ -247,10 +299,12 @@ public:
         if (!IsRunIndexCheaper(column, matches_.size())) {
             return false;
         }
+        std::vector<CodeRange> code_ranges;
+        code_ranges.reserve(matches_.size());
         for (const auto [code, result] : matches_) {
-            runs.push_back(
-                {.begin = column.FindFirstRow(code), .end = column.FindFirstRow(code + 1), .key_id = result});
+            code_ranges.push_back({.begin = code, .end = code + 1, .key_id = result});
         }
+        AppendRuns(column, code_ranges, runs);
         return true;
     }
 
@@ -310,6 +364,7 @@ std::vector<uint32_t> FindEntries(const EncodedColumn& column, RowSelection code
     const auto last_code = static_cast<uint32_t>(codes.rows[0] + codes.count - 1);
     const uint32_t end_code = std::min(null_code, last_code + 1);
     const auto get_entry_end = [&](uint32_t code) { return std::to_address(column.GetHeapEntry(code).end()); };
+    column.LoadHeapEntries({codes.rows, codes.count});
     std::vector<uint32_t> found_codes;
     for (uint32_t code = codes.rows[0]; code < end_code; ++code) {
         // The entries are adjacent in memory.

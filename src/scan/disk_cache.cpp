@@ -3,18 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <fstream>
 
 #include "base/digest.hpp"
-#include "base/file.hpp"
+#include "base/error.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr std::string_view kFileExtension = ".column";
-/// Accounts for the checksum and for the unused part of a file's last block.
+/// Accounts for the unused part of a file's last block.
 constexpr uint64_t kFileOverheadBytes = 4096;
 /// The reserve absorbs what spills and compactions write between two checks of the free space.
 constexpr uint64_t kMaxReserveBytes = 1 << 30;
@@ -25,13 +22,7 @@ constexpr std::chrono::microseconds kOverflowDurationPerByte{1};
 constexpr std::chrono::seconds kMinThrashingDuration{60};
 constexpr std::chrono::seconds kMaxOverflowDuration{180};
 
-using ChecksumBytes = std::array<char, sizeof(uint64_t)>;
-
 std::string GetFileName(const std::string& key) { return EncodeHex(ComputeDigest(key)).append(kFileExtension); }
-
-ChecksumBytes ComputeImageChecksum(const std::string& key, std::string_view image) {
-    return std::bit_cast<ChecksumBytes>(ComputeChecksum(image, ComputeChecksum(key)));
-}
 
 }  // namespace
 
@@ -55,65 +46,44 @@ DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, u
     });
 }
 
-bool DiskCache::ContainsImage(const std::string& key) {
+uint64_t DiskCache::GetFileBytes(const std::string& key) {
     const std::string file_name = GetFileName(key);
     const std::scoped_lock lock(mutex_);
-    return policy_.IsResident(file_name);
+    return std::max(policy_.GetEntryBytes(file_name), kFileOverheadBytes) - kFileOverheadBytes;
 }
 
-void DiskCache::RecordMiss(const std::string& key) {
+void DiskCache::RecordAccess(const std::string& key) {
     const std::string file_name = GetFileName(key);
     const std::scoped_lock lock(mutex_);
     policy_.RecordAccess(file_name);
 }
 
-std::optional<ColumnImage> DiskCache::ReadImage(const std::string& key) {
-    if (max_capacity_bytes_ == 0) {
-        return std::nullopt;
-    }
-    const std::string file_name = GetFileName(key);
-    {
-        const std::scoped_lock lock(mutex_);
-        policy_.RecordAccess(file_name);
-    }
-    std::ifstream file(directory_ / file_name, std::ios::binary | std::ios::ate);
-    ChecksumBytes checksum{};
-    const std::streamsize image_bytes = static_cast<std::streamsize>(file.tellg()) - std::ssize(checksum);
-    if (image_bytes <= 0) {
-        return std::nullopt;
-    }
-    ColumnImage image(image_bytes, '\0');
-    file.seekg(0).read(image.data(), image_bytes).read(checksum.data(), checksum.size());
-    if (!file || checksum != ComputeImageChecksum(key, image)) {
-        spdlog::warn("Cache file {} is corrupt; reading the column from the object store", file_name);
-        return std::nullopt;
-    }
-    return image;
+std::optional<ImageFile> DiskCache::OpenImage(const std::string& key) const {
+    return ImageFile::Open(directory_ / GetFileName(key), key);
 }
 
-void DiskCache::WriteImage(const std::string& key, std::string_view image) {
+void DiskCache::WriteImage(const std::string& key, std::string_view image, uint64_t head_bytes) {
     if (max_capacity_bytes_ == 0) {
         return;
     }
     const std::string file_name = GetFileName(key);
-    std::ofstream file;
-    {
+    try {
         // Creating the file under the mutex orders it before the deletion by any later eviction.
-        const std::scoped_lock lock(mutex_);
+        std::unique_lock lock(mutex_);
         UpdateCapacity();
         if (policy_.GetResidentBytes() + image.size() > policy_.GetCapacityBytes()) {
             RecordOverflow(image.size());
         }
-        if (!AdmitFile(file_name, image.size())) {
+        if (!AdmitFile(file_name, ImageFile::GetFileBytes(image.size()))) {
             return;
         }
-        file.open(directory_ / file_name, std::ios::binary);
-    }
-    const ChecksumBytes checksum = ComputeImageChecksum(key, image);
-    if (!(file << image).write(checksum.data(), checksum.size()).flush()) {
-        spdlog::warn("Cannot write cache file {} in directory={}", file_name, directory_.string());
-        std::error_code ignored_error;
-        std::filesystem::remove(directory_ / file_name, ignored_error);
+        DeleteFiles({file_name});  // Unlike truncation, this does not fail the reads that are in progress.
+        const File file(directory_ / file_name, O_WRONLY | O_CREAT | O_EXCL);
+        lock.unlock();
+        ImageFile::WriteImage(file, key, image, head_bytes);
+    } catch (const Error& error) {
+        spdlog::warn("Cannot write a cache file: {}", error.what());
+        DeleteFiles({file_name});
     }
 }
 

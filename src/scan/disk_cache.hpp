@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "base/periodic_task.hpp"
-#include "scan/column_image.hpp"
 #include "scan/eviction_policy.hpp"
+#include "scan/image_file.hpp"
 
 namespace splitplan {
 
@@ -21,12 +21,13 @@ public:
     /// rate for IsThrashing.
     DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, uint32_t thread_count = 1);
 
-    /// Performs no I/O, so ReadImage can still miss.
-    bool ContainsImage(const std::string& key);
-    /// Counts an access to an absent image, as ReadImage would.
-    void RecordMiss(const std::string& key);
-    std::optional<ColumnImage> ReadImage(const std::string& key);
-    void WriteImage(const std::string& key, std::string_view image);
+    /// Returns 0 if the image is absent. Performs no I/O, so OpenImage can still miss.
+    uint64_t GetFileBytes(const std::string& key);
+    /// Counts a hit or a miss.
+    void RecordAccess(const std::string& key);
+    [[nodiscard]] std::optional<ImageFile> OpenImage(const std::string& key) const;
+    /// See ImageFile::WriteImage.
+    void WriteImage(const std::string& key, std::string_view image, uint64_t head_bytes);
     /// Returns true if the image is absent and at most three quarters of the capacity is in use.
     bool ShouldPrefetchImage(const std::string& key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.

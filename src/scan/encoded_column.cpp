@@ -23,16 +23,35 @@ private:
     std::shared_ptr<const EncodedColumn> column_;
 };
 
+/// Returns the first index from `begin` at which the ascending `values` reach `value`, or `end`.
+uint32_t FindLowerBound(PackedArray values, uint32_t begin, uint32_t end, uint64_t value) {
+    const auto indexes = std::views::iota(begin, end);
+    const auto is_smaller = [&](uint32_t index) { return values.GetValue(index) < value; };
+    return begin + (std::ranges::partition_point(indexes, is_smaller) - indexes.begin());
+}
+
 }  // namespace
 
 EncodedColumn::EncodedColumn(const duckdb::LogicalType& type, ColumnImage image)
-    : type_(type), image_(std::move(image)) {
-    std::memcpy(&header_, image_.data(), sizeof(header_));
+    : type_(type), image_(std::move(image)), resident_image_(image_) {
     if (header_.encoding == ColumnEncoding::kBatches) {
         DecodeBatches(type);
     }
     memory_bytes_ += image_.size();
 }
+
+EncodedColumn::EncodedColumn(const std::shared_ptr<const EncodedColumn>& column)
+    : type_(column->type_),
+      owner_(column),
+      resident_image_(column->resident_image_),
+      pager_(std::make_unique<ColumnPager>(header_)) {}
+
+EncodedColumn::EncodedColumn(duckdb::LogicalType type, const std::shared_ptr<const ImageFile>& file,
+                             PageBuffer::PageReader read_pages, const ScanPosition& position)
+    : type_(std::move(type)),
+      owner_(file),
+      resident_image_(file->GetHead()),
+      pager_(std::make_unique<ColumnPager>(header_, resident_image_.data(), std::move(read_pages), position)) {}
 
 void EncodedColumn::DecodeBatches(const duckdb::LogicalType& type) {
     flat_values_ = std::make_unique<duckdb::Vector>(type, header_.row_count + size_t{1});
@@ -48,6 +67,7 @@ void EncodedColumn::DecodeBatches(const duckdb::LogicalType& type) {
     }
     flat_values_->SetValue(row_count, duckdb::Value(type));
     memory_bytes_ += MeasureVectorBytes(*flat_values_, row_count);
+    resident_image_ = {};
     ColumnImage().swap(image_);
 }
 
@@ -58,7 +78,7 @@ void EncodedColumn::ReadVector(RowSelection selection, duckdb::Vector& output) c
         NarrowVector(integers, selection.count, output);
     } else if (header_.encoding == ColumnEncoding::kDictionary) {
         VectorArray<uint32_t> codes;
-        UnpackCodes(GetCodes(), selection, codes.data());
+        UnpackCodes(GetCodes(selection), selection, codes.data());
         ReadDictionary({codes.data(), selection.count}, output);
     } else {
         duckdb::SelectionVector rows(selection.count);
@@ -75,17 +95,18 @@ void EncodedColumn::ReadIntegers(RowSelection selection, IntegerVector& output) 
         return;
     }
     output.has_null_flags = header_.has_nulls || selection.has_null_row;
-    DecodeIntegers(GetCodes(), header_.frame, selection, output);
+    DecodeIntegers(GetCodes(selection), header_.frame, selection, output);
 }
 
 void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vector& output) const {
     constexpr size_t kPrefetchEntryCount = 16;
+    LoadHeapEntries(codes);
     const PackedArray heap_offsets = GetSection(header_.heap_offsets);
     IntegerVector offsets;
     DecodeIntegers(heap_offsets, {}, {.rows = codes.data(), .count = codes.size()}, offsets);
     std::fill_n(offsets.values.data() + codes.size(), kPrefetchEntryCount, 0);
 
-    const char* heap = image_.data() + header_.heap_offset;
+    const char* heap = GetHeap();
     const bool is_string = output.GetType().InternalType() == duckdb::PhysicalType::VARCHAR;
     for (size_t index = 0; index < codes.size(); ++index) {
         hwy::Prefetch(heap + offsets.values[index + kPrefetchEntryCount]);
@@ -95,7 +116,7 @@ void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vect
             duckdb::FlatVector::Validity(output).SetInvalid(index);
         } else if (is_string) {
             duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output)[index] =
-                MakeString(bytes, byte_count, image_.data() + image_.size());
+                MakeString(bytes, byte_count, heap + header_.heap.GetByteCount());
         } else {
             std::memcpy(output.GetData() + (index * byte_count), bytes, byte_count);
         }
@@ -105,14 +126,78 @@ void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vect
     }
 }
 
-uint32_t EncodedColumn::SearchBucket(uint64_t code) const {
-    const PackedArray bucket_starts = GetSection(header_.bucket_starts);
-    const PackedArray codes = GetCodes();
-    const uint64_t bucket = code >> header_.bucket_shift;
-    const auto begin = static_cast<uint32_t>(bucket_starts.GetValue(bucket));
-    const auto rows = std::views::iota(begin, static_cast<uint32_t>(bucket_starts.GetValue(bucket + 1)));
-    const auto first_row = std::ranges::partition_point(rows, [&](uint32_t row) { return codes.GetValue(row) < code; });
-    return begin + (first_row - rows.begin());
+PackedArray EncodedColumn::LoadSection(const ImageSection& section) const {
+    if (pager_) {
+        pager_->LoadSection(section);
+    }
+    return GetSection(section);
+}
+
+void EncodedColumn::LoadHeapEntries(std::span<const uint32_t> codes) const {
+    if (pager_) {
+        pager_->LoadHeapOffsets(codes);
+    }
+    if (header_.heap.offset >= resident_image_.size()) {
+        for (const uint32_t code : codes) {
+            RequestHeapEntry(code);
+        }
+        pager_->LoadPages(header_.heap);
+    }
+}
+
+void EncodedColumn::LoadHeapEntry(uint32_t code) const {
+    pager_->RequestValues(header_.heap_offsets, code, code + 2);
+    pager_->LoadPages(header_.heap_offsets);
+    RequestHeapEntry(code);
+    pager_->LoadPages(header_.heap);
+}
+
+void EncodedColumn::RequestHeapEntry(uint32_t code) const {
+    if (code != header_.frame.null_code) {
+        const PackedArray offsets = GetSection(header_.heap_offsets);
+        pager_->RequestValues(header_.heap, offsets.GetValue(code), offsets.GetValue(code + 1));
+    }
+}
+
+void EncodedColumn::LoadBuckets(std::span<const uint64_t> codes) const {
+    pager_->CountUsedBytes(codes.size() * kImagePageBytes / 2);
+    if (!IsPaged()) {
+        return;
+    }
+    for (const uint64_t code : codes) {
+        pager_->RequestValues(header_.bucket_starts, code >> header_.bucket_shift, (code >> header_.bucket_shift) + 2);
+    }
+    pager_->LoadPages(header_.bucket_starts);
+    if (header_.bucket_shift > 0) {
+        const PackedArray starts = GetSection(header_.bucket_starts);
+        for (const uint64_t code : codes) {
+            const uint64_t bucket = code >> header_.bucket_shift;
+            pager_->RequestValues(header_.codes, starts.GetValue(bucket), starts.GetValue(bucket + 1));
+        }
+        pager_->LoadPages(header_.codes);
+    }
+}
+
+void EncodedColumn::FindFirstRows(std::span<uint64_t> codes) const {
+    if (GetListedRunCount() > 0) {
+        const PackedArray run_codes = GetRunCodes();
+        const PackedArray starts = GetRunIndex();
+        for (uint64_t& code : codes) {
+            code = starts.GetValue(FindLowerBound(run_codes, 0, GetListedRunCount(), code));
+        }
+        return;
+    }
+    if (pager_) {
+        LoadBuckets(codes);
+    }
+    const PackedArray starts = GetSection(header_.bucket_starts);
+    for (uint64_t& code : codes) {
+        const uint64_t bucket = code >> header_.bucket_shift;
+        const uint32_t begin = starts.GetValue(bucket);
+        code = header_.bucket_shift == 0
+                   ? begin
+                   : FindLowerBound(GetSection(header_.codes), begin, starts.GetValue(bucket + 1), code);
+    }
 }
 
 void ReadColumns(const ColumnList& columns, uint32_t first_row, size_t row_count, duckdb::DataChunk& chunk) {

@@ -16,10 +16,13 @@ constexpr double kLoadOverheadBytes = 1 << 20;
 constexpr double kAdmissionMargin = 0.585;
 /// An entry that has had no access, such as a prefetched one, counts as a quarter of one.
 constexpr double kUnaccessedScore = -2;
+/// An entry is worth loading after 2 whole accesses, or a quarter of one if it displaces nothing.
+constexpr double kMinLoadScore = 1;
+constexpr double kMinFreeLoadScore = -2;
 
 }  // namespace
 
-void EvictionPolicy::RecordAccess(const std::string& key) {
+void EvictionPolicy::RecordAccess(const std::string& key, double weight) {
     while (absent_entries_.size() >
            kMinAbsentEntryCount + (kAbsentEntriesPerResidentEntry * resident_entries_.size())) {
         const std::string absent_key(absent_entries_.begin()->second);
@@ -30,7 +33,7 @@ void EvictionPolicy::RecordAccess(const std::string& key) {
     const auto [entry, is_new] = entries_.try_emplace(key);
     const double decayed_count =
         is_new || order_ == EvictionOrder::kLeastRecent ? 0 : std::exp2(entry->second.score - clock_);
-    UpdateEntry(*entry, {.score = clock_ + std::log2(decayed_count + 1), .byte_count = entry->second.byte_count});
+    UpdateEntry(*entry, {.score = clock_ + std::log2(decayed_count + weight), .byte_count = entry->second.byte_count});
 }
 
 std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint64_t byte_count) {
@@ -48,6 +51,22 @@ std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint
     return evicted_keys;
 }
 
+bool EvictionPolicy::IsWorthLoading(const std::string& key, uint64_t byte_count) const {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end() || entry->second.byte_count > 0 || byte_count > capacity_bytes_) {
+        return false;
+    }
+    const double min_score = resident_bytes_ + byte_count <= capacity_bytes_ ? kMinFreeLoadScore : kMinLoadScore;
+    return entry->second.score - clock_ >= min_score &&
+           CanMakeRoom({.score = entry->second.score, .byte_count = byte_count});
+}
+
+void EvictionPolicy::RemoveEntry(const std::string& key) {
+    if (const auto entry = entries_.find(key); entry != entries_.end()) {
+        UpdateEntry(*entry, {.score = entry->second.score});
+    }
+}
+
 std::vector<std::string> EvictionPolicy::SetCapacity(uint64_t capacity_bytes) {
     capacity_bytes_ = capacity_bytes;
     return EvictEntries(capacity_bytes);
@@ -62,9 +81,9 @@ std::vector<std::string> EvictionPolicy::EvictEntries(uint64_t max_resident_byte
     return evicted_keys;
 }
 
-bool EvictionPolicy::IsResident(const std::string& key) const {
+uint64_t EvictionPolicy::GetEntryBytes(const std::string& key) const {
     const auto entry = entries_.find(key);
-    return entry != entries_.end() && entry->second.byte_count > 0;
+    return entry == entries_.end() ? 0 : entry->second.byte_count;
 }
 
 double EvictionPolicy::GetRank(Entry entry) const {

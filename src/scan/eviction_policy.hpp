@@ -24,13 +24,20 @@ public:
     explicit EvictionPolicy(uint64_t capacity_bytes, EvictionOrder order = EvictionOrder::kLeastFrequent)
         : capacity_bytes_(capacity_bytes), order_(order) {}
 
-    /// Counts a hit or a miss.
-    void RecordAccess(const std::string& key);
+    /// Counts a hit or a miss. `weight`, above 0, is the share of the entry that the access needs.
+    void RecordAccess(const std::string& key, double weight = 1);
+    /// Returns true if partial accesses to the absent `key` have cost about as much as loading it would, and AdmitEntry
+    /// would accept it.
+    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) const;
+    /// Marks `key` as absent.
+    void RemoveEntry(const std::string& key);
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
     [[nodiscard]] std::vector<std::string> AdmitEntry(const std::string& key, uint64_t byte_count);
     /// Returns the keys that the caller must evict.
     [[nodiscard]] std::vector<std::string> SetCapacity(uint64_t capacity_bytes);
-    [[nodiscard]] bool IsResident(const std::string& key) const;
+    /// Returns 0 if the entry is absent.
+    [[nodiscard]] uint64_t GetEntryBytes(const std::string& key) const;
+    [[nodiscard]] bool IsResident(const std::string& key) const { return GetEntryBytes(key) > 0; }
     [[nodiscard]] uint64_t GetResidentBytes() const { return resident_bytes_; }
     [[nodiscard]] uint64_t GetCapacityBytes() const { return capacity_bytes_; }
 

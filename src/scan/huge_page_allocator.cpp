@@ -25,6 +25,18 @@ constexpr size_t kRegionBytes = 16 << 20;
 constexpr size_t kMinRetainedBytes = 128 << 20;
 constexpr size_t kUsedBytesPerRetainedByte = 2;
 
+/// A pooled buffer costs no page faults, but all of it is resident.
+constexpr size_t kMaxPooledSparseBytes = 6 << 20;
+
+char* MapMemory(size_t byte_count, int advice) {
+    void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) {
+        throw std::bad_alloc();
+    }
+    madvise(address, byte_count, advice);
+    return static_cast<char*>(address);
+}
+
 /// Free address ranges, with best-fit lookup. Not thread-safe.
 class ExtentSet {
 public:
@@ -79,13 +91,12 @@ private:
 /// itself and grows its arenas by single pages, so few blocks contain an aligned 2 MiB page.
 class ExtentPool {
 public:
-    void* AllocateExtent(size_t byte_count) {
-        thread_extent_bytes += byte_count;
+    void* AllocateExtent(size_t byte_count, bool must_clear) {
         std::unique_lock lock(mutex_);
         if (char* address = resident_extents_.TakeBytes(byte_count)) {
             used_bytes_ += byte_count;
             lock.unlock();
-            return ClearAllocation(address, byte_count);
+            return must_clear ? ClearAllocation(address, byte_count) : address;
         }
         char* address = released_extents_.TakeBytes(byte_count);  // The kernel clears these pages.
         if (address == nullptr) {
@@ -97,7 +108,6 @@ public:
     }
 
     void FreeExtent(std::span<char> extent) {
-        thread_extent_bytes -= std::min<uint64_t>(thread_extent_bytes, extent.size());  // Any thread can free it.
         std::unique_lock lock(mutex_);
         used_bytes_ -= extent.size();
         resident_extents_.AddExtent(extent);
@@ -121,12 +131,7 @@ public:
 
 private:
     void MapRegion(size_t byte_count) {
-        void* region = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-        if (region == MAP_FAILED) {
-            throw std::bad_alloc();
-        }
-        madvise(region, byte_count, MADV_HUGEPAGE);
-        released_extents_.AddExtent({static_cast<char*>(region), byte_count});
+        released_extents_.AddExtent({MapMemory(byte_count, MADV_HUGEPAGE), byte_count});
     }
 
     std::mutex mutex_;
@@ -145,16 +150,33 @@ ExtentPool& GetExtentPool() {
 }  // namespace
 
 void* AllocateOnHugePages(size_t byte_count) {
-    return !IsPooledSize(byte_count) ? operator new(byte_count)
-                                     : GetExtentPool().AllocateExtent(hwy::RoundUpTo(byte_count, kPageBytes));
+    if (!IsPooledSize(byte_count)) {
+        return operator new(byte_count);
+    }
+    byte_count = hwy::RoundUpTo(byte_count, kPageBytes);
+    thread_extent_bytes += byte_count;
+    return GetExtentPool().AllocateExtent(byte_count, /*must_clear=*/true);
 }
 
 void FreeOnHugePages(void* pointer, size_t byte_count) {
     if (!IsPooledSize(byte_count)) {
         operator delete(pointer);
-    } else {
-        GetExtentPool().FreeExtent({static_cast<char*>(pointer), hwy::RoundUpTo(byte_count, kPageBytes)});
+        return;
     }
+    byte_count = hwy::RoundUpTo(byte_count, kPageBytes);
+    thread_extent_bytes -= std::min<uint64_t>(thread_extent_bytes, byte_count);  // Any thread can free it.
+    GetExtentPool().FreeExtent({static_cast<char*>(pointer), byte_count});
+}
+
+std::shared_ptr<char> AllocateSparseBuffer(size_t byte_count) {
+    byte_count = hwy::RoundUpTo(byte_count, kPageBytes);
+    if (byte_count > kMaxPooledSparseBytes) {
+        return {MapMemory(byte_count, MADV_NOHUGEPAGE), [byte_count](char* address) { munmap(address, byte_count); }};
+    }
+    // Tests set another fill byte to expose reads of unwritten bytes.
+    const bool must_clear = allocation_fill_byte.value_or(0) != 0;
+    return {static_cast<char*>(GetExtentPool().AllocateExtent(byte_count, must_clear)),
+            [byte_count](char* address) { GetExtentPool().FreeExtent({address, byte_count}); }};
 }
 
 void ReleaseFreeHugePages() { GetExtentPool().ReleaseExtents(/*retained_bytes=*/0); }

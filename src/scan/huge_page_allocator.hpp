@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <vector>
 
 namespace splitplan {
@@ -11,6 +12,9 @@ namespace splitplan {
 void* AllocateOnHugePages(size_t byte_count);
 /// `byte_count` must equal the allocated size. Thread-safe.
 void FreeOnHugePages(void* pointer, size_t byte_count);
+/// Returns a buffer of which the caller writes only parts. It is not cleared, and it does not count as the calling
+/// thread's memory. Of a large one, only the written pages are resident. Throws std::bad_alloc. Thread-safe.
+std::shared_ptr<char> AllocateSparseBuffer(size_t byte_count);
 /// Returns the freed memory that is retained for reuse to the kernel. Thread-safe.
 void ReleaseFreeHugePages();
 

@@ -12,6 +12,14 @@ FrameOfReference MakeFrame(ValueRange range) { return {.base = range.minimum, .n
 
 uint32_t GetBitWidth(const FrameOfReference& frame) { return PackedArray::GetBitWidth(frame.null_code); }
 
+uint64_t CountChanges(std::span<const int64_t> values) {
+    uint64_t change_count = 0;
+    for (size_t index = 1; index < values.size(); ++index) {
+        change_count += values[index] != values[index - 1] ? 1 : 0;
+    }
+    return change_count;
+}
+
 void AppendCodes(const IntegerVector& integers, size_t count, const FrameOfReference& frame, BitPacker& packer) {
     VectorArray<uint64_t> codes;
     EncodeIntegers(integers, count, frame, codes.data());
@@ -32,6 +40,9 @@ bool IntegerBuffer::TryAppendIntegers(const IntegerVector& integers, size_t coun
         UpdateStep(values, minimum_ <= maximum_ ? minimum_ : minimum);
         is_sorted_ = is_sorted_ && !has_nulls_ && maximum_ <= minimum && std::ranges::is_sorted(values) &&
                      (!integers.has_null_flags || std::ranges::is_sorted(std::span(integers.null_flags).first(count)));
+        if (is_sorted_) {
+            run_count_ += (run_count_ == 0 || maximum_ < minimum ? 1 : 0) + CountChanges(values);
+        }
         minimum_ = std::min(minimum_, minimum);
         maximum_ = std::max(maximum_, maximum);
         frame = MakeFrame({.minimum = minimum, .maximum = maximum});

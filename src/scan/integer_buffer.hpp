@@ -26,6 +26,8 @@ public:
     [[nodiscard]] bool HasNulls() const { return has_nulls_; }
     /// Returns true if the values ascend and NULLs come last.
     [[nodiscard]] bool IsSorted() const { return is_sorted_; }
+    /// Returns the number of distinct values, including NULL. Requires sorted values.
+    [[nodiscard]] uint64_t CountRuns() const { return run_count_ + (has_nulls_ ? 1 : 0); }
 
 private:
     struct PackedVector {
@@ -44,7 +46,8 @@ private:
     std::vector<HugePageVector<uint8_t>> blocks_;  ///< They hold the packed bytes.
     int64_t minimum_ = INT64_MAX;
     int64_t maximum_ = INT64_MIN;
-    uint64_t step_ = 0;  ///< The greatest common divisor of the differences between values.
+    uint64_t step_ = 0;       ///< The greatest common divisor of the differences between values.
+    uint64_t run_count_ = 0;  ///< Without that of NULL.
     bool has_nulls_ = false;
     bool is_sorted_ = true;
 };

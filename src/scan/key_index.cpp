@@ -401,8 +401,13 @@ void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, 
     UnpackCodes(column.GetFingerprints(), entries, fingerprints.data());
     std::vector<std::string_view> keys(
         byte_keys_->SelectFingerprints({fingerprints.data(), entries.count}, indexes.data()));
+    VectorArray<uint32_t> codes;
     for (size_t index = 0; index < keys.size(); ++index) {
-        keys[index] = column.GetHeapEntry(entries.rows[indexes[index]]);
+        codes[index] = entries.rows[indexes[index]];
+    }
+    column.LoadHeapEntries({codes.data(), keys.size()});
+    for (size_t index = 0; index < keys.size(); ++index) {
+        keys[index] = column.GetHeapEntry(codes[index]);
         hwy::Prefetch(std::to_address(keys[index].begin()));
     }
     std::fill_n(key_ids, entries.count, kNoMatch);

@@ -10,6 +10,11 @@
 
 namespace splitplan {
 
+template <typename Future>
+bool IsReady(const Future& future) {
+    return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
 /// `Value` must have a GetMemoryBytes method. An evicted value lives until its last reader releases it. A failed load
 /// is reported to the requests that share it and is not cached. Thread-safe.
 template <typename Value>
@@ -26,14 +31,43 @@ public:
     explicit MemoryCache(uint64_t capacity_bytes, EvictionOrder order = EvictionOrder::kLeastFrequent)
         : policy_(capacity_bytes, order) {}
 
-    Lookup LookUpValue(const std::string& key) {
+    /// See EvictionPolicy::RecordAccess for `weight`.
+    Lookup LookUpValue(const std::string& key, double weight = 1) {
         const std::scoped_lock lock(mutex_);
-        policy_.RecordAccess(key);
+        policy_.RecordAccess(key, weight);
         const auto [entry, is_new] = entries_.try_emplace(key);
         return {.value = entry->second.future, .is_miss = is_new};
     }
 
-    void LoadValue(const std::string& key, const std::function<Pointer()>& load) {
+    /// Returns an invalid future unless the value is resident. Counts no access.
+    Future FindValue(const std::string& key) {
+        const std::scoped_lock lock(mutex_);
+        const auto entry = entries_.find(key);
+        return entry != entries_.end() && IsReady(entry->second.future) ? entry->second.future : Future();
+    }
+
+    void RecordAccess(const std::string& key, double weight) {
+        const std::scoped_lock lock(mutex_);
+        policy_.RecordAccess(key, weight);
+    }
+
+    /// See EvictionPolicy::IsWorthLoading.
+    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) const {
+        const std::scoped_lock lock(mutex_);
+        return !entries_.contains(key) && policy_.IsWorthLoading(key, byte_count + (2 * kEntryOverheadBytes));
+    }
+
+    /// Has no effect on a value that is being loaded.
+    void RemoveValue(const std::string& key) {
+        const std::scoped_lock lock(mutex_);
+        if (policy_.IsResident(key)) {
+            policy_.RemoveEntry(key);
+            entries_.erase(key);
+        }
+    }
+
+    /// Unless `is_retained`, only the requests that share the load receive the value.
+    void LoadValue(const std::string& key, const std::function<Pointer()>& load, bool is_retained = true) {
         Pointer value;
         try {
             value = load();
@@ -45,6 +79,10 @@ public:
         std::vector<Future> evicted_values;  // Destroyed after the mutex is released.
         const std::scoped_lock lock(mutex_);
         entries_.at(key).promise.set_value(value);
+        if (!is_retained) {
+            entries_.erase(key);
+            return;
+        }
         for (const auto& evicted_key : policy_.AdmitEntry(key, value->GetMemoryBytes() + kEntryOverheadBytes)) {
             evicted_values.push_back(entries_.extract(evicted_key).mapped().future);
         }

@@ -102,7 +102,7 @@ void FetchColumnChunks(const duckdb::ParquetReader& reader, uint32_t row_group_i
 
 ColumnImage TranscodeColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader,
                                  const ColumnChunkId& chunk_id) {
-    ColumnEncoder encoder(chunk_id.type);
+    ColumnEncoder encoder(chunk_id.type, /*builds_zone_map=*/true);
     duckdb::ParquetReaderScanState state;
     reader.InitializeScan(context, state, {chunk_id.row_group_index});
     duckdb::DataChunk chunk;

@@ -193,7 +193,7 @@ void GroupCoder::ComputeCells(uint32_t* cells) {
         } else if (dimension.bucket_microseconds > 0) {
             AssignBuckets(batch_.GetIntegers(dimension.slot), row_count, frame, codes.data());
         } else {
-            UnpackCodes(column.GetCodes(), selection, codes.data());
+            UnpackCodes(column.GetCodes(selection), selection, codes.data());
         }
         AppendDigits({codes.data(), row_count}, frame.null_code + 1, cells);
     }

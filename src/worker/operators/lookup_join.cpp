@@ -158,7 +158,8 @@ bool JoinProbe::TryLookUpCodes(uint32_t* key_ids) const {
         code_key_ids.push_back(kNoMatch);
     }
     const std::span codes(key_ids, batch.GetRowCount());
-    UnpackCodes(column.GetCodes(), batch.GetSelection(slot), codes.data());
+    const RowSelection selection = batch.GetSelection(slot);
+    UnpackCodes(column.GetCodes(selection), selection, codes.data());
     VectorArray<uint32_t> new_codes;
     size_t new_code_count = 0;
     for (const uint32_t code : codes) {

@@ -12,15 +12,14 @@ namespace {
 /// Limits on the row groups that are requested ahead. A task retains their columns even if the cache evicts them.
 constexpr size_t kMaxRequestedRowGroupCount = 16;
 constexpr uint64_t kMaxRequestedValueCount = 8'000'000;
-constexpr std::chrono::milliseconds kCancellationCheckInterval{100};
-
-bool WaitForColumn(const ColumnCache::ColumnFuture& column, std::chrono::milliseconds timeout = {}) {
-    return column.wait_for(timeout) == std::future_status::ready;
-}
 
 }  // namespace
 
-RowGroupCursor::RowGroupCursor(ScanTask& task) : task_(task) {
+RowGroupCursor::RowGroupCursor(ScanTask& task)
+    : task_(task),
+      cache_client_{.cache = task.column_cache,
+                    .scheduler = {.yield_cpu = task.yield_cpu, .run_blocking = task.run_blocking},
+                    .get_priority = task.get_load_priority} {
     for (const proto::Split& split : task.splits) {
         const auto& row_counts = split.segment().row_group_row_counts();
         const uint64_t end_index = uint64_t{split.first_row_group()} + split.row_group_count();
@@ -74,7 +73,7 @@ void RowGroupCursor::RequestStatistics(RowGroup& row_group) {
 std::optional<ColumnBounds> RowGroupCursor::AwaitBounds(const RowGroup& row_group, const Column& column) {
     const auto& file_column_ids = row_group.segment->column_ids();
     const size_t index = std::ranges::find(file_column_ids, column.column_id) - file_column_ids.begin();
-    return ReadColumnBounds(*AwaitColumn(row_group.statistics), index, column.type);
+    return ReadColumnBounds(*cache_client_.AwaitResult(row_group.statistics)->column, index, column.type);
 }
 
 void RowGroupCursor::SortCandidates(const Ordering& ordering) {
@@ -86,6 +85,12 @@ void RowGroupCursor::SortCandidates(const Ordering& ordering) {
 }
 
 std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
+    for (const auto& request : row_groups_.front().columns) {
+        if (request) {
+            request->FinishUse();
+        }
+    }
+    position_ = {};
     if (ordering_ && !std::exchange(ordering_->is_applied, true)) {
         SortCandidates(*ordering_);
     }
@@ -138,15 +143,7 @@ std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_ind
             RequestColumns(/*includes_unfiltered_columns=*/true);
         }
     }
-    return AwaitColumn(row_groups_.front().columns[column_index]);
-}
-
-const std::shared_ptr<const EncodedColumn>& RowGroupCursor::AwaitColumn(const ColumnCache::ColumnFuture& column) {
-    while (!WaitForColumn(column)) {
-        task_.run_blocking([&] { WaitForColumn(column, kCancellationCheckInterval); });
-        task_.yield_cpu();
-    }
-    return column.get();
+    return row_groups_.front().columns[column_index]->AwaitView(position_);
 }
 
 void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
@@ -156,10 +153,10 @@ void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
         for (size_t index = 0; index < columns_.size(); ++index) {
             const bool is_needed = row_group.needs_filtering[index] ||
                                    (includes_unfiltered_columns && columns_[index].is_read_after_filters);
-            if (is_needed && !row_group.columns[index].valid()) {
+            if (is_needed && !row_group.columns[index]) {
                 row_group.columns[index] = RequestColumn(row_group, columns_[index]);
             }
-            value_count += row_group.columns[index].valid() ? row_group.row_count : 0;
+            value_count += row_group.columns[index] ? row_group.row_count : 0;
         }
         if (value_count >= kMaxRequestedValueCount) {
             return;
@@ -167,18 +164,18 @@ void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
     }
 }
 
-ColumnCache::ColumnFuture RowGroupCursor::RequestColumn(const RowGroup& row_group, const Column& column) {
-    auto future = task_.column_cache.RequestColumn(
-        *row_group.segment,
-        {.row_group_index = row_group.row_group_index, .column_id = column.column_id, .type = column.type},
-        task_.get_load_priority);
+std::unique_ptr<ColumnRequest> RowGroupCursor::RequestColumn(const RowGroup& row_group, const Column& column) {
+    auto request = std::make_unique<ColumnRequest>(
+        cache_client_, *row_group.segment,
+        ColumnChunkId{
+            .row_group_index = row_group.row_group_index, .column_id = column.column_id, .type = column.type});
     proto::ExecutionStatistics& statistics = task_.statistics;
-    if (WaitForColumn(future)) {
+    if (request->IsHit()) {
         statistics.set_cache_hit_count(statistics.cache_hit_count() + 1);
     } else {
         statistics.set_cache_miss_count(statistics.cache_miss_count() + 1);
     }
-    return future;
+    return request;
 }
 
 }  // namespace splitplan

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "scan/column_filter.hpp"
+#include "scan/column_request.hpp"
 #include "storage/deletion_vector.hpp"
 #include "worker/operators/scan_task.hpp"
 
@@ -41,7 +42,9 @@ public:
     [[nodiscard]] std::vector<DeletedRange> ListDeletedRanges() const {
         return splitplan::ListDeletedRanges(*row_groups_.front().segment, row_groups_.front().row_group_index);
     }
-    /// Waits for a column of the current row group.
+    /// The reader of the current row group keeps it up to date.
+    [[nodiscard]] ScanPosition& GetPosition() { return position_; }
+    /// Waits for a column of the current row group. It can be read until AdvanceRowGroup.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);
 
 private:
@@ -63,7 +66,7 @@ private:
         // By column index.
         std::vector<std::optional<ColumnBounds>> bounds;
         std::vector<bool> needs_filtering;
-        std::vector<ColumnCache::ColumnFuture> columns;
+        std::vector<std::unique_ptr<ColumnRequest>> columns;
     };
 
     struct Ordering {
@@ -80,11 +83,12 @@ private:
     void SelectRowGroups();
     /// Sets `needs_filtering`. Returns false if no row can pass the filters.
     bool ApplyStatistics(RowGroup& row_group);
-    const std::shared_ptr<const EncodedColumn>& AwaitColumn(const ColumnCache::ColumnFuture& column);
     void RequestColumns(bool includes_unfiltered_columns);
-    ColumnCache::ColumnFuture RequestColumn(const RowGroup& row_group, const Column& column);
+    std::unique_ptr<ColumnRequest> RequestColumn(const RowGroup& row_group, const Column& column);
 
     ScanTask& task_;
+    CacheClient cache_client_;
+    ScanPosition position_;
     std::vector<Column> columns_;
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
     std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.

@@ -3,19 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "scan/zone_pruning.hpp"
+
 namespace splitplan {
 namespace {
 
 /// `rows` must ascend.
 bool IsContiguous(const uint32_t* rows, size_t count) { return count > 0 && rows[count - 1] - rows[0] == count - 1; }
-
-uint64_t CountRows(const std::vector<RowRun>& runs) {
-    uint64_t row_count = 0;
-    for (const RowRun& run : runs) {
-        row_count += run.end - run.begin;
-    }
-    return row_count;
-}
 
 /// A run with deleted rows in its middle becomes several runs with the same key_id.
 void RemoveDeletedRows(const std::vector<DeletedRange>& deleted_ranges, std::vector<RowRun>& runs) {
@@ -100,7 +94,6 @@ const uint32_t* RowSelector::FindKeyIds(Slot slot, const KeyIndex& index) const 
 void RowSelector::SelectRuns(uint32_t row_count) {
     active_filters_.clear();
     run_filter_ = nullptr;
-    remaining_runs_ = {};
     deferred_filters_.clear();
     passed_row_count_ = 0;
     for (Filter& filter : filters_) {
@@ -130,8 +123,13 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     if (task_.options.use_run_index) {
         SplitRunsByKey(row_count);
     }
+    if (task_.options.use_zone_maps) {
+        std::erase_if(active_filters_, [&](const Filter* filter) {
+            return PruneZones(batch_.GetStorage(filter->slot), *filter->predicate, runs_);
+        });
+    }
     RemoveDeletedRows(cursor_.ListDeletedRanges(), runs_);
-    remaining_runs_ = runs_;
+    position_.remaining_runs = runs_;
 }
 
 bool RowSelector::BindFilter(Filter& filter) {
@@ -193,13 +191,14 @@ void RowSelector::SplitRunsByKey(uint32_t row_count) {
 bool RowSelector::ReadBatch() {
     uint32_t* rows = batch_.GetRows(kRowGroupSource);
     size_t row_count = 0;
-    if (!remaining_runs_.empty() && !BindDeferredFilters(2 * static_cast<double>(passed_row_count_), 0)) {
-        remaining_runs_ = {};
+    if (!position_.remaining_runs.empty() && !BindDeferredFilters(2 * static_cast<double>(passed_row_count_), 0)) {
+        position_.remaining_runs = {};
     }
-    while (row_count < kVectorSize / 2 && !remaining_runs_.empty()) {
+    while (row_count < kVectorSize / 2 && !position_.remaining_runs.empty()) {
         task_.yield_cpu();
-        const size_t candidate_count = ExpandRuns(remaining_runs_, kVectorSize - row_count, rows + row_count,
+        const size_t candidate_count = ExpandRuns(position_.remaining_runs, kVectorSize - row_count, rows + row_count,
                                                   batch_.GetRows(kKeyIdSource) + row_count);
+        position_.visited_row_count += candidate_count;
         task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + candidate_count);
         row_count += FilterCandidates(row_count, candidate_count);
     }

@@ -75,7 +75,7 @@ private:
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;
     std::vector<RowRun> candidate_runs_;
-    std::span<RowRun> remaining_runs_;
+    ScanPosition& position_ = cursor_.GetPosition();
 };
 
 }  // namespace splitplan

@@ -34,9 +34,9 @@ protected:
         for (const auto& column : RequestRowGroups(cache, segment)) {
             const uint32_t row = 0;
             IntegerVector integers;
-            column.get()->ReadIntegers({.rows = &row, .count = 1}, integers);
+            column.get()->column->ReadIntegers({.rows = &row, .count = 1}, integers);
             EXPECT_EQ(integers.values[0], duckdb::Value::BIGINT(first_row).Hash() >> 1);
-            first_row += column.get()->GetRowCount();
+            first_row += column.get()->column->GetRowCount();
         }
     }
 
@@ -111,12 +111,13 @@ TEST_F(ColumnCacheTest, ReadsEveryTypeFromTheStoreAndFromDisk) {
             for (const uint32_t index : {0, 1}) {
                 const auto column = cache.RequestColumn(
                     segment, {.row_group_index = index, .column_id = 1, .type = expected->types[0]});
-                ExpectRandomAccess(*column.get(), *expected, index * size_t{4096});
+                ExpectRandomAccess(*column.get()->column, *expected, index * size_t{4096});
             }
             EXPECT_EQ(store.request_count, is_restart ? 0 : 1);
 
             const auto absent_column = cache.RequestColumn(segment, {.column_id = 2, .type = expected->types[0]});
-            ExpectRandomAccess(*absent_column.get(), *RunSql(connection, "SELECT [value][2] FROM (" + query + ")"), 0);
+            ExpectRandomAccess(*absent_column.get()->column,
+                               *RunSql(connection, "SELECT [value][2] FROM (" + query + ")"), 0);
         }
     }
 }

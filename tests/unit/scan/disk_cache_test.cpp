@@ -14,7 +14,7 @@ namespace {
 TEST(DiskCacheTest, MutatedFileIsAMiss) {
     const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
     const ColumnImage image(EncodeHex(ComputeDigest("image")));
-    DiskCache(directory, 1 << 20).WriteImage("key", image);
+    DiskCache(directory, 1 << 20).WriteImage("key", image, /*head_bytes=*/8);
     const std::filesystem::path path = *std::filesystem::directory_iterator(directory);
     const std::string original = ReadFile(path);
     std::mt19937 random(GTEST_FLAG_GET(random_seed));
@@ -22,8 +22,8 @@ TEST(DiskCacheTest, MutatedFileIsAMiss) {
         std::string content = iteration == 0 ? original : MutateBytes(original, random);
         content.resize(iteration % 10 == 1 ? random() % content.size() : content.size());
         std::ofstream(path, std::ios::binary) << content;
-        EXPECT_EQ(DiskCache(directory, 1 << 20).ReadImage("key"),
-                  content == original ? std::optional(image) : std::nullopt);
+        const auto file = DiskCache(directory, 1 << 20).OpenImage("key");
+        EXPECT_EQ(file ? file->ReadImage() : std::nullopt, content == original ? std::optional(image) : std::nullopt);
     }
     std::filesystem::remove_all(directory);
 }
@@ -33,10 +33,10 @@ TEST(DiskCacheTest, ThrashesOnlyDuringSustainedOverflow) {
     const auto start_time = std::chrono::steady_clock::now();
     const ColumnImage image(10 << 20, 'a');
     DiskCache cache(directory, 1 << 20);
-    cache.WriteImage("key", image);
+    cache.WriteImage("key", image, /*head_bytes=*/8);
     EXPECT_FALSE(cache.IsThrashing());
     for (int index = 0; index < 100; ++index) {
-        cache.WriteImage("key", image);
+        cache.WriteImage("key", image, /*head_bytes=*/8);
     }
     EXPECT_TRUE(cache.IsThrashing(start_time));
     EXPECT_FALSE(cache.IsThrashing(std::chrono::steady_clock::now() + std::chrono::minutes(2)));

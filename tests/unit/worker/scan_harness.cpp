@@ -54,7 +54,7 @@ ScanHarness::ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t s
                          uint32_t row_group_size, uint64_t task_memory_bytes)
     : connection_(database),
       table_(std::move(table)),
-      cache_(segments_, {.memory_capacity_bytes = kMemoryLimitBytes}),
+      cache_(std::make_unique<ColumnCache>(segments_, ColumnCacheOptions{.memory_capacity_bytes = kMemoryLimitBytes})),
       executor_(task_memory_bytes, "") {
     const auto row_count = RunSql(connection_, "SELECT count(*) FROM " + table_)->GetValue<uint64_t>(0, 0);
     for (uint64_t first_row = 0; first_row < row_count; first_row += segment_row_count) {
@@ -64,6 +64,13 @@ ScanHarness::ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t s
         *split.mutable_segment() = segments_.WriteSegment(connection_, query, row_group_size);
         split.set_row_group_count(split.segment().row_group_row_counts_size());
     }
+}
+
+void ScanHarness::RestartCache(uint64_t memory_capacity_bytes) {
+    cache_.reset();
+    cache_ = std::make_unique<ColumnCache>(segments_, ColumnCacheOptions{.directory = GetCacheDirectory(),
+                                                                         .memory_capacity_bytes = memory_capacity_bytes,
+                                                                         .disk_capacity_bytes = UINT64_MAX});
 }
 
 bool ScanHarness::IsScannedTable(const duckdb::LogicalOperator& plan) const {
@@ -118,7 +125,7 @@ ScanPlan ScanHarness::PlanQuery(const std::string& sql) {
 ScanExecution ScanHarness::ExecutePlan(const ScanPlan& plan, const ScanOptions& options,
                                        const std::function<void(duckdb::DataChunk&)>& consume_chunk) {
     ScanExecution execution;
-    ScanTask task{.column_cache = cache_,
+    ScanTask task{.column_cache = *cache_,
                   .scan = plan.scan,
                   .splits = splits_,
                   .inputs = plan.inputs,

@@ -27,6 +27,9 @@ public:
                 uint64_t task_memory_bytes = uint64_t{16} << 30);
 
     [[nodiscard]] const std::filesystem::path& GetSegmentDirectory() const { return segments_.path; }
+    [[nodiscard]] std::filesystem::path GetCacheDirectory() const { return segments_.path / "cache"; }
+    /// Replaces the cache with one that has a disk cache, which keeps its files from earlier calls.
+    void RestartCache(uint64_t memory_capacity_bytes);
     /// `sql` must read the scanned table once.
     ScanPlan PlanQuery(const std::string& sql);
     ScanExecution ExecutePlan(const ScanPlan& plan, const ScanOptions& options,
@@ -42,7 +45,7 @@ private:
     std::string table_;
     SegmentDirectory segments_;
     google::protobuf::RepeatedPtrField<proto::Split> splits_;
-    ColumnCache cache_;
+    std::unique_ptr<ColumnCache> cache_;
     PlanExecutor executor_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/memory_clearing.hpp"
 #include "planner/value_summaries.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/worker/scan_harness.hpp"
@@ -77,6 +78,9 @@ protected:
     ScanExecution ExpectCorrectResult(const std::string& sql, const ScanOptions& options = {}) {
         return ExpectCorrectResult(sql, harness->PlanQuery(sql), options);
     }
+
+    /// For other queries, run with --gtest_shuffle --gtest_random_seed=N --gtest_repeat=M.
+    void CheckRandomQueries(int query_count);
 
     /// A GroupTable is then full at 8 MiB.
     void LimitTaskMemory() { harness = std::make_unique<ScanHarness>(database, "facts", 12000, 6000, 64 << 20); }
@@ -450,11 +454,10 @@ private:
     bool has_build_columns_ = false;
 };
 
-/// For other queries, run with --gtest_shuffle --gtest_random_seed=N --gtest_repeat=M.
-TEST_P(ScanResultsTest, MatchesDuckDbOnRandomQueries) {
+void ScanResultsTest::CheckRandomQueries(int query_count) {
     const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
     QueryGenerator generator(ComputeChecksum(GetParam(), seed));
-    for (int index = 0; index < 150 && !HasFailure(); ++index) {
+    for (int index = 0; index < query_count && !HasFailure(); ++index) {
         const std::string sql = generator.GenerateQuery();
         // DuckDB 1.4.3 loses rows when it swaps the sides of a semi or anti join that has an inequality.
         const bool has_inequality = sql.find(" AND f.v < ") != std::string::npos;
@@ -462,6 +465,17 @@ TEST_P(ScanResultsTest, MatchesDuckDbOnRandomQueries) {
                                       has_inequality ? ",build_side_probe_side" : ""));
         EXPECT_NO_THROW(ExpectCorrectResult(sql, generator.GenerateOptions())) << sql;
     }
+}
+
+TEST_P(ScanResultsTest, MatchesDuckDbOnRandomQueries) { CheckRandomQueries(150); }
+
+TEST_P(ScanResultsTest, MatchesDuckDbWhenReadingByPage) {
+    allocation_fill_byte = 0xA5;
+    RunSql(reference, "CREATE OR REPLACE TABLE facts AS FROM generate_rows(0, 70000) ORDER BY " + GetParam() + ", id");
+    harness = std::make_unique<ScanHarness>(database, "facts", 70000, 1 << 20);
+    harness->RestartCache(/*memory_capacity_bytes=*/0);
+    harness->ExecutePlan(harness->PlanQuery("FROM facts"), {}, [](duckdb::DataChunk&) {});
+    CheckRandomQueries(15);
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ScanResultsTest, testing::Values("id", "k", "code", "sparse", "deadline"),

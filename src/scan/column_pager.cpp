@@ -1,0 +1,157 @@
+#include "scan/column_pager.hpp"
+
+#include <algorithm>
+
+#include "scan/derived_sections.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kPageBits = 8 * kImagePageBytes;
+/// With this number of uniformly scattered rows per page, 95% of the pages hold one.
+constexpr uint64_t kMinReadAheadRowsPerPage = 3;
+/// Fewer rows do not show their density.
+constexpr uint64_t kMinReadAheadRowCount = 8;
+
+/// Estimates the bytes of the pages that hold the values at `indexes`, from a sample of the gaps between neighbors.
+uint64_t EstimatePageBytes(std::span<const uint32_t> indexes, uint64_t bits_per_value) {
+    constexpr size_t kSampleCount = 16;
+    const size_t stride = (indexes.size() / kSampleCount) + 1;
+    uint64_t gap_bits = 0;
+    for (size_t index = 1; index < indexes.size(); index += stride) {
+        const auto [low, high] = std::minmax(indexes[index - 1], indexes[index]);
+        gap_bits += std::min((high - low) * bits_per_value, kPageBits);
+    }
+    return (gap_bits * stride / 8) + (indexes.empty() ? 0 : kImagePageBytes / 2);
+}
+
+}  // namespace
+
+ColumnPager::ColumnPager(const ImageHeader& header, const char* head, PageBuffer::PageReader read_pages,
+                         const ScanPosition& position)
+    : header_(header),
+      resident_bytes_(header.head_bytes),
+      head_(head),
+      read_pages_(std::move(read_pages)),
+      pages_(std::make_unique<PageBuffer>(header.image_bytes)),
+      position_(&position) {}
+
+void ColumnPager::LoadCodes(RowSelection selection) {
+    if (selection.is_contiguous) {
+        const RowRun run{.begin = selection.rows[0], .end = static_cast<uint32_t>(selection.rows[0] + selection.count)};
+        LoadCodes(std::span(&run, 1));
+        return;
+    }
+    used_code_bytes_ += EstimatePageBytes({selection.rows, selection.count}, header_.codes.bit_width);
+    if (header_.codes.offset >= resident_bytes_) {
+        RequestScatteredValues(header_.codes, {selection.rows, selection.count}, /*value_count=*/1);
+        FinishCodeLoad(selection.count);
+    }
+}
+
+void ColumnPager::LoadCodes(std::span<const RowRun> runs) {
+    uint64_t row_count = 0;
+    uint64_t gap_bits = 0;
+    uint32_t previous_end = runs.empty() ? 0 : runs.front().begin;
+    for (const RowRun& run : runs) {
+        row_count += run.end - run.begin;
+        gap_bits += std::min(uint64_t{run.begin - previous_end} * header_.codes.bit_width, kPageBits);
+        previous_end = run.end;
+        RequestValues(header_.codes, run.begin, run.end);
+    }
+    used_code_bytes_ += (((row_count * header_.codes.bit_width) + gap_bits) / 8) + (kImagePageBytes / 2);
+    if (header_.codes.offset >= resident_bytes_) {
+        FinishCodeLoad(row_count);
+    }
+}
+
+void ColumnPager::FinishCodeLoad(uint64_t row_count) {
+    read_row_count_ += row_count;
+    const uint64_t visited_page_count = position_->visited_row_count * header_.codes.bit_width / kPageBits;
+    if (pages_->HasRequests() &&
+        read_row_count_ >= std::max(kMinReadAheadRowCount, visited_page_count * kMinReadAheadRowsPerPage)) {
+        for (const RowRun& run : position_->remaining_runs) {
+            RequestValues(header_.codes, run.begin, run.end);
+        }
+    }
+    FillPages(header_.codes);
+}
+
+void ColumnPager::LoadHeapOffsets(std::span<const uint32_t> codes) {
+    const uint64_t entry_bits = 8 * header_.heap.value_count / header_.heap_offsets.value_count;
+    CountUsedBytes(EstimatePageBytes(codes, entry_bits + header_.heap_offsets.bit_width));
+    if (header_.heap_offsets.offset >= resident_bytes_) {
+        RequestScatteredValues(header_.heap_offsets, codes, /*value_count=*/2);
+        LoadPages(header_.heap_offsets);
+    }
+}
+
+void ColumnPager::LoadSection(const ImageSection& section) {
+    if (section.offset < header_.head_bytes || std::ranges::count(loaded_section_offsets_, section.offset) > 0) {
+        return;
+    }
+    loaded_section_offsets_.push_back(section.offset);
+    CountUsedBytes(section.GetByteCount());
+    if (pages_) {
+        pages_->RequestBytes(section.offset, section.offset + section.GetByteCount());
+        FillPages(section);
+    }
+}
+
+void ColumnPager::LoadPages(const ImageSection& section) {
+    if (pages_) {
+        pages_->RequestFollowingPages(section.offset + section.GetByteCount());
+        FillPages(section);
+    }
+}
+
+void ColumnPager::FillPages(const ImageSection& section) {
+    if (!pages_->HasRequests()) {
+        return;
+    }
+    if (!IsDerivedSection(header_, section)) {
+        pages_->LoadPages(read_pages_);
+        return;
+    }
+    pages_->LoadPages([&](std::span<const PageRange> ranges, const std::shared_ptr<char>& image) {
+        for (const PageRange range : ranges) {
+            ComputePages(header_, head_, section, range, image.get());
+        }
+    });
+}
+
+void ColumnPager::RequestScatteredValues(const ImageSection& section, std::span<const uint32_t> indexes,
+                                         uint32_t value_count) {
+    constexpr size_t kBlockSize = 128;
+    for (size_t first = 0; first < indexes.size(); first += kBlockSize) {
+        const auto block = indexes.subspan(first, std::min(kBlockSize, indexes.size() - first));
+        // Most blocks lie within one extent of loaded pages, which a vectorized loop confirms.
+        const auto [begin, end] =
+            pages_->FindLoadedExtent(section.offset + (uint64_t{block[0]} * section.bit_width / 8));
+        const auto count_bits = [&](uint64_t offset) {
+            return 8 * (std::max(offset, section.offset) - section.offset);
+        };
+        const auto minimum = static_cast<int32_t>((count_bits(begin) + section.bit_width - 1) / section.bit_width);
+        const auto maximum =
+            static_cast<int32_t>(std::min(count_bits(end) / section.bit_width, section.value_count) - value_count);
+        int32_t distance_bits = 0;
+        for (const uint32_t index : block) {
+            distance_bits |= (static_cast<int32_t>(index) - minimum) | (maximum - static_cast<int32_t>(index));
+        }
+        if (distance_bits < 0) {
+            for (const uint32_t index : block) {
+                RequestValues(section, index, uint64_t{index} + value_count);
+            }
+        }
+    }
+}
+
+double ColumnPager::GetUsedShare() const {
+    const uint64_t code_bytes = header_.codes.offset >= header_.head_bytes ? header_.codes.GetByteCount() : 0;
+    const uint64_t other_bytes = header_.image_bytes - header_.head_bytes - code_bytes;
+    return static_cast<double>(header_.head_bytes + std::min(used_code_bytes_, code_bytes) +
+                               std::min(other_used_bytes_, other_bytes)) /
+           static_cast<double>(header_.image_bytes);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,67 @@
+#include "scan/page_buffer.hpp"
+
+#include <algorithm>
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kMinSequentialBytes = 64 << 10;
+/// Bounds the bytes that are read in vain at the end of a sequence.
+constexpr uint64_t kSequentialBytesPerReadAheadByte = 2;
+
+void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
+    if (!ranges.empty() && ranges.back().end == range.begin) {
+        ranges.back().end = range.end;
+    } else {
+        ranges.push_back(range);
+    }
+}
+
+}  // namespace
+
+void PageBuffer::RequestFollowingPages(uint64_t end) {
+    if (!HasRequests()) {
+        return;
+    }
+    const uint64_t begin = std::ranges::min(requested_pages_) * kImagePageBytes;
+    const auto [loaded_begin, loaded_end] = FindLoadedExtent(begin - 1);
+    if (const uint64_t loaded_bytes = loaded_end - loaded_begin; loaded_bytes >= kMinSequentialBytes) {
+        RequestBytes(begin, std::min(end, begin + (loaded_bytes / kSequentialBytesPerReadAheadByte)));
+    }
+}
+
+void PageBuffer::LoadPages(const PageReader& read_pages) {
+    std::ranges::sort(requested_pages_);
+    std::vector<PageRange> ranges;
+    for (const uint32_t page : requested_pages_) {
+        AppendRange({.begin = page, .end = page + 1}, ranges);
+    }
+    GetImage();
+    read_pages(ranges, image_);
+    requested_pages_.clear();
+
+    const auto middle = ranges.insert(ranges.end(), loaded_ranges_.begin(), loaded_ranges_.end());
+    std::ranges::inplace_merge(ranges, middle, {}, &PageRange::begin);
+    loaded_ranges_.clear();
+    for (const PageRange range : ranges) {
+        AppendRange(range, loaded_ranges_);
+    }
+}
+
+std::pair<uint64_t, uint64_t> PageBuffer::FindLoadedExtent(uint64_t offset) const {
+    const uint64_t page = offset / kImagePageBytes;
+    const auto range = std::ranges::upper_bound(loaded_ranges_, page, {}, &PageRange::end);
+    if (range == loaded_ranges_.end() || range->begin > page) {
+        return {0, 0};
+    }
+    return {range->begin * kImagePageBytes, range->end * kImagePageBytes};
+}
+
+const char* PageBuffer::GetImage() {
+    if (!image_) {
+        image_ = AllocateSparseBuffer(states_.size() * kImagePageBytes);
+    }
+    return image_.get();
+}
+
+}  // namespace splitplan
