@@ -16,7 +16,9 @@ class SessionProxy:
     """Caps one session's uplink and counts the bytes on its sockets."""
 
     def __init__(self, target_endpoints: str) -> None:
-        self._proxy = CountingProxy(target_endpoints, upload_bits_per_second=UPLINK_BITS_PER_SECOND).__enter__()
+        self._proxy = CountingProxy(
+            target_endpoints, upload_bits_per_second=UPLINK_BITS_PER_SECOND, uses_all_targets=True
+        ).__enter__()
 
     def get_endpoint(self) -> str:
         return self._proxy.endpoint

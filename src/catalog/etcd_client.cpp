@@ -28,6 +28,8 @@ etcdserverpb::LeaseRequest MakeLeaseRequest(LeaseId lease_id) {
     return request;
 }
 
+etcdserverpb::TxnRequest MakeProbeRequest() { return EtcdTransaction().CountKeys({.begin = "probe"}).GetRequest(); }
+
 template <typename Message>
 Message& SetRange(Message& message, const KeyRange& range) {
     message.set_key(range.begin);
@@ -116,7 +118,7 @@ struct EtcdClient::Member {
 };
 
 EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels, CatalogTraffic traffic)
-    : traffic_(traffic) {
+    : traffic_(traffic), replicas_(config.endpoints_size(), std::bind_front(&EtcdClient::ProbeMember, this)) {
     if (config.endpoints().empty()) {
         throw Error(ErrorCode::kInvalidArgument, "catalog.endpoints is empty; list the host:port of each member");
     }
@@ -127,7 +129,7 @@ EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels
                               etcdserverpb::Lease::NewStub(channel), etcdserverpb::Maintenance::NewStub(channel));
     }
     if (traffic == CatalogTraffic::kBackground) {
-        current_index_ = std::random_device()() % members_.size();
+        replicas_.SelectReplica(std::random_device()() % members_.size());
     }
 }
 
@@ -230,7 +232,7 @@ void EtcdClient::CompactRevisions() {
 }
 
 void EtcdClient::SelectLeader() {
-    const size_t first_index = current_index_;
+    const size_t first_index = replicas_.GetCurrentIndex();
     for (size_t offset = 0; offset < members_.size(); ++offset) {
         const size_t index = (first_index + offset) % members_.size();
         grpc::ClientContext context;
@@ -238,7 +240,7 @@ void EtcdClient::SelectLeader() {
         etcdserverpb::StatusResponse status;
         if (members_[index].maintenance->Status(&context, {}, &status).ok() &&
             status.leader() == status.header().member_id()) {
-            current_index_ = index;
+            replicas_.SelectReplica(index);
             return;
         }
     }
@@ -250,7 +252,7 @@ bool EtcdClient::ProbeMembers(std::chrono::nanoseconds timeout) {
         etcdserverpb::TxnResponse response;
         grpc::Status status;
     };
-    const auto request = EtcdTransaction().CountKeys({.begin = "probe"}).GetRequest();
+    const auto request = MakeProbeRequest();
     grpc::CompletionQueue queue;
     std::vector<Probe> probes(members_.size());
     for (size_t index = 0; index < probes.size(); ++index) {
@@ -274,6 +276,25 @@ bool EtcdClient::ProbeMembers(std::chrono::nanoseconds timeout) {
     return has_succeeded;
 }
 
+bool EtcdClient::ProbeMember(size_t index, const std::stop_token& stop_token) {
+    grpc::ClientContext context;
+    const std::stop_callback cancel_call(stop_token, [&] { context.TryCancel(); });
+    etcdserverpb::TxnResponse response;
+    return members_.size() == 1 || members_[index].values->Txn(&context, MakeProbeRequest(), &response).ok();
+}
+
+grpc::Status EtcdClient::RunAttempt(size_t member_index, std::chrono::milliseconds timeout, const Attempt& attempt) {
+    grpc::ClientContext context;
+    context.set_deadline(gpr_time_from_millis(timeout.count(), GPR_TIMESPAN));
+    context.AddMetadata("hasleader", "true");  // A member without a leader then fails at once.
+    if (traffic_ == CatalogTraffic::kBackground) {
+        return attempt(members_[member_index], context);
+    }
+    const auto call = replicas_.MonitorCall(member_index);
+    const std::stop_callback cancel_call(call.GetStopToken(), [&] { context.TryCancel(); });
+    return attempt(members_[member_index], context);
+}
+
 bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt) {
     const auto deadline = std::chrono::steady_clock::now() + kFailoverTimeout;
     Backoff backoff(25ms, 200ms);
@@ -283,12 +304,9 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
     }
     bool has_disarmed_alarms = false;
     for (size_t attempt_count = 1;; ++attempt_count) {
-        size_t index = current_index_;
-        Member& member = members_[index];
-        grpc::ClientContext context;
-        context.set_deadline(gpr_time_from_millis(attempt_timeout.count(), GPR_TIMESPAN));
-        context.AddMetadata("hasleader", "true");  // A member without a leader then fails at once.
-        const grpc::Status status = attempt(member, context);
+        const size_t index = replicas_.GetCurrentIndex();
+        const Member& member = members_[index];
+        const grpc::Status status = RunAttempt(index, attempt_timeout, attempt);
         if (status.ok() || status.error_code() == grpc::StatusCode::NOT_FOUND) {
             last_success_time_ = std::chrono::steady_clock::now();
             return status.ok();
@@ -311,7 +329,7 @@ bool EtcdClient::CallWithFailover(std::chrono::milliseconds attempt_timeout, con
         // When all nodes start together, leaving a slow TLS handshake would only add one on another member.
         if (traffic_ == CatalogTraffic::kInteractive || is_last_attempt ||
             member.channel->GetState(false) != GRPC_CHANNEL_CONNECTING) {
-            current_index_.compare_exchange_strong(index, (index + 1) % members_.size());
+            replicas_.RecordFailure(index);
         }
         if (is_last_attempt) {
             throw Error(ErrorCode::kUnavailable,

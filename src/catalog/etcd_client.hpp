@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/failure_detector.hpp"
 #include "proto/config.pb.h"
 #include "proto/etcd.pb.h"
 #include "rpc/channel.hpp"
@@ -101,12 +102,15 @@ private:
 
     /// Returns false if etcd reports that a lease does not exist. `attempt_timeout` grows with each timeout.
     bool CallWithFailover(std::chrono::milliseconds attempt_timeout, const Attempt& attempt);
+    grpc::Status RunAttempt(size_t member_index, std::chrono::milliseconds timeout, const Attempt& attempt);
+    /// Returns true if the member serves a linearizable read.
+    bool ProbeMember(size_t index, const std::stop_token& stop_token);
 
     CatalogTraffic traffic_;
     std::vector<Member> members_;
-    std::atomic<size_t> current_index_ = 0;
     std::atomic<bool> has_retries_ = true;
     std::atomic<std::chrono::steady_clock::time_point> last_success_time_ = std::chrono::steady_clock::now();
+    ReplicaSet replicas_;
 };
 
 }  // namespace splitplan

@@ -4,7 +4,9 @@ add_executable(splitplan-main main.cpp)
 target_link_libraries(splitplan-main PRIVATE splitplan_cli)
 set_target_properties(splitplan-main PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 
-add_library(garage_preload MODULE garage_preload/main.cpp)
+add_library(garage_preload MODULE garage_preload/main.cpp garage_preload/peer_monitor.cpp
+    ../base/failure_detector.cpp ../base/tcp_statistics.cpp)
+target_include_directories(garage_preload PRIVATE ${CMAKE_BINARY_DIR}/include/cli ${CMAKE_BINARY_DIR}/include/base)
 set_target_properties(garage_preload PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
 target_link_libraries(garage_preload PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
 # Garage loads neither the C++ runtime nor that of a sanitizer.

@@ -1,36 +1,78 @@
 #include "object_store/http_client.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/http/standard/StandardHttpRequest.h>
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
+
+#include <functional>
+#include <optional>
 
 namespace splitplan {
 namespace {
 
 namespace http = Aws::Http;
 
-thread_local std::chrono::milliseconds progress_timeout;
+/// Shuts a socket down at a stop request, which libcurl's callbacks would notice only once a second. The duplicate
+/// descriptor stays valid if libcurl closes its own.
+class SocketInterrupter {
+public:
+    explicit SocketInterrupter(curl_socket_t socket) : descriptor_(fcntl(socket, F_DUPFD_CLOEXEC, 0)) {
+        on_stop_.emplace(GetRequestLimits().stop_token, [this] { shutdown(descriptor_, SHUT_RDWR); });
+    }
+    SocketInterrupter(const SocketInterrupter&) = delete;
+    SocketInterrupter& operator=(const SocketInterrupter&) = delete;
+    ~SocketInterrupter() {
+        on_stop_.reset();
+        close(descriptor_);
+    }
+
+private:
+    int descriptor_;
+    std::optional<std::stop_callback<std::function<void()>>> on_stop_;
+};
+
+thread_local std::optional<SocketInterrupter> socket_interrupter;
+
+int ObserveNewSocket(void* /*context*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+    socket_interrupter.emplace(socket);
+    return GetRequestLimits().stop_token.stop_requested() ? CURL_SOCKOPT_ERROR : CURL_SOCKOPT_OK;
+}
 
 /// A libcurl progress callback. The kernel clears TCP_QUICKACK, so it must be set again during each transfer.
-int EnableQuickAck(void* handle, curl_off_t /*download_size*/, curl_off_t /*downloaded_bytes*/,
-                   curl_off_t /*upload_size*/, curl_off_t /*uploaded_bytes*/) {
+int ObserveProgress(void* handle, curl_off_t /*download_size*/, curl_off_t /*downloaded_bytes*/,
+                    curl_off_t /*upload_size*/, curl_off_t /*uploaded_bytes*/) {
     curl_socket_t socket = CURL_SOCKET_BAD;
     curl_easy_getinfo(handle, CURLINFO_ACTIVESOCKET, &socket);
     if (socket != CURL_SOCKET_BAD) {
         const int is_enabled = 1;
         setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+        if (!socket_interrupter) {
+            socket_interrupter.emplace(socket);
+        }
     }
-    return 0;
+    return GetRequestLimits().stop_token.stop_requested() ? 1 : 0;
 }
 
 class QuickAckClient final : public http::CurlHttpClient {
 public:
     using CurlHttpClient::CurlHttpClient;
 
+    std::shared_ptr<http::HttpResponse> MakeRequest(
+        const std::shared_ptr<http::HttpRequest>& request, Aws::Utils::RateLimits::RateLimiterInterface* read_limiter,
+        Aws::Utils::RateLimits::RateLimiterInterface* write_limiter) const override {
+        const absl::Cleanup release_socket = [] { socket_interrupter.reset(); };
+        return CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
+    }
+
 protected:
     void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
-        curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, EnableQuickAck);
+        const auto progress_timeout = GetRequestLimits().progress_timeout;
+        curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, ObserveNewSocket);
+        curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, ObserveProgress);
         curl_easy_setopt(handle, CURLOPT_XFERINFODATA, handle);
         curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
         curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, progress_timeout / std::chrono::seconds(1));
@@ -63,6 +105,9 @@ public:
 
 std::shared_ptr<http::HttpClientFactory> CreateHttpClientFactory() { return std::make_shared<QuickAckClientFactory>(); }
 
-void SetProgressTimeout(std::chrono::milliseconds timeout) { progress_timeout = timeout; }
+RequestLimits& GetRequestLimits() {
+    thread_local RequestLimits limits;
+    return limits;
+}
 
 }  // namespace splitplan

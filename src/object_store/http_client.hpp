@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <memory>
+#include <stop_token>
 
 namespace splitplan {
 
@@ -12,7 +13,13 @@ namespace splitplan {
 /// so a delayed acknowledgement adds 40 ms to each small read. See journal/object-store-client.md.
 std::shared_ptr<Aws::Http::HttpClientFactory> CreateHttpClientFactory();
 
-/// Makes the calling thread's later requests fail after `timeout` without progress. Connecting can take 40% of it.
-void SetProgressTimeout(std::chrono::milliseconds timeout);
+struct RequestLimits {
+    /// A request fails after this time without progress. Connecting can take 40% of it.
+    std::chrono::milliseconds progress_timeout{};
+    std::stop_token stop_token;  ///< A stop request fails the request at once.
+};
+
+/// Returns the limits of the calling thread's later requests.
+RequestLimits& GetRequestLimits();
 
 }  // namespace splitplan

@@ -11,6 +11,7 @@
 #include <aws/s3/model/CreateBucketRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadBucketRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
@@ -28,6 +29,7 @@
 
 #include "base/backoff.hpp"
 #include "base/error.hpp"
+#include "base/failure_detector.hpp"
 #include "base/parallel_loop.hpp"
 #include "object_store/http_client.hpp"
 #include "object_store/object_store.hpp"
@@ -175,7 +177,8 @@ public:
 
 class S3ObjectStore final : public ObjectStore {
 public:
-    explicit S3ObjectStore(const proto::ObjectStoreConfig& config) : config_(config) {
+    explicit S3ObjectStore(const proto::ObjectStoreConfig& config)
+        : config_(config), endpoints_(config.endpoints_size(), std::bind_front(&S3ObjectStore::ProbeEndpoint, this)) {
         if (config.endpoints().empty() || config.bucket().empty()) {
             throw Error(ErrorCode::kInvalidArgument, "object_store.endpoints and object_store.bucket must be set");
         }
@@ -308,7 +311,8 @@ private:
     /// makes Garage discard such a block, so the next attempt stores it again. See journal/object-store-durability.md.
     [[nodiscard]] Failure VerifyContent(const S3Client& client, const std::string& key,
                                         std::string_view content) const {
-        const auto verify_range = [&](size_t index) {
+        const auto verify_range = [&, limits = GetRequestLimits()](size_t index) {
+            GetRequestLimits() = limits;
             const size_t offset = index * kVerificationRangeBytes;
             const std::string_view expected = content.substr(offset, kVerificationRangeBytes);
             auto outcome = client.GetObject(
@@ -429,11 +433,21 @@ private:
         });
     }
 
+    /// Garage answers this from its own copy of the bucket table.
+    [[nodiscard]] bool ProbeEndpoint(size_t index, const std::stop_token& stop_token) const {
+        if (clients_.size() == 1) {
+            return true;  // No other endpoint could answer, and S3 charges for each request.
+        }
+        GetRequestLimits() = {.progress_timeout = kMinProgressTimeout, .stop_token = stop_token};
+        return clients_[index]->HeadBucket(model::HeadBucketRequest().WithBucket(config_.bucket())).IsSuccess();
+    }
+
     /// The timeout follows recent latencies. A slow store still does the work of a request that its client abandons, so
     /// a fixed timeout would turn an overload into a collapse.
     Failure RunAttempt(const std::function<Failure(const S3Client&)>& attempt, size_t endpoint_index) {
         const milliseconds timeout = progress_timeout_;
-        SetProgressTimeout(timeout);
+        const auto call = endpoints_.MonitorCall(endpoint_index);
+        GetRequestLimits() = {.progress_timeout = timeout, .stop_token = call.GetStopToken()};
         const auto start_time = Clock::now();
         Failure failure = attempt(*clients_[endpoint_index]);
         const auto latency = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
@@ -452,14 +466,13 @@ private:
                          std::optional<size_t> endpoint_index = std::nullopt) {
         std::optional<Clock::time_point> deadline;  // Counted from the first failure.
         Backoff backoff(10ms, 1s);
-        for (size_t index = endpoint_index.value_or(current_index_.load());;
-             index = endpoint_index.value_or((index + 1) % clients_.size())) {
+        while (true) {
+            const size_t index = endpoint_index.value_or(endpoints_.GetCurrentIndex());
             const Failure failure = RunAttempt(attempt, index);
             if (!failure) {
                 return;
             }
-            size_t expected_index = index;
-            current_index_.compare_exchange_strong(expected_index, (index + 1) % clients_.size());
+            endpoints_.RecordFailure(index);
             const auto now = Clock::now();
             deadline = deadline.value_or(now + kRetryTimeout);
             if (now > *deadline) {
@@ -472,10 +485,10 @@ private:
 
     proto::ObjectStoreConfig config_;
     std::vector<std::unique_ptr<S3Client>> clients_;
-    std::atomic<size_t> current_index_ = 0;
     std::atomic<milliseconds> progress_timeout_ = kMinProgressTimeout;
     std::atomic<Clock::time_point> last_success_time_;
     ReadLimiter read_limiter_;
+    ReplicaSet endpoints_;
 };
 
 }  // namespace

@@ -73,7 +73,8 @@ private:
 std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& address,
                                                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                                           Header header, const ConnectionPolicy& policy,
-                                                          grpc::ChannelArguments arguments = {}) {
+                                                          grpc::ChannelArguments arguments = {},
+                                                          InterceptorFactories interceptors = {}) {
     for (const auto& [name, value] : GetTransportArguments(policy.keepalive)) {
         arguments.SetInt(name, value);
     }
@@ -85,20 +86,16 @@ std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& add
     arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, static_cast<int>(policy.max_backoff.count()));
     // Despite its name, this argument is the timeout of one connection attempt.
     arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(policy.keepalive.timeout.count()));
-    std::vector<std::unique_ptr<grpc::experimental::ClientInterceptorFactoryInterface>> interceptors;
     interceptors.push_back(std::make_unique<HeaderInterceptorFactory>(std::move(header)));
     return grpc::experimental::CreateCustomChannelWithInterceptors("dns:///" + address, credentials, arguments,
                                                                    std::move(interceptors));
 }
 
-grpc::ChannelArguments CreateClientArguments() {
+void LimitDownloadWindow(grpc::ChannelArguments& arguments) {
     constexpr int kDownloadWindowBytes = 8 << 20;
-    grpc::ChannelArguments arguments;
     // gRPC's adaptive window grows with scheduling delays, so a paused reader could receive most of a large result.
     arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
     arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kDownloadWindowBytes);
-    LimitUnsentBytes(arguments);
-    return arguments;
 }
 
 Header CreateAuthorizationHeader(const std::string& token) {
@@ -121,11 +118,7 @@ std::shared_ptr<grpc::ChannelCredentials> CreateClientCredentials(const Address&
     return IsLoopbackHost(address.host) ? grpc::InsecureChannelCredentials() : grpc::SslCredentials({});
 }
 
-}  // namespace
-
-ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::chrono::seconds failover_timeout)
-    : failover_timeout_(failover_timeout) {
-    const ClientOptions options = ResolveClientOptions(partial_options);
+std::vector<ClientChannels::Endpoint> ParseEndpoints(const ClientOptions& options) {
     // gRPC would print each failed handshake to the user's terminal; the call's error reports it.
     absl::SetMinLogLevel(absl::LogSeverityAtLeast::kError);
     const std::vector<std::string> addresses =
@@ -136,35 +129,41 @@ ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::
     }
     const Header header = CreateAuthorizationHeader(options.token);
     const std::string ca_file = options.ca_file;
+    std::vector<ClientChannels::Endpoint> endpoints;
     for (const auto& address : addresses) {
         const auto credentials = CreateClientCredentials(ParseAddress(address), ca_file);
-        endpoints_.emplace_back(address, [=] {
-            return CreateAuthenticatedChannel(address, credentials, header, kClientPolicy, CreateClientArguments());
+        endpoints.emplace_back(address, [=](grpc::ChannelArguments arguments, InterceptorFactories interceptors) {
+            LimitDownloadWindow(arguments);
+            return CreateAuthenticatedChannel(address, credentials, header, kClientPolicy, arguments,
+                                              std::move(interceptors));
         });
     }
-    // A random first endpoint spreads clients over the coordinators.
-    endpoint_index_ = std::random_device()() % endpoints_.size();
+    return endpoints;
 }
+
+}  // namespace
+
+// A random first endpoint spreads clients over the coordinators.
+ClusterConnection::ClusterConnection(const ClientOptions& partial_options, std::chrono::seconds failover_timeout)
+    : failover_timeout_(failover_timeout),
+      channels_(ParseEndpoints(ResolveClientOptions(partial_options)), std::random_device()()) {}
 
 ClusterConnection::ClusterConnection(const ClusterConnection& other, size_t endpoint_offset)
     : failover_timeout_(other.failover_timeout_),
-      endpoint_index_((other.endpoint_index_ + endpoint_offset) % other.endpoints_.size()),
-      has_connected_(other.has_connected_.load()) {
-    for (const Endpoint& endpoint : other.endpoints_) {
-        endpoints_.emplace_back(endpoint.address, endpoint.create_channel);
-    }
-}
+      channels_(other.channels_.GetEndpoints(),
+                other.channels_.GetCurrentConnection()->endpoint_index + endpoint_offset),
+      has_connected_(other.has_connected_.load()) {}
 
 void ClusterConnection::CallWithFailover(
     const std::function<void(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint)>& call,
     const std::function<bool()>& restarts_timeout) {
+    const auto& endpoints = channels_.GetEndpoints();
     Backoff backoff(kInitialBackoff, kMaxBackoff);
     std::chrono::steady_clock::time_point first_failure_time;
     for (size_t attempt_count = 1;; ++attempt_count) {
-        size_t index = endpoint_index_;
-        const Endpoint& endpoint = endpoints_[index];
+        const auto connection = channels_.GetCurrentConnection();
         try {
-            call(endpoint.channel, endpoint.address);
+            call(connection->channel, endpoints[connection->endpoint_index].address);
             has_connected_ = true;
             return;
         } catch (const Error& error) {
@@ -172,22 +171,22 @@ void ClusterConnection::CallWithFailover(
                 throw;
             }
             // A channel is idle after it loses an established connection, but not after it fails to connect.
-            if (const auto state = endpoint.channel->GetState(false);
+            if (const auto state = connection->channel->GetState(false);
                 state == GRPC_CHANNEL_READY || state == GRPC_CHANNEL_IDLE) {
                 has_connected_ = true;
             }
-            endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
+            channels_.RecordFailure(*connection);
             const auto now = std::chrono::steady_clock::now();
             if (attempt_count == 1 || (restarts_timeout && restarts_timeout())) {
                 first_failure_time = now;
                 attempt_count = 1;
             }
-            if (attempt_count >= std::max(kMinAttemptCount, endpoints_.size()) &&
+            if (attempt_count >= std::max(kMinAttemptCount, endpoints.size()) &&
                 now - first_failure_time >= (has_connected_ ? failover_timeout_ : kFirstConnectionTimeout)) {
                 throw;
             }
         }
-        if (attempt_count % endpoints_.size() == 0) {
+        if (attempt_count % endpoints.size() == 0) {
             backoff.WaitBeforeRetry();
         }
     }

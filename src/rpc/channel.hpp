@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "proto/config.pb.h"
+#include "rpc/client_channels.hpp"
 #include "rpc/client_options.hpp"
 
 namespace splitplan {
@@ -37,15 +38,8 @@ public:
         const std::function<bool()>& restarts_timeout = nullptr);
 
 private:
-    struct Endpoint {
-        std::string address;
-        std::function<std::shared_ptr<grpc::Channel>()> create_channel;
-        std::shared_ptr<grpc::Channel> channel = create_channel();
-    };
-
     std::chrono::seconds failover_timeout_;
-    std::vector<Endpoint> endpoints_;
-    std::atomic<size_t> endpoint_index_ = 0;
+    ClientChannels channels_;
     std::atomic<bool> has_connected_ = false;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/file.hpp"
+#include "proto/probe.grpc.pb.h"
 #include "rpc/address.hpp"
 #include "rpc/call_metrics.hpp"
 #include "rpc/transport.hpp"
@@ -18,6 +19,13 @@ using namespace std::chrono_literals;
 constexpr KeepalivePolicy kServerKeepalive{.interval = 10s, .timeout = 20s};
 /// gRPC ends a handler thread when this many are idle. Its default of 2 creates a thread for most concurrent calls.
 constexpr int kMaxIdleThreadCount = 64;
+
+class ProbeService final : public proto::ProbeService::Service {
+    grpc::Status Probe(grpc::ServerContext* /*context*/, const proto::ProbeMessage* /*request*/,
+                       proto::ProbeMessage* /*response*/) override {
+        return grpc::Status::OK;
+    }
+};
 
 std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const std::string& address,
                                                            const proto::SecurityConfig& security,
@@ -61,7 +69,9 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
 }  // namespace
 
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
-                                                const std::vector<grpc::Service*>& services) {
+                                                std::vector<grpc::Service*> services) {
+    static auto* const probe_service = new ProbeService;
+    services.push_back(probe_service);
     return StartServer(address, CreateCredentials(address, security, GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE),
                        services, /*pings_idle_connections=*/false);
 }

@@ -13,7 +13,7 @@ namespace splitplan {
 
 /// Starts a server for clients. Each method must authenticate the bearer token.
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
-                                                const std::vector<grpc::Service*>& services);
+                                                std::vector<grpc::Service*> services);
 
 /// Starts a server for other cluster nodes. Each method must call AuthenticateNode.
 std::unique_ptr<grpc::Server> StartInternalServer(const std::string& address, const proto::SecurityConfig& security,

@@ -41,8 +41,9 @@ void SetSocketCallback(grpc::ChannelArguments& arguments, std::function<void(int
 
 }  // namespace
 
-void LimitUnsentBytes(grpc::ChannelArguments& arguments) {
-    SetSocketCallback(arguments, [](int descriptor) {
+void ConfigureClientSockets(grpc::ChannelArguments& arguments, std::shared_ptr<std::atomic<int>> last_descriptor) {
+    SetSocketCallback(arguments, [last_descriptor = std::move(last_descriptor)](int descriptor) {
+        *last_descriptor = descriptor;
         setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
     });
 }

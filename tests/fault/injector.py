@@ -68,6 +68,26 @@ class FaultInjector:
         time.sleep(self._duration_seconds)
         self.host.send_signal(signal.SIGCONT)
 
+    def isolate_host(self) -> None:
+        with drop_packets([("all", self.host.name), (self.host.name, "all")]):
+            time.sleep(self._duration_seconds)
+
+    def starve_host(self) -> None:
+        """The host's processes run for a tenth of the time, in slices short enough for them to answer every probe."""
+        end_time = time.monotonic() + self._duration_seconds
+        while time.monotonic() < end_time:
+            self.host.send_signal(signal.SIGSTOP)
+            time.sleep(0.045)
+            self.host.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+
+    def terminate_role(self) -> None:
+        self._restart_hosts(self._list_hosts(self.host.role), signal.SIGTERM)
+
+    def restart_hosts_in_turn(self) -> None:
+        for host in self._hosts:
+            self._restart_hosts([host], signal.SIGTERM)
+
     def partition_host(self, direction: str) -> None:
         """`direction` is inbound, outbound or both. The peers are all hosts or a random half."""
         peers = [CLIENT_ADDRESS, *(host.name for host in self._hosts)]

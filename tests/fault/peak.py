@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import time
@@ -12,12 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from bench.scale.records import read_records
+from bench.scale.records import append_record, read_records
 from fault.checker import OPERATION_TIMEOUT_SECONDS, parse_error_code, print_report
 from fault.clients import RecordingOptions, is_retryable
 from fault.injector import Fault
 from fault.recorder import record_history
 from fault.runner import finish_round, inject_fault
+from fault.stall_report import FAULTS_FILE_NAME, print_stall_report
 from fault.testbed import DEFAULT_SETTINGS, IsolatedHost, start_testbed
 from harness.cluster import BUILD_DIRECTORY, wait_until
 
@@ -39,11 +41,23 @@ SCHEDULE = (
     ("kill_host", "object_store", 1, 5),
     ("erase_disk", "worker", 2, 1),
 )
+FRONT_ROLE_LISTS = [["catalog", "coordinator", "load_balancer"]] * 2 + [["catalog", "coordinator"]]
+WHOLE_HOST_SCHEDULE = (
+    *(
+        (name, role, 1, 15)
+        for role in ("worker", "catalog")
+        for name in ("pause_host", "isolate_host", "starve_host", "kill_host")
+    ),
+    ("restart_hosts_in_turn", "worker", 1, 0),
+    ("terminate_role", "worker", 1, 0),
+)
+ALL_HOST_FAULT_NAMES = ("restart_hosts_in_turn", "terminate_role")
 
 
 def is_catalog_leader(host: IsolatedHost) -> bool:
     security = json.loads((host.disk_directory / "config.json").read_text())["security"]
-    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", host.processes[0]["address"], "--write-out=json"]
+    address = next(process["address"] for process in host.processes if process["name"] == host.node_name)
+    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, "--write-out=json"]
     command += ["--cacert", security["ca_file"], "--cert", security["certificate_file"]]
     command += ["--key", security["private_key_file"], "endpoint", "status"]
     result = subprocess.run(command, capture_output=True, check=False)
@@ -61,13 +75,17 @@ def select_hosts(hosts: list[IsolatedHost], role: str, host_count: int, generato
     return generator.sample(candidates, host_count)
 
 
-def inject_faults(options: RecordingOptions, hosts: list[IsolatedHost]) -> None:
+def inject_faults(options: RecordingOptions, hosts: list[IsolatedHost], schedule: list[tuple]) -> None:
     generator = random.Random(options.seed)
     start_time = time.monotonic()
-    for index, (name, role, host_count, duration_seconds) in enumerate(SCHEDULE, 1):
+    for index, (name, role, host_count, duration_seconds) in enumerate(schedule, 1):
         time.sleep(max(0, start_time + index * FAULT_INTERVAL_SECONDS - time.monotonic()))
         fault = Fault(name, role, (), duration_seconds, options.seed)
-        targets = [[host] for host in select_hosts(hosts, role, host_count, generator)]
+        targets = [
+            hosts if name in ALL_HOST_FAULT_NAMES else [host]
+            for host in select_hosts(hosts, role, host_count, generator)
+        ]
+        append_record(options.history_path.with_name(FAULTS_FILE_NAME), {"name": f"{name} {role}", "time": time.time()})
         with ThreadPoolExecutor(host_count) as executor:
             # Every fault is much shorter than the default lease TTL.
             list(executor.map(partial(inject_fault, options, fault=fault, can_expire_pins=False), targets))
@@ -90,29 +108,44 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--worker-count", type=int, default=12, help="at least 5; relays are used above 48")
     parser.add_argument("--row-count", type=int, default=20_000_000, help="rows of the shipments table")
+    parser.add_argument("--whole-hosts", action="store_true", help="give each host several roles, which fail together")
+    parser.add_argument("--filter", default="", help="a regular expression that selects faults by 'NAME ROLE'")
+    parser.add_argument("--data-directory", type=Path, help="keeps the generated data between runs")
     arguments = parser.parse_args()
     directory = arguments.output_directory.resolve()
+    data_directory = (arguments.data_directory or directory).resolve()
+    schedule = [
+        entry
+        for entry in (WHOLE_HOST_SCHEDULE if arguments.whole_hosts else SCHEDULE)
+        if re.search(arguments.filter, " ".join(entry[:2]))
+    ]
+    role_lists = FRONT_ROLE_LISTS + [["worker", "object_store"]] * arguments.worker_count
 
     def make_command(module_name: str, *module_arguments: object) -> list[str]:
-        dataset = ("--row-count", arguments.row_count, "--seed", arguments.seed, "--data-directory", directory)
+        dataset = ("--row-count", arguments.row_count, "--seed", arguments.seed, "--data-directory", data_directory)
         return [sys.executable, "-m", f"bench.scale.{module_name}", *map(str, dataset + module_arguments)]
 
-    hosts = start_testbed(directory / "logs", arguments.worker_count, DEFAULT_SETTINGS)
-    os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
+    hosts = start_testbed(
+        directory / "logs", arguments.worker_count, DEFAULT_SETTINGS, role_lists if arguments.whole_hosts else None
+    )
+    os.environ["XDG_CACHE_HOME"] = str(data_directory / "cache")
+    for path in data_directory.rglob("*.token"):
+        path.unlink()
     subprocess.run(make_command("load"), check=True)
     # Fills the file cache. Otherwise every concurrent q08 would parse the 2 GB CSV file.
     subprocess.run(make_command("client", directory, 0, "--mode", "each-query", *WARMUP_OPTIONS), check=True)
     options = RecordingOptions(directory / "history.jsonl", "fault", arguments.seed)
-    duration_seconds = (len(SCHEDULE) + 1) * FAULT_INTERVAL_SECONDS
+    duration_seconds = (len(schedule) + 1) * FAULT_INTERVAL_SECONDS
     traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--cycle-requests")
     with record_history(options):
         writer = subprocess.Popen(make_command("write", directory))
         clients = subprocess.Popen(make_command("client", directory, 1, *traffic))
         wait_until((directory / TRAFFIC_FILE_NAME).exists, TRAFFIC_START_TIMEOUT_SECONDS)
-        inject_faults(options, hosts)
+        inject_faults(options, hosts, schedule)
         exit_statuses = [clients.wait()]  # The load generator has its own timeout.
         writer.terminate()
         exit_statuses.append(writer.wait(OPERATION_TIMEOUT_SECONDS))
+    print_stall_report(directory, 1)
     exit_statuses += [print_traffic_report(directory), print_report(options.history_path)]
     exit_statuses.append(subprocess.call(make_command("check", directory)))
     return int(any(exit_statuses))

@@ -1,4 +1,4 @@
-"""A TLS deployment in which each host has one role, a network namespace, a tmpfs disk and the shim.
+"""A TLS deployment in which each host has a network namespace, a tmpfs disk and the shim.
 
 The calling process moves to namespaces of its own. Its network namespace is the router and the clients' host, so
 no fault affects the machine's own network, disks or clock, and every process ends with the caller.
@@ -57,10 +57,13 @@ def configure_network(*enter_command: str, is_router: bool) -> None:
 
 
 class IsolatedHost(DeployedHost):
-    def __init__(self, address: str, role: str, log_directory: Path) -> None:
+    """`role`, `node_name` and `disk_directory` are those of the first of `roles`."""
+
+    def __init__(self, address: str, roles: list[str], log_directory: Path) -> None:
         super().__init__(MEMORY_DIRECTORY / address, MEMORY_DIRECTORY / "generated", address)
-        self.role = role
-        self.node_name = f"{role.replace('_', '-')}-{address}"
+        self.roles = roles
+        self.role = roles[0]
+        self.node_name = f"{self.role.replace('_', '-')}-{address}"
         self.disk_directory = self.data_directory / self.node_name
         self.disk_directory.mkdir(parents=True)
         (self.data_directory / "logs").symlink_to(log_directory)
@@ -107,9 +110,15 @@ class IsolatedHost(DeployedHost):
 
 
 def start_testbed(
-    log_directory: Path, worker_count: int = HOST_COUNTS["worker"], settings: dict = SETTINGS
+    log_directory: Path,
+    worker_count: int = HOST_COUNTS["worker"],
+    settings: dict = SETTINGS,
+    role_lists: list[list[str]] | None = None,
 ) -> list[IsolatedHost]:
-    """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes."""
+    """First executes the calling program again in new namespaces. Sets SPLITPLAN_* for its child processes.
+
+    `role_lists` has the roles of each host. By default, each host has one role.
+    """
     if not os.environ.pop("FAULT_HAS_NAMESPACES", ""):
         command = [*NAMESPACE_COMMAND, sys.executable, *sys.orig_argv[1:]]
         os.execvpe(command[0], command, {**os.environ, "FAULT_HAS_NAMESPACES": "1"})
@@ -122,9 +131,9 @@ def start_testbed(
     build_shim(MEMORY_DIRECTORY / "shim.so")
 
     host_counts = HOST_COUNTS | {"worker": worker_count}
-    roles = [role for role, host_count in host_counts.items() for _ in range(host_count)]
-    hosts = [IsolatedHost(f"10.0.0.{index + 1}", role, log_directory) for index, role in enumerate(roles)]
-    host_entries = [{"name": host.name, "roles": [host.role]} for host in hosts]
+    role_lists = role_lists or [[role] for role, host_count in host_counts.items() for _ in range(host_count)]
+    hosts = [IsolatedHost(f"10.0.0.{index + 1}", roles, log_directory) for index, roles in enumerate(role_lists)]
+    host_entries = [{"name": host.name, "roles": host.roles} for host in hosts]
     cluster_file_path = MEMORY_DIRECTORY / "cluster_file.json"
     cluster_file_path.write_text(
         json.dumps({"hosts": host_entries, "public_names": ["127.0.0.1"], "settings": settings})

@@ -9,7 +9,10 @@ from typing import Self
 
 
 class CountingProxy:
-    """Forwards connections from `endpoint` to the first address in `target_endpoints`."""
+    """Forwards connections from `endpoint` to the first address in `target_endpoints`.
+
+    With `uses_all_targets`, `endpoint` lists one address per target, and they share the uplink and the counters.
+    """
 
     def __init__(
         self,
@@ -17,23 +20,23 @@ class CountingProxy:
         record_uploads: bool = False,
         upload_bits_per_second: float = 0,
         upload_delay_seconds: float = 0,
+        uses_all_targets: bool = False,
     ) -> None:
-        host, port = target_endpoints.split(",")[0].rsplit(":", 1)
-        self._target = (host, int(port))
+        targets = target_endpoints.split(",")[: None if uses_all_targets else 1]
         self._record_uploads = record_uploads
         self._upload_bits_per_second = upload_bits_per_second
         self._upload_delay_seconds = upload_delay_seconds
         self._uplink_idle_time = 0.0
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        if upload_bits_per_second:
+        self._targets = {socket.create_server(("127.0.0.1", 0)): target for target in targets}
+        for listener in self._targets if upload_bits_per_second else ():
             # Loopback's default buffers would queue seconds of data, which a real uplink does not.
-            self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 15)
-            self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 15)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
         self._sockets: list[socket.socket] = []
         self._upload_callback: tuple[int, Callable[[], object]] | None = None
         self._is_stopped = False
         self._lock = threading.Lock()
-        self.endpoint = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.endpoint = ",".join(f"127.0.0.1:{listener.getsockname()[1]}" for listener in self._targets)
         self.is_forwarding = threading.Event()
         self.is_forwarding.set()
         self.bytes_uploaded = 0
@@ -41,13 +44,14 @@ class CountingProxy:
         self.uploaded_streams: list[bytearray] = []
 
     def __enter__(self) -> Self:
-        threading.Thread(target=self._accept_connections, daemon=True).start()
+        for listener in self._targets:
+            threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
         return self
 
     def __exit__(self, *exception: object) -> None:
         self._is_stopped = True
         self.is_forwarding.set()
-        self._sockets.append(self._listener)
+        self._sockets.extend(self._targets)
         self.drop_connections()
 
     def reset_counters(self) -> None:
@@ -65,13 +69,19 @@ class CountingProxy:
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
 
-    def _accept_connections(self) -> None:
+    def _accept_connections(self, listener: socket.socket) -> None:
         while not self._is_stopped:
             with suppress(OSError):
-                self._connect_client(self._listener.accept()[0])
+                arguments = (listener.accept()[0], self._targets[listener])
+                threading.Thread(target=self._connect_client, args=arguments, daemon=True).start()
 
-    def _connect_client(self, client: socket.socket) -> None:
-        server = socket.create_connection(self._target)
+    def _connect_client(self, client: socket.socket, target: str) -> None:
+        host, port = target.rsplit(":", 1)
+        try:
+            server = socket.create_connection((host, int(port)))
+        except OSError:
+            client.close()
+            return
         self._sockets += [client, server]
         for source, destination in ((client, server), (server, client)):
             source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -38,6 +38,9 @@ Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::Secur
         "--initial-cluster=" + absl::StrJoin(joined_peers, ","),
         "--initial-cluster-state=" + cluster_state,
         "--pre-vote",
+        // No query can start between the loss of the leader and the end of the election.
+        "--heartbeat-interval=50",
+        "--election-timeout=400",
         "--auto-compaction-retention=5m",
         // etcd's quota also refuses the pins and leases that reads and collection need. catalog.quota_bytes replaces
         // it.

@@ -1,4 +1,5 @@
-// An LD_PRELOAD library that makes Garage safe on a full disk. See journal/object-store-durability.md.
+// An LD_PRELOAD library that makes Garage safe on a full disk (see journal/object-store-durability.md), and keeps it
+// from waiting for a silent peer (see peer_monitor.hpp).
 //
 // Garage 2.2.0 ignores a failed write(2) of a block, but not a failed fsync(2), so this library reports the write's
 // error again from fsync. It also preallocates space for the metadata database, which deletions need.
@@ -12,6 +13,8 @@
 #include <cerrno>
 #include <mutex>
 #include <unordered_map>
+
+#include "cli/garage_preload/peer_monitor.hpp"
 
 namespace {
 
@@ -89,7 +92,14 @@ extern "C" {
 [[gnu::visibility("default")]] int close(int descriptor) {
     static auto* const original = FindOriginal(close, "close");
     GetWriteErrors().TakeError(descriptor);
+    splitplan::RemovePeerConnection(descriptor);
     return original(descriptor);
+}
+
+[[gnu::visibility("default")]] int connect(int descriptor, const sockaddr* address, socklen_t address_size) {
+    static auto* const original = FindOriginal(connect, "connect");
+    splitplan::MonitorPeerConnection(descriptor, address, address_size);
+    return original(descriptor, address, address_size);
 }
 
 /// In Garage, only LMDB calls this function.

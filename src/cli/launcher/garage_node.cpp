@@ -1,5 +1,6 @@
 #include "cli/launcher/garage_node.hpp"
 
+#include <absl/strings/str_join.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "base/json_file.hpp"
+#include "cli/garage_preload/peer_monitor.hpp"
 #include "cli/installation.hpp"
 #include "cli/launcher/topology.hpp"
 #include "object_store/object_store.hpp"
@@ -39,6 +41,8 @@ replication_factor = {}
 rpc_bind_addr = "{}"
 rpc_public_addr = "{}"
 rpc_secret = "{}"
+# Applies to a peer that answers probes but not calls, as with a hung disk. The default is 5 minutes.
+rpc_timeout_msec = 10000
 bootstrap_peers = {}
 
 [s3_api]
@@ -106,6 +110,12 @@ Command GarageNode::PrepareServer() const {
                                    GetListenAddress(GetAddress(node_, PortKind::kMetrics))));
     Command command = CreateCommand({"server"});
     command.environment.push_back(PreparePreloadVariable());
+    // With fewer nodes, every quorum needs all of them.
+    if (stores_.size() >= kMaxReplicationFactor) {
+        static_assert(static_cast<int>(PortKind::kMetrics) == static_cast<int>(PortKind::kPeer) + 1);
+        command.environment.push_back(std::format("{}={}", kGaragePeersVariable, absl::StrJoin(ListOtherPeers(), " ")));
+        command.environment.push_back("GARAGE_CONFIG_FILE=" + (directory_ / "garage.toml").string());
+    }
     return command;
 }
 
