@@ -52,4 +52,15 @@ const proto::TableState& PinnedSnapshot::GetTable(uint64_t table_id) const {
     throw Error(ErrorCode::kTableNotFound, "table_id={} does not exist in snapshot_id={}", table_id, GetId());
 }
 
+const proto::ViewState& PinnedSnapshot::GetView(uint64_t view_id) const {
+    for (const auto& table : manifest_->tables()) {
+        for (const auto& view : table.views()) {
+            if (view.schema().table_id() == view_id) {
+                return view;
+            }
+        }
+    }
+    throw Error(ErrorCode::kTableNotFound, "view_id={} does not exist in snapshot_id={}", view_id, GetId());
+}
+
 }  // namespace splitplan

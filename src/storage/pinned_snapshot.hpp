@@ -23,6 +23,11 @@ public:
     [[nodiscard]] const ColumnRanges& GetColumnRanges(uint64_t table_id) const override {
         return GetTable(table_id).root().column_ranges();
     }
+    [[nodiscard]] const google::protobuf::RepeatedPtrField<proto::ViewState>& ListViews(
+        uint64_t table_id) const override {
+        return GetTable(table_id).views();
+    }
+    [[nodiscard]] const proto::ViewState& GetView(uint64_t view_id) const override;
 
     [[nodiscard]] uint64_t GetId() const { return record_.snapshot().snapshot_id(); }
     [[nodiscard]] const proto::CommitRecord& GetRecord() const { return record_; }

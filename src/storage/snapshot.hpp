@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "proto/manifest.pb.h"
 #include "proto/query.pb.h"
 #include "proto/table.pb.h"
 #include "storage/column_ranges.hpp"
@@ -24,6 +25,10 @@ public:
     [[nodiscard]] virtual uint64_t GetSegmentCount(uint64_t table_id) const = 0;
     /// Returns the union of the statistics of the table's segments.
     [[nodiscard]] virtual const ColumnRanges& GetColumnRanges(uint64_t table_id) const = 0;
+    [[nodiscard]] virtual const google::protobuf::RepeatedPtrField<proto::ViewState>& ListViews(
+        uint64_t table_id) const = 0;
+    /// Throws TABLE_NOT_FOUND.
+    [[nodiscard]] virtual const proto::ViewState& GetView(uint64_t view_id) const = 0;
 };
 
 }  // namespace splitplan

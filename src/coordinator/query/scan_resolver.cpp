@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "containment/execution_guard.hpp"
 #include "storage/deletion_vector.hpp"
+#include "storage/segment_tree.hpp"
 
 namespace splitplan {
 namespace {
@@ -29,7 +30,40 @@ void CheckSchema(const Snapshot& snapshot, const proto::TableSchema& bound) {
     }
 }
 
+bool ReadsViewParts(const proto::StageScan& scan) {
+    return scan.has_view_id() && scan.view_id() == scan.table().table_id();
+}
+
+SegmentList FindSegments(ManifestStore& manifests, const Snapshot& snapshot, const proto::StageScan& scan) {
+    const std::vector<proto::ColumnRange> ranges(scan.ranges().begin(), scan.ranges().end());
+    if (!scan.has_view_id()) {
+        return snapshot.FindSegments(scan.table().table_id(), ranges);
+    }
+    const proto::ViewState& view = snapshot.GetView(scan.view_id());
+    return SearchTree(manifests, ReadsViewParts(scan) ? view.segment_root() : view.uncovered_root(), ranges);
+}
+
+uint64_t CountUnprunedSegments(const Snapshot& snapshot, const proto::StageScan& scan) {
+    return ReadsViewParts(scan) ? snapshot.GetView(scan.view_id()).segment_root().segment_count()
+                                : snapshot.GetSegmentCount(scan.table().table_id());
+}
+
 }  // namespace
+
+const google::protobuf::RepeatedPtrField<proto::ViewState>& ScanResolver::ListViews(const proto::StageScan& scan) {
+    const Snapshot* snapshot = nullptr;
+    ExecutionGuard::RunExempt([&] { snapshot = &AuthorizeScan(scan); });
+    return snapshot->ListViews(scan.table().table_id());
+}
+
+const Snapshot& ScanResolver::AuthorizeScan(const proto::StageScan& scan) {
+    principal_.RequireTableGrant(scan.table().name());
+    const Snapshot& snapshot = GetSnapshot(scan);
+    if (!ReadsViewParts(scan)) {  // Only the coordinator sets view_id, and it takes that schema from the snapshot.
+        CheckSchema(snapshot, scan.table());
+    }
+    return snapshot;
+}
 
 const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
     const ResolvedScan* resolved = nullptr;
@@ -39,20 +73,17 @@ const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
 }
 
 const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& scan) {
-    principal_.RequireTableGrant(scan.table().name());
-    const Snapshot& snapshot = GetSnapshot(scan);
-    CheckSchema(snapshot, scan.table());
-
+    const Snapshot& snapshot = AuthorizeScan(scan);
     const uint64_t table_id = scan.table().table_id();
     proto::StageScan key;
     key.mutable_table()->set_table_id(table_id);
     key.set_at_snapshot_id(snapshot.GetReference().snapshot_id());
+    key.set_view_id(scan.view_id());
     *key.mutable_ranges() = scan.ranges();
     const std::string serialized_key = key.SerializeAsString();
     if (!resolved_scans_.contains(serialized_key)) {
-        ResolvedScan resolved{.segments =
-                                  snapshot.FindSegments(table_id, {scan.ranges().begin(), scan.ranges().end()})};
-        resolved.pruned_segment_count = snapshot.GetSegmentCount(table_id) - resolved.segments.size();
+        ResolvedScan resolved{.segments = FindSegments(database_.GetManifests(), snapshot, scan)};
+        resolved.pruned_segment_count = CountUnprunedSegments(snapshot, scan) - resolved.segments.size();
         for (const proto::Segment& segment : resolved.segments) {
             resolved.row_count += CountLiveRows(segment);
         }

@@ -23,11 +23,15 @@ public:
 
     /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
+    /// Returns the materialized views of a base table in the snapshot that `scan` reads. Throws as ResolveScan does.
+    const google::protobuf::RepeatedPtrField<proto::ViewState>& ListViews(const proto::StageScan& scan);
     /// Throws SNAPSHOT_EXPIRED if a pin has expired and garbage collection has passed its snapshot.
     void CheckSnapshotsRetained() const;
 
 private:
     const ResolvedScan& FindOrPruneSegments(const proto::StageScan& scan);
+    /// Checks the grant and the schema, and returns the snapshot that `scan` reads.
+    const Snapshot& AuthorizeScan(const proto::StageScan& scan);
     const Snapshot& GetSnapshot(const proto::StageScan& scan);
 
     Database& database_;
