@@ -10,6 +10,7 @@ void AddLoadCommand(CLI::App& app);
 void AddSqlCommand(CLI::App& app);
 void AddProfileCommand(CLI::App& app);
 void AddTableCommand(CLI::App& app);
+void AddViewCommand(CLI::App& app);
 void AddMaintenanceCommands(CLI::App& app);
 void AddCatalogCommand(CLI::App& app);
 void AddLoadBalancerCommand(CLI::App& app);

@@ -13,6 +13,7 @@ void AddAllCommands(CLI::App& app) {
     AddSqlCommand(app);
     AddProfileCommand(app);
     AddTableCommand(app);
+    AddViewCommand(app);
     AddMaintenanceCommands(app);
     AddTokenCommand(app);
     AddClusterCommand(app);

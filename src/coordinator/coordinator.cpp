@@ -10,6 +10,7 @@
 #include "coordinator/client_endpoint.hpp"
 #include "coordinator/history/history_service.hpp"
 #include "coordinator/query/query_service.hpp"
+#include "coordinator/views/view_service.hpp"
 #include "coordinator/write/manifest_service.hpp"
 #include "coordinator/write/write_service.hpp"
 #include "dispatch/worker_client.hpp"
@@ -75,19 +76,21 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     HistoryPeerService history_peer_service(config.security(), environment.history);
     ManifestService manifest_service(config, database.GetManifests(), registry_service.GetCoordinatorDirectory(),
                                      channels);
-    const auto write_service = CreateWriteService(
-        config, tokens, database, *object_store, worker_directory, channels,
-        {.observe_manifest = std::bind_front(&ManifestService::BroadcastManifest, &manifest_service),
-         .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
-             environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
-         }});
+    Committer committer(database,
+                        {.observe_manifest = std::bind_front(&ManifestService::BroadcastManifest, &manifest_service),
+                         .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
+                             environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
+                         }});
+    const auto write_service =
+        CreateWriteService(config, tokens, database, *object_store, worker_directory, channels, committer);
+    ViewService view_service(config.maintenance(), tokens, committer, worker_directory, channels);
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
     const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
                                                      {&upload_service, &registry_service, &membership_service,
                                                       &partition_detector, &manifest_service, &history_peer_service});
-    ServeClients(config, {&query_service, write_service.get(), &admin_service, &history_service}, partition_detector,
-                 registry_service.GetCoordinatorDirectory());
+    ServeClients(config, {&query_service, write_service.get(), &admin_service, &history_service, &view_service},
+                 partition_detector, registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

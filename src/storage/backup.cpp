@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/parallel_loop.hpp"
 #include "storage/catalog_restore.hpp"
+#include "storage/damage_reports.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/record_object.hpp"
@@ -19,22 +20,27 @@ constexpr const char* kBackupSuffix = ".backup";
 /// Each holds one object in memory.
 constexpr size_t kCopyThreadCount = 8;
 
-bool IsDataLoss(const Error& error) {
-    return error.GetCode() == ErrorCode::kObjectNotFound || error.GetCode() == ErrorCode::kCorruptObject;
-}
-
 /// Reads the tree from `store`, where a cache could hide its loss.
 SnapshotObjects ListStoredObjects(ObjectStore& store, const proto::CommitRecord& head) {
     ManifestStore manifests(store, 0);
     return ListSnapshotObjects(manifests, head.snapshot());
 }
 
+/// Skips a derived object that is missing or corrupt.
 void ForEachObject(const SnapshotObjects& objects,
                    const std::function<void(const std::string& key, const ObjectChecksums&)>& function) {
     const std::vector<std::reference_wrapper<const SnapshotObjects::value_type>> entries(objects.begin(),
                                                                                          objects.end());
-    RunParallelLoop(entries.size(), kCopyThreadCount,
-                    [&](size_t index) { std::apply(function, entries[index].get()); });
+    RunParallelLoop(entries.size(), kCopyThreadCount, [&](size_t index) {
+        const auto& [key, checksums] = entries[index].get();
+        try {
+            function(key, checksums);
+        } catch (const Error& error) {
+            if (!checksums.IsDerived() || !IsDataLoss(error)) {
+                throw;
+            }
+        }
+    });
 }
 
 std::string ReadValidObject(ObjectStore& store, const std::string& key, const ObjectChecksums& checksums) {

@@ -70,6 +70,7 @@ std::vector<std::string> FindMissingObjects(ObjectStore& object_store, ManifestS
     for (const auto& stored_key : object_store.ListObjectsAtAllEndpoints(kDataPrefix)) {
         objects.erase(stored_key);
     }
+    std::erase_if(objects, [](const auto& object) { return object.second.IsDerived(); });
     const auto keys = std::views::keys(objects);
     return {keys.begin(), keys.end()};
 }

@@ -189,7 +189,11 @@ void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change)
                     "object_key={} is listed twice or is not stored under lease_id={}", key, lease_id);
     };
     absl::flat_hash_set<std::string> distinct_keys;
-    for (const auto* segments : {&change.added_segments, &change.rewritten_segments}) {
+    std::vector segment_lists{&change.added_segments, &change.rewritten_segments};
+    for (const ViewEdit& edit : change.view_edits) {
+        segment_lists.push_back(&edit.outputs);
+    }
+    for (const auto* segments : segment_lists) {
         for (const auto& segment : *segments) {
             if (!IsKeyOfWriter(segment.object_key(), lease_id) || !distinct_keys.insert(segment.object_key()).second) {
                 throw_not_stored(segment.object_key());

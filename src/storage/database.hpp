@@ -11,6 +11,7 @@
 #include "rpc/channel.hpp"
 #include "storage/batched_call.hpp"
 #include "storage/commit_log.hpp"
+#include "storage/damage_reports.hpp"
 #include "storage/pinned_snapshot.hpp"
 
 namespace splitplan {
@@ -75,6 +76,7 @@ public:
     ObjectStore& GetObjectStore() { return object_store_; }
     ManifestStore& GetManifests() { return manifests_; }
     CommitLog& GetCommitLog() { return commit_log_; }
+    DamageReports& GetDamagedViewSegments() { return damaged_view_segments_; }
     /// Registers this process as a writer for the lifetime of the result.
     std::unique_ptr<RenewedLease> CreateWriter();
 
@@ -103,6 +105,7 @@ private:
     ObjectStore& object_store_;
     ManifestStore manifests_;
     CommitLog commit_log_;
+    DamageReports damaged_view_segments_;
     NodePin node_pin_;
     std::mutex known_head_mutex_;
     KnownHead known_head_;

@@ -111,13 +111,16 @@ proto::NodeReference ManifestBuilder::AddNode(const proto::TreeNode& node) {
     // Concatenated messages parse as one, and this fragment ends with the node's bytes.
     proto::Manifest fragment;
     fragment.add_nodes(node.SerializeAsString());
+    const std::string digest = ComputeDigest(fragment.nodes(0));
+    proto::NodeReference& reference = references_by_digest_[digest];
+    if (!reference.digest().empty()) {
+        return reference;
+    }
     content_ += fragment.SerializeAsString();
-
-    proto::NodeReference reference;
     reference.set_manifest_key(manifest_key_);
     reference.set_offset(content_.size() - fragment.nodes(0).size());
     reference.set_byte_count(fragment.nodes(0).size());
-    reference.set_digest(ComputeDigest(fragment.nodes(0)));
+    reference.set_digest(digest);
     return reference;
 }
 

@@ -1,6 +1,7 @@
 // Reads and writes manifest objects and the tree nodes within them.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -54,7 +55,7 @@ public:
     explicit ManifestBuilder(int64_t writer_lease_id);
 
     [[nodiscard]] const std::string& GetKey() const { return manifest_key_; }
-    /// Appends `node` and returns a reference with its location and digest.
+    /// Appends `node`, unless it has an equal one, and returns a reference with its location and digest.
     proto::NodeReference AddNode(const proto::TreeNode& node);
     /// Returns the content of the object: the added nodes followed by `manifest`.
     std::string FinishManifest(proto::Manifest manifest, uint32_t format_version = kStorageFormatVersion);
@@ -62,6 +63,7 @@ public:
 private:
     std::string manifest_key_;
     std::string content_;
+    std::map<std::string, proto::NodeReference> references_by_digest_;
 };
 
 }  // namespace splitplan

@@ -23,7 +23,7 @@ uint64_t Scrubber::VerifyNextObject() {
     try {
         content = database_.GetObjectStore().GetObject(key);
     } catch (const Error& error) {
-        if (error.GetCode() != ErrorCode::kObjectNotFound && error.GetCode() != ErrorCode::kCorruptObject) {
+        if (!IsDataLoss(error)) {
             throw;
         }
         if (database_.GetCatalog().ReadHorizon() > snapshot_id_) {
@@ -35,6 +35,8 @@ uint64_t Scrubber::VerifyNextObject() {
     }
     if (objects_.at(key).IsValidContent(content)) {
         damaged_keys_.erase(key);
+    } else if (objects_.at(key).IsDerived()) {
+        database_.GetDamagedViewSegments().AddKey(key);
     } else {
         damaged_keys_.insert(key);
         spdlog::error("object_key={} is missing or does not match its checksums; restore it from a backup", key);

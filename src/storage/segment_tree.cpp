@@ -151,7 +151,36 @@ void VisitNodes(ManifestStore& manifests, std::vector<const proto::NodeReference
     }
 }
 
+void CollectSegments(ManifestStore& manifests, const proto::NodeReference& reference, const SortKey& first_key,
+                     const SortKey& last_key, std::vector<proto::Segment>& segments) {
+    if (reference.segment_count() == 0) {
+        return;
+    }
+    const NodePointer node = manifests.ReadNodes({&reference}).front();
+    std::ranges::copy_if(node->segments(), std::back_inserter(segments), [&](const proto::Segment& segment) {
+        return first_key <= GetSegmentKey(segment) && GetSegmentKey(segment) <= last_key;
+    });
+    const auto get_first_key = [&](int index) {
+        return MakeSortKey(node->children(index).first_partition_value(), node->children(index).first_segment_id());
+    };
+    for (int index = 0; index < node->children_size() && get_first_key(index) <= last_key; ++index) {
+        if (index + 1 == node->children_size() || first_key < get_first_key(index + 1)) {
+            CollectSegments(manifests, node->children(index), first_key, last_key, segments);
+        }
+    }
+}
+
 }  // namespace
+
+std::vector<proto::Segment> FindSegmentsById(ManifestStore& manifests, const proto::NodeReference& root,
+                                             const SegmentIdRanges& ranges) {
+    std::vector<proto::Segment> segments;
+    for (const auto& range : ranges) {
+        CollectSegments(manifests, root, MakeSortKey(range.partition_value(), range.first_segment_id()),
+                        MakeSortKey(range.partition_value(), range.last_segment_id()), segments);
+    }
+    return segments;
+}
 
 void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const TreeVisitor& visitor) {
     VisitNodes(manifests, {&root}, visitor, [&](const NodePointer& node) {

@@ -24,6 +24,12 @@ void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const
 SegmentList SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
                        std::span<const proto::ColumnRange> ranges);
 
+using SegmentIdRanges = google::protobuf::RepeatedPtrField<proto::SegmentIdRange>;
+
+/// Returns the segments that the tree has in `ranges`.
+std::vector<proto::Segment> FindSegmentsById(ManifestStore& manifests, const proto::NodeReference& root,
+                                             const SegmentIdRanges& ranges);
+
 struct TreeEdit {
     const proto::Segment* segment = nullptr;
     bool is_removal = false;

@@ -18,6 +18,11 @@ void ObjectChecksums::ExpectSegment(const proto::Segment& segment) {
     checksum_of_block_checksums_ = CombineChecksums({checksums.data(), static_cast<size_t>(checksums.size())});
 }
 
+void ObjectChecksums::ExpectViewSegment(const proto::Segment& segment) {
+    ExpectSegment(segment);
+    is_derived_ = true;
+}
+
 void ObjectChecksums::ExpectDigest(std::string digest, uint64_t offset, uint64_t byte_count) {
     ranges_.push_back({.digest = std::move(digest), .offset = offset, .byte_count = byte_count});
 }
@@ -48,10 +53,20 @@ SnapshotObjects ListSnapshotObjects(ManifestStore& manifests, const proto::Snaps
             content_keys->insert(segment.deletion_vector().content_key());
         }
     };
+    const auto visit_tree = [&](const proto::NodeReference& root, const auto& visit) {
+        VisitTree(manifests, root,
+                  {.enter_node = enter_node, .visit_segment = visit, .cache_policy = CachePolicy::kBypass});
+    };
     const auto manifest = manifests.ReadManifest(snapshot);
     for (const auto& table : manifest->tables()) {
-        VisitTree(manifests, table.root(),
-                  {.enter_node = enter_node, .visit_segment = visit_segment, .cache_policy = CachePolicy::kBypass});
+        visit_tree(table.root(), visit_segment);
+        for (const auto& view : table.views()) {
+            visit_tree(view.uncovered_root(), visit_segment);
+            visit_tree(view.part_root(), [](const proto::Segment& /*entry*/) {});
+            visit_tree(view.segment_root(), [&](const proto::Segment& segment) {
+                objects[segment.object_key()].ExpectViewSegment(segment);
+            });
+        }
     }
     return objects;
 }

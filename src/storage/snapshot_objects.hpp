@@ -12,9 +12,12 @@ namespace splitplan {
 class ObjectChecksums {
 public:
     void ExpectSegment(const proto::Segment& segment);
+    void ExpectViewSegment(const proto::Segment& segment);
     void ExpectDigest(std::string digest, uint64_t offset = 0, uint64_t byte_count = std::string_view::npos);
 
     [[nodiscard]] bool IsValidContent(std::string_view content) const;
+    /// Returns true if the object can be rebuilt, so that a snapshot is complete without it.
+    [[nodiscard]] bool IsDerived() const { return is_derived_; }
 
 private:
     struct DigestRange {
@@ -25,6 +28,7 @@ private:
 
     std::optional<uint64_t> checksum_of_block_checksums_;
     std::vector<DigestRange> ranges_;
+    bool is_derived_ = false;
 };
 
 using SnapshotObjects = std::map<std::string, ObjectChecksums>;

@@ -8,6 +8,7 @@
 #include "storage/deletion_vector.hpp"
 #include "storage/schema_validation.hpp"
 #include "storage/segment_tree.hpp"
+#include "storage/view_change.hpp"
 
 namespace splitplan {
 namespace {
@@ -16,8 +17,9 @@ namespace {
 constexpr int kMaxTableCount = 2000;
 
 /// CommitRecord.operation of each TableOperation.
-constexpr std::array kOperationNames{"append",     "replace",    "compact",
-                                     "add_column", "drop_table", kRollbackOperationName};
+constexpr std::array kOperationNames{"append",      "replace",     "compact",
+                                     "add_column",  "drop_table",  kRollbackOperationName,
+                                     "create_view", "update_view", "drop_view"};
 
 void CheckTableLimit(const PinnedSnapshot& parent) {
     if (parent.GetManifest().tables_size() >= kMaxTableCount) {
@@ -96,8 +98,8 @@ void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState&
     }
 }
 
-void UpdateSegments(ManifestStore& manifests, const TableChange& change, proto::TableState& table,
-                    proto::Manifest& manifest, ManifestBuilder& builder) {
+void UpdateSegments(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
+                    proto::TableState& table, proto::Manifest& manifest, ManifestBuilder& builder) {
     std::vector<proto::Segment> new_segments = change.rewritten_segments;
     new_segments.insert(new_segments.end(), change.added_segments.begin(), change.added_segments.end());
     ValidateSegments(table.schema(), new_segments);
@@ -116,6 +118,7 @@ void UpdateSegments(ManifestStore& manifests, const TableChange& change, proto::
     for (const auto& [segment, deletion_vector] : change.updated_segments) {
         edits.push_back({.segment = &segment, .deletion_vector = &deletion_vector});
     }
+    UpdateViews(manifests, parent, change, new_segments, table, builder);
     *table.mutable_root() = UpdateTree(manifests, table.root(), std::move(edits), builder);
 }
 
@@ -161,7 +164,7 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
     ManifestBuilder builder(writer_lease_id);
     proto::Manifest manifest;
     *manifest.mutable_parent() = parent.GetReference();
-    UpdateSegments(manifests, change, table, manifest, builder);
+    UpdateSegments(manifests, parent, change, table, manifest, builder);
 
     auto& tables = *manifest.mutable_tables() = parent.GetManifest().tables();
     const proto::TableState* parent_table = parent.FindTable(table.schema().name());

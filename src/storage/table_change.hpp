@@ -8,7 +8,17 @@
 
 namespace splitplan {
 
-enum class TableOperation : uint8_t { kAppend, kReplace, kCompact, kAddColumn, kDropTable, kRollback };
+enum class TableOperation : uint8_t {
+    kAppend,
+    kReplace,
+    kCompact,
+    kAddColumn,
+    kDropTable,
+    kRollback,
+    kCreateView,
+    kUpdateView,
+    kDropView
+};
 
 /// CommitRecord.operation of the only kind of commit that can name objects which its parent does not.
 inline constexpr const char* kRollbackOperationName = "rollback";
@@ -17,6 +27,20 @@ inline constexpr const char* kRollbackOperationName = "rollback";
 struct SegmentUpdate {
     proto::Segment segment;  ///< As in the parent snapshot.
     proto::DeletionVector deletion_vector;
+};
+
+/// A change to the parts of a materialized view. It is skipped if an earlier commit removed or changed an input.
+struct ViewEdit {
+    enum class Kind : uint8_t {
+        kBuild,    ///< `outputs` become a part that covers the base segments `inputs`.
+        kMerge,    ///< `outputs` replace the view segments `inputs`.
+        kDiscard,  ///< The parts that hold the view segments `inputs` are removed.
+    };
+
+    Kind kind = Kind::kBuild;
+    uint64_t view_id = 0;
+    std::vector<proto::Segment> inputs;
+    std::vector<proto::Segment> outputs;
 };
 
 struct TableChange {
@@ -32,6 +56,8 @@ struct TableChange {
     std::vector<proto::ColumnRange> replace_ranges;
     uint64_t last_examined_segment_id = 0;
     SnapshotPointer restored_snapshot;  ///< Holds the state to which kRollback returns the table.
+    proto::ViewState view;              ///< For kCreateView and kDropView.
+    std::vector<ViewEdit> view_edits;
 };
 
 struct Layer {

@@ -67,16 +67,8 @@ public:
         PlannedQuery planned = PlanQuery(uploads, scans);
         redacted_plan_ = std::move(planned.redacted_plan);
         AnnouncePin(selected.pin);
-        OpenResult(planned, scans, selected);
-        const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
-        environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
-        environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
-
-        profiler_.StartExecution(query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
-        QueryExecutor executor(query, environment_.worker_pool, environment_.channels, environment_.result_storage,
-                               *this);
         try {
-            SendSummary(executor.RunQuery());
+            SendSummary(ExecuteWithViewFallback(std::move(planned), uploads, scans, selected));
         } catch (const Error& error) {
             if (has_created_pin_ && registration_.IsCancelled()) {
                 // A client that has stopped reading would go on renewing the pin.
@@ -165,6 +157,31 @@ private:
         return planned;
     }
 
+    proto::QuerySummary ExecuteWithViewFallback(PlannedQuery planned, const QueryUploads& uploads, ScanResolver& scans,
+                                                SelectedSnapshot& selected) {
+        try {
+            return ExecutePlan(std::move(planned), scans, selected);
+        } catch (const Error& error) {
+            if (!scans.DisableViewsAfterDamage(error)) {
+                throw;
+            }
+        }
+        profiler_.StartPhase(Phase::kPlanning);
+        return ExecutePlan(PlanQuery(uploads, scans), scans, selected);
+    }
+
+    proto::QuerySummary ExecutePlan(PlannedQuery planned, ScanResolver& scans, SelectedSnapshot& selected) {
+        OpenResult(planned, scans, selected);
+        const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
+        environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
+        environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
+
+        profiler_.StartExecution(query.plan, CountThreads(*environment_.worker_pool.ListRegisteredWorkers()));
+        QueryExecutor executor(query, environment_.worker_pool, environment_.channels, environment_.result_storage,
+                               *this);
+        return executor.RunQuery();
+    }
+
     void AnnouncePin(const proto::Pin& pin) {
         registration_.UpdateDescription([&](proto::QueryDescription& description) {
             description.set_state("running");
@@ -199,12 +216,13 @@ private:
     }
 
     void OpenResult(const PlannedQuery& planned, ScanResolver& scans, SelectedSnapshot& selected) {
-        ResultStreamOptions options{.types = planned.result_types,
-                                    .max_download_bytes = GetMaxDownloadBytes(),
-                                    .local_consumer = start_.local_consumer(),
-                                    .resume_position = start_.resume_position(),
-                                    .is_restartable = IsResultRestartable(planned.plan),
-                                    .table_size = MeasureReturnedTable(planned, scans)};
+        ResultStreamOptions options{
+            .types = planned.result_types,
+            .max_download_bytes = GetMaxDownloadBytes(),
+            .local_consumer = start_.local_consumer(),
+            .resume_position = result_ ? result_->GetClientPosition() : start_.resume_position(),
+            .is_restartable = IsResultRestartable(planned.plan),
+            .table_size = MeasureReturnedTable(planned, scans)};
         result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
                                                  [this, &selected](proto::ResultChunk chunk) {
                                                      RetainPin(selected);

@@ -51,6 +51,7 @@ QueryProfiler::Phase QueryProfiler::StartPhase(Phase phase, Clock::time_point no
 void QueryProfiler::StartExecution(const proto::StagePlan& plan, uint32_t thread_count, Clock::time_point now) {
     StartPhase(Phase::kExecution, now);
     thread_count_ = std::max(thread_count, 1U);
+    profile_.clear_stages();
     for (const proto::Stage& stage : plan.stages()) {
         proto::StageProfile& profile = *profile_.add_stages();
         profile.set_stage_id(stage.stage_id());

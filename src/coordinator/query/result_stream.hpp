@@ -41,6 +41,10 @@ public:
     void RestartResult();
     /// Returns the last chunk if it is still unsent, so that it can share a message with the summary.
     std::optional<proto::ResultChunk> FinishResult();
+    /// Returns the prefix of the result that the client holds.
+    [[nodiscard]] const proto::ResultPosition& GetClientPosition() const {
+        return position_.chunk_count() > options_.resume_position.chunk_count() ? position_ : options_.resume_position;
+    }
 
 private:
     /// Returns true if both the stored size of `table_size` and an extrapolation of the added rows exceed the limit.

@@ -53,7 +53,17 @@ uint64_t CountUnprunedSegments(const Snapshot& snapshot, const proto::StageScan&
 const google::protobuf::RepeatedPtrField<proto::ViewState>& ScanResolver::ListViews(const proto::StageScan& scan) {
     const Snapshot* snapshot = nullptr;
     ExecutionGuard::RunExempt([&] { snapshot = &AuthorizeScan(scan); });
-    return snapshot->ListViews(scan.table().table_id());
+    return are_views_disabled_ ? proto::TableState::default_instance().views()
+                               : snapshot->ListViews(scan.table().table_id());
+}
+
+bool ScanResolver::DisableViewsAfterDamage(const Error& error) {
+    const bool is_view_damage =
+        std::ranges::any_of(std::exchange(view_segment_lists_, {}), [&](const SegmentList& segments) {
+            return database_.GetDamagedViewSegments().AddLostSegment(error, segments);
+        });
+    are_views_disabled_ |= is_view_damage;
+    return is_view_damage;
 }
 
 const Snapshot& ScanResolver::AuthorizeScan(const proto::StageScan& scan) {
@@ -86,6 +96,9 @@ const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& sc
         resolved.pruned_segment_count = CountUnprunedSegments(snapshot, scan) - resolved.segments.size();
         for (const proto::Segment& segment : resolved.segments) {
             resolved.row_count += CountLiveRows(segment);
+        }
+        if (ReadsViewParts(scan)) {
+            view_segment_lists_.push_back(resolved.segments);
         }
         resolved_scans_.emplace(serialized_key, std::move(resolved));
     }

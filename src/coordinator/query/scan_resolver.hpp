@@ -25,6 +25,8 @@ public:
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
     /// Returns the materialized views of a base table in the snapshot that `scan` reads. Throws as ResolveScan does.
     const google::protobuf::RepeatedPtrField<proto::ViewState>& ListViews(const proto::StageScan& scan);
+    /// Returns true if `error` is the loss of a resolved view segment. ListViews then returns no views.
+    bool DisableViewsAfterDamage(const Error& error);
     /// Throws SNAPSHOT_EXPIRED if a pin has expired and garbage collection has passed its snapshot.
     void CheckSnapshotsRetained() const;
 
@@ -39,6 +41,8 @@ private:
     std::shared_ptr<const Snapshot> snapshot_;
     std::map<uint64_t, std::shared_ptr<const Snapshot>> past_snapshots_;
     std::map<std::string, ResolvedScan> resolved_scans_;
+    std::vector<SegmentList> view_segment_lists_;
+    bool are_views_disabled_ = false;
 };
 
 }  // namespace splitplan

@@ -30,6 +30,10 @@ CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config) {
     return options;
 }
 
+std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& config) {
+    return GetInterval(config.compaction_interval_seconds(), kDefaultCompactionInterval);
+}
+
 Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const NodeDirectory& workers,
                          ChannelPool& channels)
     : committer_(committer),
@@ -38,8 +42,7 @@ Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& comm
       rewrites_(workers, channels, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "maintenance"),
       scrub_(config, committer.GetDatabase()),
-      compaction_task_("compaction", GetInterval(config.compaction_interval_seconds(), kDefaultCompactionInterval),
-                       [this] { RunCompaction(); }),
+      compaction_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(); }),
       collection_task_("garbage collection",
                        GetInterval(config.collection_interval_seconds(), kDefaultCollectionInterval),
                        [this] { RunCollection(); }),

@@ -17,6 +17,8 @@ namespace splitplan {
 /// Returns the options that `config` selects.
 CollectionOptions GetCollectionOptions(const proto::MaintenanceConfig& config);
 
+std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& config);
+
 /// Runs on the one coordinator that wins an election. The election only avoids duplicate work: the jobs are safe
 /// when they run on several coordinators at once.
 class Maintenance {

@@ -32,17 +32,23 @@ RewriteClient::RewriteClient(const NodeDirectory& workers, ChannelPool& channels
 std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRequest& request,
                                                   std::span<const SegmentGroup> groups) const {
     std::vector<Rewrite> rewrites(groups.size());
-    std::atomic<size_t> next_index = 0;
-    const auto run_rewrites = [&](size_t worker_index) {
-        for (size_t index = next_index++; index < groups.size(); index = next_index++) {
-            rewrites[index].input_segments = groups[index];
-            RunRewrite(request, worker_index, rewrites[index]);
-        }
-    };
-    const size_t first_worker_index = std::random_device()();
-    const size_t thread_count = std::min(groups.size(), std::max<size_t>(workers_.ListNodes()->size(), 1));
-    RunParallelLoop(thread_count, thread_count, [&](size_t index) { run_rewrites(first_worker_index + index); });
+    DistributeTasks(groups.size(), [&](size_t index, size_t worker_index) {
+        rewrites[index].input_segments = groups[index];
+        RunRewrite(request, worker_index, rewrites[index]);
+    });
     return rewrites;
+}
+
+void RewriteClient::DistributeTasks(size_t task_count,
+                                    const std::function<void(size_t task_index, size_t worker_index)>& run_task) const {
+    std::atomic<size_t> next_index = 0;
+    const size_t first_worker_index = std::random_device()();
+    const size_t thread_count = std::min(task_count, CountWorkers());
+    RunParallelLoop(thread_count, thread_count, [&](size_t thread_index) {
+        for (size_t index = next_index++; index < task_count; index = next_index++) {
+            run_task(index, first_worker_index + thread_index);
+        }
+    });
 }
 
 void RewriteClient::CheckNotCancelled() const {

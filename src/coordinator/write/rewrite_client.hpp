@@ -35,11 +35,15 @@ public:
     /// group to another worker.
     [[nodiscard]] std::vector<Rewrite> RewriteGroups(const proto::RewriteSegmentsRequest& request,
                                                      std::span<const SegmentGroup> groups) const;
+    /// Runs `request` on the input segments of `rewrite`, starting with one worker, and sets its other members.
+    void RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const;
+    void DistributeTasks(size_t task_count,
+                         const std::function<void(size_t task_index, size_t worker_index)>& run_task) const;
+    [[nodiscard]] size_t CountWorkers() const { return std::max<size_t>(workers_.ListNodes()->size(), 1); }
     /// Throws CANCELLED if the operation must end.
     void CheckNotCancelled() const;
 
 private:
-    void RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const;
     [[nodiscard]] proto::RewriteSegmentsResponse CallWithFailover(const proto::RewriteSegmentsRequest& request,
                                                                   size_t worker_index) const;
     [[nodiscard]] proto::RewriteSegmentsResponse CallWorker(const proto::RewriteSegmentsRequest& request,

@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "coordinator/views/view_tasks.hpp"
 #include "storage/fault_point.hpp"
 
 namespace splitplan {
@@ -52,6 +53,10 @@ private:
         }
         if (change.removed_segments.empty()) {
             return;
+        }
+        Database& database = committer_.GetDatabase();
+        if (const auto error = CoverNewSegments(database, *database.PinHead(), rewrites_, lease->GetId(), change)) {
+            throw Error(*error);
         }
         ReachFaultPoint("compaction.before_commit");
         const WriteIdentity write{.lease_id = lease->GetId(), .batch_id = "compact-" + GenerateRandomId()};

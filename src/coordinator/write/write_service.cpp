@@ -2,6 +2,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "coordinator/views/view_tasks.hpp"
 #include "coordinator/write/maintenance.hpp"
 #include "coordinator/write/row_replacement.hpp"
 #include "coordinator/write/segment_receiver.hpp"
@@ -11,6 +12,7 @@
 #include "proto/write.grpc.pb.h"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
+#include "storage/object_keys.hpp"
 #include "storage/schema_validation.hpp"
 
 namespace splitplan {
@@ -52,7 +54,7 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 class WriteService final : public proto::WriteService::Service {
 public:
     WriteService(proto::NodeConfig config, TokenRegistry& tokens, Database& database, ObjectStore& object_store,
-                 const NodeDirectory& workers, ChannelPool& channels, CommitObserver commit_observer)
+                 const NodeDirectory& workers, ChannelPool& channels, Committer& committer)
         : config_(std::move(config)),
           tokens_(tokens),
           database_(database),
@@ -60,7 +62,7 @@ public:
           object_store_(object_store),
           workers_(workers),
           channels_(channels),
-          committer_(database, std::move(commit_observer)) {
+          committer_(committer) {
         CreatePrivateDirectory(config_.data_directory());
         if (!config_.maintenance().is_disabled()) {
             maintenance_.emplace(config_.maintenance(), committer_, workers, channels);
@@ -112,7 +114,8 @@ public:
     Status Commit(ServerContext* context, const proto::CommitRequest* request,
                   proto::CommitResponse* response) override {
         return HandleCall([&] {
-            const auto [write, change] = ValidateCommit(*context, *request);
+            auto [write, change] = ValidateCommit(*context, *request);
+            AddViewParts(*context, write, change);
             *response = MakeCommitResponse(request->replace_where().empty()
                                                ? committer_.CommitChange(write, change)
                                                : ReplaceRows(committer_, RewriteClient(workers_, channels_, context),
@@ -122,7 +125,8 @@ public:
 
     Status Merge(ServerContext* context, const proto::MergeRequest* request, proto::CommitResponse* response) override {
         return HandleCall([&] {
-            const auto [write, change] = ValidateCommit(*context, request->commit());
+            auto [write, change] = ValidateCommit(*context, request->commit());
+            AddViewParts(*context, write, change);
             *response = MakeCommitResponse(MergeRows(committer_, RewriteClient(workers_, channels_, context), write,
                                                      change, request->key_column_ids()));
         });
@@ -250,6 +254,19 @@ private:
                  .replace_ranges = {request.replace_ranges().begin(), request.replace_ranges().end()}}};
     }
 
+    /// A load does not depend on the views, so a part that cannot be built is omitted.
+    void AddViewParts(const ServerContext& context, const WriteIdentity& write, TableChange& change) {
+        const auto is_own_segment = [&](const proto::Segment& segment) {
+            return IsKeyOfWriter(segment.object_key(), write.lease_id);
+        };
+        if (config_.maintenance().builds_views_in_commits() &&
+            std::ranges::all_of(change.added_segments, is_own_segment)) {
+            ValidateSegments(change.table, change.added_segments);
+            CoverNewSegments(database_, *database_.PinHead(), RewriteClient(workers_, channels_, &context),
+                             write.lease_id, change);
+        }
+    }
+
     template <typename Request>
     proto::CommitResponse CommitTableChange(const ServerContext& context, const Request& request, TableChange change) {
         AuthorizeTableWrite(context, request.table_name());
@@ -271,7 +288,7 @@ private:
     ObjectStore& object_store_;
     const NodeDirectory& workers_;
     ChannelPool& channels_;
-    Committer committer_;
+    Committer& committer_;
     std::optional<Maintenance> maintenance_;
 };
 
@@ -280,9 +297,8 @@ private:
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
                                                   const NodeDirectory& workers, ChannelPool& channels,
-                                                  CommitObserver commit_observer) {
-    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels,
-                                          std::move(commit_observer));
+                                                  Committer& committer) {
+    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels, committer);
 }
 
 }  // namespace splitplan

@@ -19,6 +19,6 @@ namespace splitplan {
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
                                                   const NodeDirectory& workers, ChannelPool& channels,
-                                                  CommitObserver commit_observer = {});
+                                                  Committer& committer);
 
 }  // namespace splitplan

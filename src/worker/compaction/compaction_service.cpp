@@ -11,6 +11,7 @@
 #include "rpc/status.hpp"
 #include "worker/compaction/row_deletion.hpp"
 #include "worker/compaction/segment_rewriter.hpp"
+#include "worker/compaction/view_writer.hpp"
 
 namespace splitplan {
 namespace {
@@ -98,6 +99,9 @@ proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::Rewrit
                                     .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)};
     if (IsDeletionRequest(request)) {
         return DeleteRows(object_store_, request, resources, stop_token);
+    }
+    if (!request.view_query().empty()) {
+        return WriteViewSegments(object_store_, request, resources, stop_token);
     }
     return splitplan::RewriteSegments(object_store_, request, resources, stop_token);
 }

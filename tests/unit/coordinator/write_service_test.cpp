@@ -34,7 +34,7 @@ struct WriteServiceTest : DatabaseFixture {
     TokenRegistry tokens{config, server.GetChannels()};
     NodeDirectory workers{config.catalog(), server.GetChannels(), NodeRole::kWorker};
     std::unique_ptr<grpc::Service> service =
-        CreateWriteService(config, tokens, node.database, store, workers, server.GetChannels());
+        CreateWriteService(config, tokens, node.database, store, workers, server.GetChannels(), node.committer);
     std::unique_ptr<grpc::Server> client_server =
         StartClientServer(port.GetAddress(), config.security(), {service.get()});
     ClusterConnection connection{{.endpoints = port.GetAddress(), .token = SignToken(kRootTokenId, config.security())}};

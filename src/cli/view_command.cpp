@@ -1,0 +1,131 @@
+#include <nlohmann/json.hpp>
+
+#include <thread>
+
+#include "base/digest.hpp"
+#include "base/error.hpp"
+#include "cli/client_flags.hpp"
+#include "cli/commands.hpp"
+#include "proto/view.grpc.pb.h"
+
+namespace splitplan {
+namespace {
+
+using ViewStub = proto::ViewService::Stub;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kProgressInterval(2);
+constexpr int kMaxConsecutiveFailureCount = 5;
+
+struct ViewArguments {
+    ClientOptions client;
+    std::string name;
+    std::string query;
+};
+
+nlohmann::ordered_json FormatView(const proto::ViewDescription& view) {
+    return {{"name", view.name()},
+            {"table_name", view.table_name()},
+            {"query", view.query()},
+            {"snapshot_id", view.snapshot_id()},
+            {"row_count", view.row_count()},
+            {"byte_count", view.byte_count()},
+            {"segment_count", view.segment_count()},
+            {"part_count", view.part_count()},
+            {"covered_row_count", view.covered_row_count()},
+            {"table_row_count", view.table_row_count()}};
+}
+
+nlohmann::ordered_json FormatViews(const proto::ListViewsResponse& response) {
+    auto views = nlohmann::ordered_json::array();
+    for (const auto& view : response.views()) {
+        views.emplace_back(FormatView(view))["table_byte_count"] = view.table_byte_count();
+        views.back()["object_keys"] = view.object_keys();
+    }
+    return views;
+}
+
+/// Repeats the call after the retryable errors that CallCoordinator does not handle.
+template <typename Method, typename Request>
+auto CallWithRetries(ClusterConnection& connection, Method method, const Request& request) {
+    for (int failure_count = 1;; ++failure_count) {
+        try {
+            return CallCoordinator(connection, method, request);
+        } catch (const Error& error) {
+            if (!error.IsRetryable() || error.GetCode() == ErrorCode::kUnavailable ||
+                failure_count == kMaxConsecutiveFailureCount) {
+                throw;
+            }
+        }
+        std::this_thread::sleep_for(std::chrono::seconds(failure_count - 1));
+    }
+}
+
+/// Returns once the view covers the rows that its table had at the call. Reports progress on standard error.
+proto::ViewDescription CreateView(ClusterConnection& connection, const std::string& name, const std::string& query) {
+    proto::CreateViewRequest creation;
+    creation.set_name(name);
+    creation.set_query(query);
+    CallWithRetries(connection, &ViewStub::CreateView, creation);
+
+    proto::BuildViewRequest build;
+    build.set_name(name);
+    try {
+        for (auto report_time = Clock::now() + kProgressInterval;;) {
+            const proto::BuildViewResponse progress = CallWithRetries(connection, &ViewStub::BuildView, build);
+            const proto::ViewDescription& view = progress.view();
+            if (progress.is_complete()) {
+                return view;
+            }
+            build.set_last_segment_id(progress.last_segment_id());
+            if (Clock::now() >= report_time) {
+                std::cerr << std::format("{}: {} of {} rows covered by {} segments\n", name, view.covered_row_count(),
+                                         view.table_row_count(), view.segment_count());
+                report_time = Clock::now() + kProgressInterval;
+            }
+        }
+    } catch (const Error& error) {
+        if (error.GetCode() == ErrorCode::kTableNotFound) {
+            throw;
+        }
+        throw Error(error.GetCode(),
+                    "materialized view \"{}\" is incomplete until you repeat the command or drop it: {}", name,
+                    error.GetMessage());
+    }
+}
+
+void RunDrop(const ViewArguments& arguments) {
+    proto::DropViewRequest request;
+    request.set_name(arguments.name);
+    request.set_batch_id(GenerateRandomId());
+    ClusterConnection connection(arguments.client);
+    const uint64_t snapshot_id = CallCoordinator(connection, &ViewStub::DropView, request).snapshot_id();
+    std::cout << nlohmann::json{{"snapshot_id", snapshot_id}} << '\n';
+}
+
+}  // namespace
+
+void AddViewCommand(CLI::App& app) {
+    const auto arguments = std::make_shared<ViewArguments>();
+    auto& view = *app.add_subcommand("materialized-view", "Manage the materialized views that speed up queries")
+                      ->require_subcommand(1);
+    auto& create = *view.add_subcommand("create", "Create a view, and wait until it covers the table's current rows");
+    auto& drop = *view.add_subcommand("drop", "Drop a view; retained snapshots keep it");
+    for (auto* command : {&create, &drop}) {
+        command->add_option("NAME", arguments->name, "View name")->required();
+        AddClientFlags(*command, arguments->client);
+    }
+    create.add_option("--query", arguments->query, "A SELECT statement over one table")->type_name("SQL")->required();
+    create.callback([arguments] {
+        ClusterConnection connection(arguments->client);
+        std::cout << FormatView(CreateView(connection, arguments->name, arguments->query)) << '\n';
+    });
+    drop.callback([arguments] { RunDrop(*arguments); });
+    const auto [list, listing] = AddRequestCommand(view, "list", "List the views with their sizes and coverage",
+                                                   &ViewStub::ListViews, FormatViews);
+    list->add_flag_callback(
+        "--files", [listing] { listing->set_includes_object_keys(true); },
+        "Fill object_keys with the keys of each view's segments");
+}
+
+}  // namespace splitplan

@@ -1,0 +1,176 @@
+#include "coordinator/views/view_service.hpp"
+
+#include "base/digest.hpp"
+#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_update.hpp"
+#include "coordinator/write/maintenance.hpp"
+#include "ingest/table_definition.hpp"
+#include "rpc/status.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/segment_tree.hpp"
+
+namespace splitplan {
+namespace {
+
+constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxQueryBytes = size_t{16} << 10;
+constexpr std::chrono::milliseconds kPollInterval(200);
+
+uint64_t SumSegmentBytes(ManifestStore& manifests, const proto::NodeReference& root) {
+    uint64_t byte_count = 0;
+    VisitTree(manifests, root,
+              {.visit_segment = [&](const proto::Segment& segment) { byte_count += segment.byte_count(); },
+               .cache_policy = CachePolicy::kBypass});
+    return byte_count;
+}
+
+proto::ViewDescription DescribeView(ManifestStore& manifests, const PinnedSnapshot& snapshot, const std::string& name) {
+    const auto [table, view] = LocateView(snapshot, name);
+    proto::ViewDescription description;
+    description.set_name(view->name());
+    description.set_table_name(table->schema().name());
+    description.set_query(view->query());
+    description.set_snapshot_id(snapshot.GetId());
+    description.set_row_count(view->segment_root().row_count());
+    description.set_byte_count(SumSegmentBytes(manifests, view->segment_root()));
+    description.set_segment_count(view->segment_root().segment_count());
+    description.set_part_count(view->part_root().segment_count());
+    description.set_table_row_count(table->root().row_count());
+    description.set_covered_row_count(table->root().row_count() - view->uncovered_root().row_count());
+    return description;
+}
+
+proto::ViewState DefineView(const proto::CreateViewRequest& request, const proto::TableSchema& table) {
+    const auto definition = GetViewDefinition(request.query(), table);
+    proto::ViewState view;
+    view.set_name(request.name());
+    view.set_query(request.query());
+    *view.mutable_schema() = definition->part_schema;
+    view.mutable_base_column_ids()->Assign(definition->base_column_ids.begin(), definition->base_column_ids.end());
+    IngestSession session({});
+    for (const auto& column : view.schema().columns()) {
+        RequireStorableType(column.name(), ParseTypeName(session, column.type()));
+    }
+    return view;
+}
+
+}  // namespace
+
+ViewService::ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
+                         const NodeDirectory& workers, ChannelPool& channels)
+    : tokens_(tokens),
+      committer_(committer),
+      database_(committer.GetDatabase()),
+      workers_(workers),
+      channels_(channels),
+      discard_task_("discarding damaged view parts", kPollInterval, [this] { DiscardDamagedParts(committer_); }) {
+    if (!config.is_disabled()) {
+        maintenance_.emplace(GetCompactionInterval(config), committer, workers, channels);
+    }
+}
+
+grpc::Status ViewService::CreateView(grpc::ServerContext* context, const proto::CreateViewRequest* request,
+                                     proto::ViewDescription* response) {
+    return HandleCall([&] {
+        const Principal principal = AuthorizeWriter(*context);
+        const std::string& name = request->name();
+        if (name.empty() || name.size() > kMaxNameBytes || request->query().size() > kMaxQueryBytes) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "the view's name has {} bytes and its query {}; they must have 1 to {} and at most {}",
+                        name.size(), request->query().size(), kMaxNameBytes, kMaxQueryBytes);
+        }
+        const std::string table_name = views::FindBaseTableName(request->query());
+        principal.RequireTableGrant(table_name);
+        if (database_.GetWritableFormatVersion() < 2) {
+            throw Error(ErrorCode::kVersionMismatch, "materialized views need format_version=2; upgrade every node");
+        }
+        const SnapshotPointer head = database_.PinHead();
+        if (const auto existing = FindView(*head, name); !existing) {
+            const proto::TableSchema& table = head->GetTable(table_name).schema();
+            const TableChange change{
+                .operation = TableOperation::kCreateView, .table = table, .view = DefineView(*request, table)};
+            const auto lease = database_.CreateWriter();
+            ReachFaultPoint("view.before_definition");
+            committer_.CommitChange({.lease_id = lease->GetId(), .batch_id = "view-" + GenerateRandomId()}, change);
+        } else if (existing->view->query() != request->query()) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "materialized view \"{}\" already exists with another query; drop it or choose another name",
+                        name);
+        }
+        *response = DescribeView(database_.GetManifests(), *database_.PinHead(), name);
+    });
+}
+
+grpc::Status ViewService::BuildView(grpc::ServerContext* context, const proto::BuildViewRequest* request,
+                                    proto::BuildViewResponse* response) {
+    return HandleCall([&] {
+        const Principal principal = AuthorizeWriter(*context);
+        const SnapshotPointer head = database_.PinHead();
+        const proto::TableState& table = *LocateView(*head, request->name()).table;
+        principal.RequireTableGrant(table.schema().name());
+        response->set_last_segment_id(request->has_last_segment_id() ? request->last_segment_id()
+                                                                     : table.last_segment_id());
+        const ViewUpdateResult result = UpdateView(committer_, RewriteClient(workers_, channels_, context),
+                                                   request->name(), {.last_segment_id = response->last_segment_id()});
+        if (result == ViewUpdateResult::kBusy) {
+            std::this_thread::sleep_for(kPollInterval);
+        }
+        response->set_is_complete(result == ViewUpdateResult::kComplete);
+        *response->mutable_view() = DescribeView(database_.GetManifests(), *database_.PinHead(), request->name());
+        principal.RequireTableGrant(response->view().table_name());  // The name can have been reused.
+    });
+}
+
+grpc::Status ViewService::DropView(grpc::ServerContext* context, const proto::DropViewRequest* request,
+                                   proto::DropViewResponse* response) {
+    return HandleCall([&] {
+        const Principal principal = AuthorizeWriter(*context);
+        const auto lease = database_.CreateWriter();
+        const WriteIdentity write{.lease_id = lease->GetId(),
+                                  .batch_id = request->batch_id(),
+                                  .content_digest = ComputeDigest("drop_view " + request->name())};
+        TableChange change{.operation = TableOperation::kDropView};
+        const SnapshotPointer head = database_.PinHead();
+        if (const auto record = database_.GetCatalog().ReadWriteState(write.batch_id, write.lease_id).committed_batch) {
+            change.table.set_name(record->table_name());
+        } else {
+            const auto [table, view] = LocateView(*head, request->name());
+            change.table = table->schema();
+            change.view = *view;
+        }
+        principal.RequireTableGrant(change.table.name());
+        response->set_snapshot_id(committer_.CommitChange(write, change).snapshot().snapshot_id());
+    });
+}
+
+grpc::Status ViewService::ListViews(grpc::ServerContext* context, const proto::ListViewsRequest* request,
+                                    proto::ListViewsResponse* response) {
+    return HandleCall([&] {
+        const Principal principal = tokens_.AuthenticateUser(*context);
+        const SnapshotPointer head = database_.PinHead();
+        for (const proto::TableState& table : head->GetManifest().tables()) {
+            if (table.views().empty() || !principal.HasTableGrant(table.schema().name())) {
+                continue;
+            }
+            const uint64_t table_byte_count = SumSegmentBytes(database_.GetManifests(), table.root());
+            for (const proto::ViewState& view : table.views()) {
+                auto& description = *response->add_views() = DescribeView(database_.GetManifests(), *head, view.name());
+                description.set_table_byte_count(table_byte_count);
+                if (request->includes_object_keys()) {
+                    for (const proto::Segment& segment :
+                         SearchTree(database_.GetManifests(), view.segment_root(), {})) {
+                        description.add_object_keys(segment.object_key());
+                    }
+                }
+            }
+        }
+    });
+}
+
+Principal ViewService::AuthorizeWriter(const grpc::ServerContext& context) {
+    Principal principal = tokens_.AuthenticateUser(context);
+    principal.RequireRole(Role::kWriter);
+    return principal;
+}
+
+}  // namespace splitplan

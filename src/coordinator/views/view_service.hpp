@@ -1,0 +1,39 @@
+// The coordinator's ViewService.
+#pragma once
+
+#include <optional>
+
+#include "coordinator/admin/token_registry.hpp"
+#include "coordinator/views/view_maintenance.hpp"
+#include "proto/view.grpc.pb.h"
+
+namespace splitplan {
+
+/// Also maintains the views for its lifetime. The arguments must outlive it. Thread-safe.
+class ViewService final : public proto::ViewService::Service {
+public:
+    ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
+                const NodeDirectory& workers, ChannelPool& channels);
+
+    grpc::Status CreateView(grpc::ServerContext* context, const proto::CreateViewRequest* request,
+                            proto::ViewDescription* response) override;
+    grpc::Status BuildView(grpc::ServerContext* context, const proto::BuildViewRequest* request,
+                           proto::BuildViewResponse* response) override;
+    grpc::Status DropView(grpc::ServerContext* context, const proto::DropViewRequest* request,
+                          proto::DropViewResponse* response) override;
+    grpc::Status ListViews(grpc::ServerContext* context, const proto::ListViewsRequest* request,
+                           proto::ListViewsResponse* response) override;
+
+private:
+    Principal AuthorizeWriter(const grpc::ServerContext& context);
+
+    TokenRegistry& tokens_;
+    Committer& committer_;
+    Database& database_;
+    const NodeDirectory& workers_;
+    ChannelPool& channels_;
+    PeriodicTask discard_task_;
+    std::optional<ViewMaintenance> maintenance_;
+};
+
+}  // namespace splitplan

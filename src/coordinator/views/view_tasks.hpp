@@ -1,0 +1,47 @@
+// Has the workers compute the segments of materialized views.
+#pragma once
+
+#include "coordinator/write/rewrite_client.hpp"
+#include "storage/database.hpp"
+
+namespace splitplan {
+
+/// A batch of tasks for the views of one table, which must outlive it. Not thread-safe.
+class ViewTasks {
+public:
+    explicit ViewTasks(const proto::TableState& table) : table_(table) {}
+
+    void AddBuild(const proto::ViewState& view, std::vector<proto::Segment> base_segments, bool is_background);
+    /// Like AddBuild, but reads `fine_segments`, the part of `fine_view` for `base_segments`. Requires CanRollUp.
+    void AddRollup(const proto::ViewState& view, std::vector<proto::Segment> base_segments,
+                   const proto::ViewState& fine_view, std::vector<proto::Segment> fine_segments);
+    void AddMerge(const proto::ViewState& view, std::vector<proto::Segment> view_segments);
+
+    [[nodiscard]] bool CanRollUp(const proto::ViewState& view, const proto::ViewState& fine_view) const {
+        return !MakeRollupQuery(view, fine_view).empty();
+    }
+    [[nodiscard]] size_t GetCount() const { return tasks_.size(); }
+
+    /// Adds the edit of each task that succeeds to `change`, and returns the errors of the others.
+    std::vector<Error> RunTasks(const RewriteClient& rewrites, LeaseId lease_id, TableChange& change);
+
+private:
+    struct Task {
+        ViewEdit edit;
+        proto::RewriteSegmentsRequest request;
+        Rewrite rewrite;
+    };
+
+    Task& AddTask(const proto::ViewState& view, ViewEdit::Kind kind, std::vector<proto::Segment> inputs);
+    [[nodiscard]] std::string MakeRollupQuery(const proto::ViewState& view, const proto::ViewState& fine_view) const;
+
+    const proto::TableState& table_;
+    std::vector<Task> tasks_;
+};
+
+/// Adds parts to `change` so that every view of its table covers the segments that it adds. Returns a retryable error
+/// if one prevented that. Rows on which a view's query fails stay uncovered.
+std::optional<Error> CoverNewSegments(Database& database, const PinnedSnapshot& head, const RewriteClient& rewrites,
+                                      LeaseId lease_id, TableChange& change);
+
+}  // namespace splitplan

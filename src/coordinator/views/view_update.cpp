@@ -1,0 +1,218 @@
+#include "coordinator/views/view_update.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/digest.hpp"
+#include "catalog/leader_election.hpp"
+#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_tasks.hpp"
+#include "storage/fault_point.hpp"
+#include "storage/segment_tree.hpp"
+#include "storage/view_planner.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Bounds the work that a crash loses.
+constexpr size_t kTaskCountPerWorker = 8;
+/// Fewer uncovered rows of a partition usually get their parts with its next compaction.
+constexpr uint64_t kLargeBuildRowCount = uint64_t{4} << 20;
+
+std::optional<std::pair<int64_t, int64_t>> FindPeriods(const views::ViewDefinition& definition,
+                                                       const proto::Segment& segment) {
+    if (!definition.period) {
+        return std::nullopt;
+    }
+    const auto [column_id, grain] = *definition.period;
+    const proto::ColumnRange& range = GetRange(segment.column_ranges(), column_id);
+    const duckdb::LogicalType type =
+        duckdb::TransformStringToLogicalTypeId(definition.part_schema.columns(static_cast<int>(column_id) - 1).type());
+    const auto find_period = [&](const proto::Bound& bound) {
+        return bound.has_integer() ? views::RoundTimeDown(bound.integer(), type, grain) : std::nullopt;
+    };
+    return std::pair(find_period(range.minimum()).value_or(INT64_MIN),
+                     find_period(range.maximum()).value_or(INT64_MAX));
+}
+
+/// Chooses the tasks of one update.
+class UpdatePlanner {
+public:
+    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t max_task_count)
+        : manifests_(manifests),
+          table_(*location.table),
+          view_(*location.view),
+          max_task_count_(max_task_count),
+          tasks_(table_) {}
+
+    ViewTasks PlanTasks(const ViewUpdateScope& scope) && {
+        PlanRollups();
+        if (tasks_.GetCount() == 0) {
+            PlanBuilds(scope);
+        }
+        if (tasks_.GetCount() == 0 || view_.was_built()) {
+            PlanMerges();
+        }
+        return std::move(tasks_);
+    }
+
+private:
+    [[nodiscard]] bool IsFull() const { return tasks_.GetCount() >= max_task_count_; }
+
+    /// Uses the smallest finer view that has a part of which this view covers nothing.
+    void PlanRollups() {
+        std::multimap<uint64_t, const proto::ViewState*> fine_views;
+        for (const proto::ViewState& other : table_.views()) {
+            if (other.uncovered_root().row_count() < view_.uncovered_root().row_count() &&
+                tasks_.CanRollUp(view_, other)) {
+                fine_views.emplace(other.segment_root().row_count(), &other);
+            }
+        }
+        for (const auto& [row_count, fine_view] : fine_views) {
+            for (const proto::Segment& entry : SearchTree(manifests_, fine_view->part_root(), {})) {
+                if (!IsFull()) {
+                    PlanRollup(*fine_view, entry.view_part());
+                }
+            }
+            if (tasks_.GetCount() > 0) {
+                return;
+            }
+        }
+    }
+
+    void PlanRollup(const proto::ViewState& fine_view, const proto::ViewPart& part) {
+        auto base_segments = FindSegmentsById(manifests_, view_.uncovered_root(), part.base_segments());
+        if (base_segments.empty() || SumRowCounts(base_segments) != part.base_row_count()) {
+            return;
+        }
+        auto fine_segments = FindSegmentsById(manifests_, fine_view.segment_root(), part.view_segments());
+        if (SumRowCounts(fine_segments) <= kMaxViewBuildRowCount) {
+            tasks_.AddRollup(view_, std::move(base_segments), fine_view, std::move(fine_segments));
+        }
+    }
+
+    void PlanBuilds(const ViewUpdateScope& scope) {
+        std::vector<proto::Segment> segments;
+        uint64_t row_count = 0;
+        const auto enter_node = [&](const proto::NodeReference& /*node*/) {
+            return row_count <= (max_task_count_ + 1) * kMaxViewBuildRowCount;
+        };
+        const auto visit_segment = [&](const proto::Segment& segment) {
+            if (scope.includes_large_builds || segment.segment_id() <= scope.last_segment_id) {
+                segments.push_back(segment);
+                row_count += segment.row_count();
+            }
+        };
+        VisitTree(manifests_, view_.uncovered_root(), {.enter_node = enter_node, .visit_segment = visit_segment});
+        for (auto& group : PlanViewBuilds(std::move(segments), table_.root().row_count())) {
+            const bool is_large = SumRowCounts(group) >= kLargeBuildRowCount;
+            const bool is_due =
+                std::ranges::min_element(group, {}, &proto::Segment::segment_id)->segment_id() <= scope.last_segment_id;
+            if ((is_large || is_due) && !IsFull()) {
+                // The scans that replace a discarded part could otherwise leave no CPU time to rebuild it.
+                tasks_.AddBuild(view_, std::move(group), /*is_background=*/!is_large || !view_.was_built());
+            }
+        }
+    }
+
+    void PlanMerges() {
+        const auto definition = GetViewDefinition(view_.query(), table_.schema());
+        for (auto& group : PlanViewMerges({.parts = SearchTree(manifests_, view_.part_root(), {}),
+                                           .segments = SearchTree(manifests_, view_.segment_root(), {}),
+                                           .merges_rows = definition->kind != views::ViewKind::kProjection,
+                                           .find_periods = std::bind_front(FindPeriods, std::cref(*definition))})) {
+            if (!IsFull()) {
+                tasks_.AddMerge(view_, std::move(group));
+            }
+        }
+    }
+
+    ManifestStore& manifests_;
+    const proto::TableState& table_;
+    const proto::ViewState& view_;
+    size_t max_task_count_;
+    ViewTasks tasks_;
+};
+
+void CommitEdits(Committer& committer, LeaseId lease_id, const TableChange& change) {
+    if (!change.view_edits.empty()) {
+        committer.CommitChange({.lease_id = lease_id, .batch_id = "view-" + GenerateRandomId()}, change);
+    }
+}
+
+}  // namespace
+
+ViewLocation LocateView(const PinnedSnapshot& snapshot, const std::string& name) {
+    if (const auto location = FindView(snapshot, name)) {
+        return *location;
+    }
+    throw Error(ErrorCode::kTableNotFound,
+                "materialized view \"{}\" does not exist in snapshot_id={}; `materialized-view list` shows the views",
+                name, snapshot.GetId());
+}
+
+ViewUpdateResult UpdateView(Committer& committer, const RewriteClient& rewrites, const std::string& name,
+                            const ViewUpdateScope& scope) {
+    Database& database = committer.GetDatabase();
+    SnapshotPointer head;
+    const auto plan_tasks = [&] {
+        head = database.PinHead();
+        return UpdatePlanner(database.GetManifests(), LocateView(*head, name),
+                             kTaskCountPerWorker * rewrites.CountWorkers())
+            .PlanTasks(scope);
+    };
+    if (plan_tasks().GetCount() == 0) {
+        return ViewUpdateResult::kComplete;
+    }
+    // The election only avoids duplicate work. The previous leader can have committed since the first plan.
+    LeaderElection election(database.GetCatalog().GetClient(),
+                            std::format("view-{}", LocateView(*head, name).view->schema().table_id()));
+    if (!election.TryAcquireLeadership()) {
+        return ViewUpdateResult::kBusy;
+    }
+    ViewTasks tasks = plan_tasks();
+    const proto::TableState& table = *LocateView(*head, name).table;
+    const auto lease = database.CreateWriter();
+    TableChange change{.operation = TableOperation::kUpdateView, .table = table.schema()};
+    std::vector<Error> errors = tasks.RunTasks(rewrites, lease->GetId(), change);
+    CommitEdits(committer, lease->GetId(), change);
+    std::erase_if(errors, [&](const Error& error) {
+        return std::ranges::any_of(table.views(), [&](const proto::ViewState& view) {
+            return database.GetDamagedViewSegments().AddLostSegment(
+                error, SearchTree(database.GetManifests(), view.segment_root(), {}));
+        });
+    });
+    DiscardDamagedParts(committer);
+    if (!errors.empty()) {
+        throw Error(*std::ranges::min_element(errors, {}, &Error::IsRetryable));
+    }
+    return ViewUpdateResult::kCommitted;
+}
+
+void DiscardDamagedParts(Committer& committer) {
+    Database& database = committer.GetDatabase();
+    // If the commit fails, the next reader of a segment reports it again.
+    const std::set<std::string> object_keys = database.GetDamagedViewSegments().TakeKeys();
+    if (object_keys.empty()) {
+        return;
+    }
+    const SnapshotPointer head = database.PinHead();
+    for (const proto::TableState& table : head->GetManifest().tables()) {
+        TableChange change{.operation = TableOperation::kUpdateView, .table = table.schema()};
+        for (const proto::ViewState& view : table.views()) {
+            for (const proto::Segment& segment : SearchTree(database.GetManifests(), view.segment_root(), {})) {
+                if (object_keys.contains(segment.object_key())) {
+                    spdlog::warn("object_key={} of view_id={} is missing or corrupt; its part will be rebuilt",
+                                 segment.object_key(), view.schema().table_id());
+                    change.view_edits.push_back(
+                        {.kind = ViewEdit::Kind::kDiscard, .view_id = view.schema().table_id(), .inputs = {segment}});
+                }
+            }
+        }
+        if (!change.view_edits.empty()) {
+            ReachFaultPoint("view.before_discard");
+            CommitEdits(committer, database.CreateWriter()->GetId(), change);
+        }
+    }
+}
+
+}  // namespace splitplan

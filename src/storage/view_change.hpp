@@ -1,0 +1,21 @@
+// The effect of a commit on the materialized views of its table.
+#pragma once
+
+#include "storage/table_change.hpp"
+
+namespace splitplan {
+
+struct ViewLocation {
+    const proto::TableState* table = nullptr;
+    const proto::ViewState* view = nullptr;
+};
+
+/// Ignores ASCII case.
+std::optional<ViewLocation> FindView(const PinnedSnapshot& snapshot, std::string_view name);
+
+/// Applies `change` to the views of `table`, whose root must still be the one before the change. `new_segments` are the
+/// change's rewritten and added segments with their ids.
+void UpdateViews(ManifestStore& manifests, const PinnedSnapshot& parent, const TableChange& change,
+                 std::span<const proto::Segment> new_segments, proto::TableState& table, ManifestBuilder& builder);
+
+}  // namespace splitplan

@@ -1,0 +1,31 @@
+// Chooses the base segments of new view parts, and the view segments to merge. It does no I/O.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "storage/segment_list.hpp"
+
+namespace splitplan {
+
+using SegmentGroups = std::vector<std::vector<proto::Segment>>;
+
+/// The most rows that one task reads to build a part.
+inline constexpr uint64_t kMaxViewBuildRowCount = uint64_t{32} << 20;
+
+/// Divides base segments, in the order of their tree, into the inputs of new parts.
+SegmentGroups PlanViewBuilds(std::vector<proto::Segment> segments, uint64_t table_row_count);
+
+struct ViewLayout {
+    SegmentList parts;  ///< The entries of ViewState.part_root.
+    SegmentList segments;
+    bool merges_rows = false;  ///< False if a merge can only concatenate.
+    /// Returns the first and last period of the view's time key in a segment, if it has that key.
+    std::function<std::optional<std::pair<int64_t, int64_t>>(const proto::Segment&)> find_periods;
+};
+
+/// Returns disjoint groups of two or more view segments. Repeated merging ends with an empty plan.
+SegmentGroups PlanViewMerges(const ViewLayout& layout);
+
+}  // namespace splitplan
