@@ -22,6 +22,8 @@ public:
     /// `fingerprints`.
     size_t SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const;
 
+    /// Returns one for each entry.
+    [[nodiscard]] PackedArray GetFingerprints() const { return column_->GetFingerprints(); }
     [[nodiscard]] uint32_t GetKeyCount() const { return key_count_; }
     /// Every number is smaller.
     [[nodiscard]] uint32_t GetEntryCount() const { return column_->GetFrame().null_code; }

@@ -7,6 +7,9 @@
 
 #include <format>
 
+#include "base/error.hpp"
+#include "scan/secondary_index.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -15,6 +18,9 @@ constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
 constexpr uint32_t kMinDiskReaderCount = 8;
 constexpr uint32_t kDiskReadersPerDecoder = 2;
+constexpr uint32_t kDecodersPerIndexBuilder = 8;
+/// Later lookups queue the other builds.
+constexpr size_t kMaxQueuedIndexCount = 4096;
 constexpr double kPrefetchDelayFactor = 100;
 /// A smaller file is read whole, which costs about as much as reading its head and one range.
 constexpr uint64_t kMinPagedFileBytes = 2 * kMaxHeadSectionBytes;
@@ -53,10 +59,14 @@ std::shared_ptr<const CachedColumn> MakeCompleteColumn(const duckdb::LogicalType
 
 }  // namespace
 
+duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id) {
+    return chunk_id.is_secondary_index ? kSecondaryIndexType : chunk_id.type;
+}
+
 std::string ColumnCache::MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
     const std::string& type = SerializeType(chunk_id.type);
-    return std::format("{}:{}:{}:{}:{}:{}", kColumnImageVersion, chunk_id.row_group_index, chunk_id.column_id,
-                       type.size(), type, segment.object_key());
+    return std::format("{}{}:{}:{}:{}:{}:{}", chunk_id.is_secondary_index ? "index:" : "", kColumnImageVersion,
+                       chunk_id.row_group_index, chunk_id.column_id, type.size(), type, segment.object_key());
 }
 
 std::string ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }
@@ -68,7 +78,8 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
       disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
-      disk_loads_(std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count)) {}
+      disk_loads_(std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count)),
+      index_builds_(1 + (options.thread_count / kDecodersPerIndexBuilder)) {}
 
 ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
                                                      const PrioritySource& get_priority) {
@@ -150,8 +161,29 @@ void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChun
     completion.get();
 }
 
+bool ColumnCache::PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id) {
+    const std::string key = MakeKey(segment, index_id);
+    if (disk_cache_.GetFileBytes(key) > 0) {
+        return true;
+    }
+    if (index_builds_.GetQueuedCount() < kMaxQueuedIndexCount) {
+        const ColumnLoad load{.key = key, .segment = segment, .chunk_id = index_id};
+        index_builds_.SubmitLoad("", {}, [this, load](LoadPriority) {
+            try {
+                if (disk_cache_.ShouldPrefetchImage(load.key)) {
+                    TranscodeColumn(load);
+                }
+            } catch (const std::exception& error) {
+                spdlog::warn("Cannot build a secondary index of object_key={}: {}", load.segment.object_key(),
+                             error.what());
+            }
+        });
+    }
+    return false;
+}
+
 void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) {
-    disk_loads_.SubmitLoad(load.key, priority, [this, load](LoadPriority final_priority) {
+    disk_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority final_priority) {
         if (!TryLoadFromDisk(load)) {
             SubmitStoreLoad(load, final_priority);
         }
@@ -172,7 +204,7 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
                      load.chunk_id.column_id, load.segment.object_key());
         return false;
     }
-    columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(load.chunk_id.type, std::move(*image)); });
+    columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(GetImageType(load.chunk_id), std::move(*image)); });
     if (columns_.FindValue(load.key).valid()) {
         file->DropCachedPages();
     }
@@ -182,14 +214,28 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
 void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
     store_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority) {
         columns_.LoadValue(
-            load.GetEntryKey(), [&] { return MakeCompleteColumn(load.chunk_id.type, TranscodeColumn(load)); },
+            load.GetEntryKey(), [&] { return MakeCompleteColumn(GetImageType(load.chunk_id), TranscodeColumn(load)); },
             /*is_retained=*/!load.is_for_head);
     });
 }
 
+ColumnImage ColumnCache::DownloadColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+    SegmentFile file(object_store_, blocks_, segment);
+    return segment_reader_.ReadColumn(file, chunk_id);
+}
+
+ColumnImage ColumnCache::BuildIndexImage(const proto::Segment& segment, const ColumnChunkId& index_id) {
+    ColumnChunkId chunk_id = index_id;
+    chunk_id.is_secondary_index = false;
+    const std::optional<ImageFile> file = disk_cache_.OpenImage(MakeKey(segment, chunk_id));
+    std::optional<ColumnImage> image = file ? file->ReadImage() : std::nullopt;
+    return BuildSecondaryIndex(
+        EncodedColumn(chunk_id.type, image ? std::move(*image) : DownloadColumn(segment, chunk_id)));
+}
+
 ColumnImage ColumnCache::TranscodeColumn(const ColumnLoad& load) {
-    SegmentFile file(object_store_, blocks_, load.segment);
-    ColumnImage image = segment_reader_.ReadColumn(file, load.chunk_id);
+    ColumnImage image = load.chunk_id.is_secondary_index ? BuildIndexImage(load.segment, load.chunk_id)
+                                                         : DownloadColumn(load.segment, load.chunk_id);
     disk_cache_.WriteImage(load.key, image, ReadImageHeader(image).head_bytes);
     columns_.RemoveValue(MakeEntryKey(load.key, /*is_for_head=*/true));
     return image;

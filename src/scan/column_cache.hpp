@@ -27,6 +27,9 @@ struct CachedColumn {
     [[nodiscard]] uint64_t GetMemoryBytes() const { return column ? column->GetMemoryBytes() : file->GetMemoryBytes(); }
 };
 
+/// Returns the type of the values of the cached column.
+duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id);
+
 /// Memory holds the complete columns that save the most reads per byte, and the heads of others. The kernel's page
 /// cache holds the pages that have been read from those. See journal/page-cache.md.
 ///
@@ -56,6 +59,8 @@ public:
                                 std::shared_ptr<char> image, const PrioritySource& get_priority);
     /// Stores the column in the disk cache, at a low priority, unless that could evict another. Waits for the load.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// Returns true if the disk cache holds the secondary index `index_id`. Otherwise, it can start to build the index.
+    bool PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id);
     /// See DiskCache::ReleaseSpace.
     [[nodiscard]] std::shared_ptr<void> ReleaseDiskSpace() { return disk_cache_.ReleaseSpace(); }
     [[nodiscard]] uint64_t GetDiskBytes() { return disk_cache_.GetByteCount(); }
@@ -82,6 +87,9 @@ private:
     void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
     /// Also stores the image in the disk cache.
     ColumnImage TranscodeColumn(const ColumnLoad& load);
+    ColumnImage DownloadColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// Reads the indexed column from disk if possible.
+    ColumnImage BuildIndexImage(const proto::Segment& segment, const ColumnChunkId& index_id);
 
     ObjectStore& object_store_;
     SegmentReader segment_reader_;
@@ -91,6 +99,7 @@ private:
     /// Separate, so that a read from disk never waits for the object store or a decoder.
     LoadQueue store_loads_;
     LoadQueue disk_loads_;
+    LoadQueue index_builds_;
 };
 
 }  // namespace splitplan

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <ranges>
 
+#include "scan/secondary_index.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -84,6 +86,13 @@ public:
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
         AppendRuns(column, std::array{GetCodeRange()}, runs);
         return true;
+    }
+
+    [[nodiscard]] std::vector<uint32_t> ListFingerprints(const EncodedColumn& column, size_t max_count) const override {
+        if (minimum_ != maximum_ || max_count == 0 || column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
+            return {};
+        }
+        return {ComputeIntegerFingerprint(minimum_)};
     }
 
     [[nodiscard]] CodeRange GetCodeRange() const { return {.begin = minimum_code_, .end = maximum_code_ + 1}; }
@@ -220,6 +229,17 @@ public:
 
     [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return &index_; }
 
+    [[nodiscard]] std::vector<uint32_t> ListFingerprints(const EncodedColumn& column, size_t max_count) const override {
+        const auto [first_rank, key_count] = FindKeys(column.GetFrame().GetRange());
+        if (key_count > max_count || column.GetEncoding() != ColumnEncoding::kFrameOfReference) {
+            return {};
+        }
+        std::vector<uint32_t> fingerprints(key_count);
+        std::ranges::transform(index_.GetIntegerKeys().GetSortedKeys().subspan(first_rank, key_count),
+                               fingerprints.begin(), ComputeIntegerFingerprint);
+        return fingerprints;
+    }
+
 private:
     /// Returns the rank of the first key within `range`, and the number of such keys.
     [[nodiscard]] std::pair<uint32_t, uint32_t> FindKeys(ValueRange range) const {
@@ -343,6 +363,19 @@ public:
     explicit DictionaryKeyFilter(const KeyIndex& index) : index_(index) {}
 
     [[nodiscard]] const KeyIndex* GetKeyIndex() const override { return &index_; }
+
+    [[nodiscard]] std::vector<uint32_t> ListFingerprints(const EncodedColumn& column, size_t max_count) const override {
+        const ByteKeySet& keys = index_.GetByteKeys();
+        if (keys.GetEntryCount() > max_count || column.GetEncoding() != ColumnEncoding::kDictionary ||
+            column.GetType().IsFloating()) {
+            return {};
+        }
+        std::vector<uint32_t> fingerprints(keys.GetEntryCount());
+        for (size_t index = 0; index < fingerprints.size(); ++index) {
+            fingerprints[index] = keys.GetFingerprints().GetValue(index);
+        }
+        return fingerprints;
+    }
 
 protected:
     bool TryFindMatches(const EncodedColumn& column, uint64_t /*code_count*/) override {

@@ -37,6 +37,11 @@ public:
     /// Appends all rows that pass, in ascending order. Returns false, without a change, if SelectRows is cheaper.
     /// Requires a run index.
     virtual bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) = 0;
+    /// Returns the fingerprints of the values of `column` that can pass, for its secondary index, or none if they are
+    /// unknown, more than `max_count` or include NULL. Does not require BindColumn.
+    [[nodiscard]] virtual std::vector<uint32_t> ListFingerprints(const EncodedColumn& column, size_t max_count) const {
+        return {};
+    }
     [[nodiscard]] virtual const KeyIndex* GetKeyIndex() const { return nullptr; }
 };
 

@@ -17,8 +17,8 @@ const std::shared_ptr<const EncodedColumn>& ColumnRequest::AwaitView(const ScanP
     }
     const auto& [column, file] = *client_.AwaitResult(future_);
     if (file) {
-        view_ = std::make_shared<EncodedColumn>(chunk_id_.type, file, std::bind_front(&ColumnRequest::ReadPages, this),
-                                                position);
+        view_ = std::make_shared<EncodedColumn>(GetImageType(chunk_id_), file,
+                                                std::bind_front(&ColumnRequest::ReadPages, this), position);
     } else {
         view_ = column->IsPageable() ? std::make_shared<EncodedColumn>(column) : column;
     }

@@ -57,6 +57,8 @@ public:
 
     /// Requires one integer key column.
     [[nodiscard]] const IntegerKeySet& GetIntegerKeys() const { return *integer_keys_; }
+    /// Requires keys that are not integers.
+    [[nodiscard]] const ByteKeySet& GetByteKeys() const { return *byte_keys_; }
     /// `number` is the rank of an integer key, the number of another key, or kNoMatch.
     [[nodiscard]] uint32_t GetKeyId(uint32_t number) const {
         return unique_rows_.empty() ? number : unique_rows_[std::min(number, keyed_row_count_)];

@@ -25,6 +25,11 @@ void LoadQueue::RaisePriority(const std::string& key, LoadPriority priority) {
     }
 }
 
+size_t LoadQueue::GetQueuedCount() {
+    const std::scoped_lock lock(mutex_);
+    return loads_.size();
+}
+
 void LoadQueue::RunLoads(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     while (load_queued_.wait(lock, stop_token, [&] { return !loads_.empty(); }) && !stop_token.stop_requested()) {

@@ -26,6 +26,8 @@ public:
     void SubmitLoad(std::string key, LoadPriority priority, std::function<void(LoadPriority)> function);
     /// Applies `priority` to the queued load of `key`, if there is one and its delay factor is larger.
     void RaisePriority(const std::string& key, LoadPriority priority);
+    /// Returns the number of loads that have not started.
+    size_t GetQueuedCount();
 
 private:
     struct Load {

@@ -14,8 +14,9 @@ namespace splitplan {
 /// One column of one row group of a segment.
 struct ColumnChunkId {
     uint32_t row_group_index = 0;
-    uint32_t column_id = 0;    ///< Can be kStatisticsColumnId.
-    duckdb::LogicalType type;  ///< The Parquet values are cast to it.
+    uint32_t column_id = 0;           ///< Can be kStatisticsColumnId.
+    duckdb::LogicalType type;         ///< The Parquet values are cast to it.
+    bool is_secondary_index = false;  ///< Names the column's secondary index, which only ColumnCache can load.
 };
 
 struct SegmentFooter;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "scan/secondary_index.hpp"
 
 namespace splitplan {
 namespace {
@@ -144,6 +145,23 @@ std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_ind
         }
     }
     return row_groups_.front().columns[column_index]->AwaitView(position_);
+}
+
+std::optional<std::vector<uint32_t>> RowGroupCursor::TryLookUpRows(size_t column_index,
+                                                                   std::span<const uint32_t> fingerprints) {
+    const RowGroup& row_group = row_groups_.front();
+    const ColumnChunkId index_id{.row_group_index = row_group.row_group_index,
+                                 .column_id = columns_[column_index].column_id,
+                                 .type = columns_[column_index].type,
+                                 .is_secondary_index = true};
+    if (!task_.column_cache.PrepareSecondaryIndex(*row_group.segment, index_id)) {
+        return std::nullopt;
+    }
+    ColumnRequest request(cache_client_, *row_group.segment, index_id);
+    const ScanPosition index_position;
+    auto rows = LookUpRows(*request.AwaitView(index_position), GetColumn(column_index)->GetRowCount(), fingerprints);
+    request.FinishUse();
+    return rows;
 }
 
 void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {

@@ -46,6 +46,8 @@ public:
     [[nodiscard]] ScanPosition& GetPosition() { return position_; }
     /// Waits for a column of the current row group. It can be read until AdvanceRowGroup.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);
+    /// See LookUpRows. Returns nullopt if the column of the current row group has no secondary index yet.
+    std::optional<std::vector<uint32_t>> TryLookUpRows(size_t column_index, std::span<const uint32_t> fingerprints);
 
 private:
     struct Column {

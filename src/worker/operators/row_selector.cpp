@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "scan/secondary_index.hpp"
 #include "scan/zone_pruning.hpp"
 
 namespace splitplan {
@@ -26,6 +27,15 @@ void RemoveDeletedRows(const std::vector<DeletedRange>& deleted_ranges, std::vec
         }
         if (run.begin < run.end) {
             runs.push_back(run);
+        }
+    }
+}
+
+/// Reduces `runs` to the ascending `rows`.
+void KeepRows(const std::vector<uint32_t>& rows, std::vector<RowRun>& runs) {
+    for (const RowRun& run : std::exchange(runs, {})) {
+        for (auto row = std::ranges::lower_bound(rows, run.begin); row != rows.end() && *row < run.end; ++row) {
+            runs.push_back({.begin = *row, .end = *row + 1, .key_id = run.key_id});
         }
     }
 }
@@ -108,7 +118,11 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     }
     runs_ = {{.begin = 0, .end = row_count}};
     ChooseRunFilter();
-    if (!deferred_filters_.empty()) {
+    const auto indexed_rows = task_.options.use_secondary_indexes ? TryUseSecondaryIndex() : std::nullopt;
+    if (indexed_rows && indexed_rows->empty()) {
+        return;
+    }
+    if (!indexed_rows && !deferred_filters_.empty()) {
         const auto candidate_count = static_cast<double>(CountRows(runs_));
         double pass_rate = 1;
         for (const Filter* filter : active_filters_) {
@@ -122,6 +136,10 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     std::erase(active_filters_, run_filter_);
     if (task_.options.use_run_index) {
         SplitRunsByKey(row_count);
+    }
+    if (indexed_rows) {
+        deferred_filters_.clear();
+        KeepRows(*indexed_rows, runs_);
     }
     if (task_.options.use_zone_maps) {
         std::erase_if(active_filters_, [&](const Filter* filter) {
@@ -162,6 +180,22 @@ void RowSelector::ChooseRunFilter() {
             runs_.swap(candidate_runs_);
         }
     }
+}
+
+std::optional<std::vector<uint32_t>> RowSelector::TryUseSecondaryIndex() {
+    for (const Filter& filter : filters_) {
+        if (&filter == run_filter_ || filter.outcome == FilterOutcome::kAllRows ||
+            !batch_.GetStorage(filter.slot).IsPaged()) {
+            continue;
+        }
+        const EncodedColumn& column = batch_.GetStorage(filter.slot);
+        const uint64_t max_key_count = std::min(CountRows(runs_), column.GetFrame().null_code) / kRowsPerIndexLookup;
+        if (const auto fingerprints = filter.predicate->ListFingerprints(column, max_key_count);
+            !fingerprints.empty()) {
+            return cursor_.TryLookUpRows(filter.slot, fingerprints);
+        }
+    }
+    return std::nullopt;
 }
 
 bool RowSelector::TryFindRuns(const Filter& filter) {

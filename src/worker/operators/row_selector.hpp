@@ -58,6 +58,8 @@ private:
     /// Binds those that pay off if `row_count` of `candidate_count` rows reach them. Returns false as BindFilter does.
     bool BindDeferredFilters(double row_count, double candidate_count);
     void ChooseRunFilter();
+    /// Returns ascending rows that include all that pass one filter, or nullopt if no secondary index pays off.
+    std::optional<std::vector<uint32_t>> TryUseSecondaryIndex();
     /// Sets `candidate_runs_`.
     bool TryFindRuns(const Filter& filter);
     void SplitRunsByKey(uint32_t row_count);

@@ -16,6 +16,7 @@ struct ScanOptions {
     bool use_key_filters = true;
     bool use_run_index = true;
     bool use_zone_maps = true;
+    bool use_secondary_indexes = true;
     bool use_encoded_filters = true;
     bool use_lookup_joins = true;
     bool use_vector_arithmetic = true;

@@ -108,6 +108,31 @@ TEST_F(PagedScanTest, SearchesLargeDictionaries) {
     }
 }
 
+TEST_F(PagedScanTest, LooksUpASecondKeyInAnIndex) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+    std::mt19937 random(GTEST_FLAG_GET(random_seed));
+    for (const std::string column : {"token", "amount", "optional"}) {
+        const auto make_query = [&](uint32_t key_count, std::string_view predicate) {
+            return std::format(
+                "SELECT id, k FROM facts WHERE {0} IN (SELECT {0} FROM samples LIMIT {1} OFFSET {2}) AND {3}", column,
+                key_count, random() % 900, predicate);
+        };
+        RunSql(reference, "CREATE OR REPLACE TABLE samples AS FROM facts ORDER BY token LIMIT 1000");
+        // Testing every row reads about 1 MB. The first lookup starts to build the index.
+        while (ExpectCorrectResult(make_query(20, "true")) > 300 * kKibibyte) {
+            ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+        }
+        for (int iteration = 0; iteration < 20; ++iteration) {
+            ExpectCorrectResult(
+                make_query(1 + (random() % 60), iteration % 2 == 0 ? "true" : "k BETWEEN 7920 AND 120000"));
+        }
+        for (const auto& entry : std::filesystem::directory_iterator(harness->GetCacheDirectory())) {
+            std::filesystem::resize_file(entry.path(), entry.file_size() / 2);
+        }
+        ExpectCorrectResult(make_query(20, "true"));
+    }
+}
+
 TEST_F(PagedScanTest, DamagedPageIsAMiss) {
     const std::string sql = "SELECT sum(amount), sum(id) FROM facts WHERE k < 100000 AND optional > 1000";
     const uint64_t byte_count = MeasurePageBytes(sql);
