@@ -7,6 +7,7 @@
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
 #include "proto/view.grpc.pb.h"
+#include "proto/view_advice.grpc.pb.h"
 
 namespace splitplan {
 namespace {
@@ -21,6 +22,8 @@ struct ViewArguments {
     ClientOptions client;
     std::string name;
     std::string query;
+    double budget_percent = 5;
+    bool applies_proposals = false;
 };
 
 nlohmann::ordered_json FormatView(const proto::ViewDescription& view) {
@@ -94,6 +97,33 @@ proto::ViewDescription CreateView(ClusterConnection& connection, const std::stri
     }
 }
 
+void RunSuggest(const ViewArguments& arguments) {
+    proto::SuggestViewsRequest request;
+    request.set_budget_percent(arguments.budget_percent);
+    ClusterConnection connection(arguments.client);
+    const auto response = CallWithRetries(connection, &proto::ViewAdviceService::Stub::SuggestViews, request);
+    auto proposals = nlohmann::ordered_json::array();
+    for (const proto::ViewProposal& proposal : response.proposals()) {
+        proposals.push_back({{"name", proposal.name()},
+                             {"table_name", proposal.table_name()},
+                             {"query", proposal.query()},
+                             {"estimated_row_count", proposal.estimated_row_count()},
+                             {"estimated_byte_count", proposal.estimated_byte_count()},
+                             {"table_byte_count", proposal.table_byte_count()},
+                             {"scan_count", proposal.scan_count()},
+                             {"estimated_saving_percent", proposal.estimated_saving_percent()}});
+    }
+    if (arguments.applies_proposals) {
+        // A coarser view is built from a finer one that exists.
+        std::vector views(response.proposals().begin(), response.proposals().end());
+        std::ranges::stable_sort(views, std::greater(), &proto::ViewProposal::estimated_row_count);
+        for (const proto::ViewProposal& view : views) {
+            CreateView(connection, view.name(), view.query());
+        }
+    }
+    std::cout << proposals << '\n';
+}
+
 void RunDrop(const ViewArguments& arguments) {
     proto::DropViewRequest request;
     request.set_name(arguments.name);
@@ -121,6 +151,14 @@ void AddViewCommand(CLI::App& app) {
         std::cout << FormatView(CreateView(connection, arguments->name, arguments->query)) << '\n';
     });
     drop.callback([arguments] { RunDrop(*arguments); });
+    auto& suggest = *view.add_subcommand("suggest", "Propose views for the queries in the history");
+    AddClientFlags(suggest, arguments->client);
+    suggest.add_flag("--apply", arguments->applies_proposals, "Create the proposed views");
+    suggest
+        .add_option("--budget-percent", arguments->budget_percent,
+                    "The size of all views of a table, relative to the table")
+        ->capture_default_str();
+    suggest.callback([arguments] { RunSuggest(*arguments); });
     const auto [list, listing] = AddRequestCommand(view, "list", "List the views with their sizes and coverage",
                                                    &ViewStub::ListViews, FormatViews);
     list->add_flag_callback(

@@ -9,6 +9,7 @@
 #include "coordinator/admin/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
 #include "coordinator/history/history_service.hpp"
+#include "coordinator/history/view_advice_service.hpp"
 #include "coordinator/query/query_service.hpp"
 #include "coordinator/views/view_service.hpp"
 #include "coordinator/write/manifest_service.hpp"
@@ -84,13 +85,15 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, worker_directory, channels, committer);
     ViewService view_service(config.maintenance(), tokens, committer, worker_directory, channels);
+    ViewAdviceService advice_service(tokens, history_service, database, worker_directory, channels);
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
     const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
                                                      {&upload_service, &registry_service, &membership_service,
                                                       &partition_detector, &manifest_service, &history_peer_service});
-    ServeClients(config, {&query_service, write_service.get(), &admin_service, &history_service, &view_service},
-                 partition_detector, registry_service.GetCoordinatorDirectory());
+    ServeClients(
+        config, {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
+        partition_detector, registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

@@ -6,6 +6,7 @@
 
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
+#include "extension/bridge/view_explanation.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
@@ -88,9 +89,11 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
                                      ? CollectConstantStrings(*plan)
                                      : std::set<std::string>();
     bool has_bridge = false;
+    const bool is_explained = IsPlainExplain(*plan);
     PlaceOperators(input.optimizer.binder, plan, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         has_bridge = true;
         fragment.possible_labels = possible_labels;
+        fragment.view_description = is_explained ? ExplainViews(input.context, fragment) : "";
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
     if (!has_bridge) {

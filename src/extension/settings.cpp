@@ -13,6 +13,7 @@ constexpr const char* kUploadPolicyName = "splitplan_upload_policy";
 constexpr const char* kMaxDownloadBytesName = "splitplan_max_download_bytes";
 constexpr const char* kLargeUploadBytesName = "splitplan_large_upload_bytes";
 constexpr const char* kMaxInputBytesName = "splitplan_max_input_bytes";
+constexpr const char* kUseViewsName = "splitplan_use_materialized_views";
 constexpr const char* kResultCacheName = "splitplan_result_cache";
 constexpr const char* kStatementTimeoutName = "splitplan_statement_timeout_seconds";
 
@@ -63,6 +64,8 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(4ULL << 30), RejectNullValue);
     config.AddExtensionOption(kResultCacheName, "Whether a query reuses and stores partial results in the cluster",
                               duckdb::LogicalType::BOOLEAN, duckdb::Value::BOOLEAN(true), RejectNullValue);
+    config.AddExtensionOption(kUseViewsName, "Whether a query can read materialized views instead of their tables",
+                              duckdb::LogicalType::BOOLEAN, duckdb::Value::BOOLEAN(true), RejectNullValue);
     config.AddExtensionOption(kStatementTimeoutName,
                               "The time after which a statement's remote work is cancelled; 0: the cluster's default",
                               duckdb::LogicalType::DOUBLE, duckdb::Value::DOUBLE(0), ValidateTimeout);
@@ -79,6 +82,8 @@ uint64_t GetLargeUploadBytes(duckdb::ClientContext& context) {
 uint64_t GetMaxInputBytes(duckdb::ClientContext& context) {
     return GetSetting(context, kMaxInputBytesName).GetValue<uint64_t>();
 }
+
+bool AreViewsEnabled(duckdb::ClientContext& context) { return GetSetting(context, kUseViewsName).GetValue<bool>(); }
 
 bool IsResultCacheEnabled(duckdb::ClientContext& context) {
     return GetSetting(context, kResultCacheName).GetValue<bool>();

@@ -17,6 +17,8 @@ duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context);
 
+bool AreViewsEnabled(duckdb::ClientContext& context);
+
 bool IsResultCacheEnabled(duckdb::ClientContext& context);
 
 /// Returns 0 if only the coordinator's limit applies.

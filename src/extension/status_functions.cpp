@@ -20,6 +20,7 @@ duckdb::TableFunction MakeLastQueryFunction() {
     }
     columns.emplace_back("upload_strategy", LogicalType::VARCHAR);
     columns.emplace_back("query_id", LogicalType::VARCHAR);
+    columns.emplace_back("materialized_views", LogicalType::VARCHAR);
 
     const auto produce_rows = [](duckdb::ClientContext& context, const ValueRow&) -> std::vector<ValueRow> {
         const auto statistics = ConnectionState::Get(context)->GetLastStatistics();
@@ -32,6 +33,7 @@ duckdb::TableFunction MakeLastQueryFunction() {
         }
         row.emplace_back(statistics->GetUploadStrategy());
         row.emplace_back(statistics->query_id);
+        row.emplace_back(statistics->JoinViewNames());
         return {row};
     };
     return MakeRowFunction("splitplan_last_query", {}, std::move(columns), produce_rows);

@@ -37,6 +37,7 @@ OperatorPointer CopyWithoutChildren(duckdb::ClientContext& context, duckdb::Logi
         copy->table = scan->table;
         copy->at_snapshot_id = scan->at_snapshot_id;
         copy->column_ids = scan->column_ids;
+        copy->view_id = scan->view_id;
         copy->ranges = scan->ranges;
         copy->key_filters = scan->key_filters;
         return copy;

@@ -49,6 +49,8 @@ public:
     /// Derived by the stage planner, which copies them to the StageScan. Not serialized.
     std::vector<proto::ColumnRange> ranges;
     std::vector<proto::KeyFilter> key_filters;
+    /// Set by view matching. See StageScan.view_id. Not serialized, so a client cannot set it.
+    std::optional<uint64_t> view_id;
     /// The stage planner's cache by column id. Not serialized.
     std::map<uint32_t, ColumnCounts> column_counts;
 

@@ -17,6 +17,12 @@ struct ColumnLiteral {
     duckdb::Value value;
 };
 
+/// A shape whose filters lack their literals.
+struct RedactedShape {
+    proto::ScanShape shape;
+    std::vector<ColumnLiteral> literals;  ///< One for each filter.
+};
+
 /// The description is assembled from a fixed vocabulary, the names of functions, and the names of remote tables and
 /// columns, so that a construct unknown to it cannot leak. Expressions are written in terms of the leaves' columns, as
 /// in `sum((t0.price * t1.c2))`, unless that is too long. The aliases of the operators are `t0`, `t1` and so on.
@@ -29,6 +35,8 @@ public:
     /// Writes each constant as `?`, except NULL, date parts, and the literals that `is_public` accepts.
     [[nodiscard]] google::protobuf::RepeatedPtrField<proto::RecordedOperator> BuildOperators(
         const std::function<bool(const ColumnLiteral&)>& is_public) const;
+
+    std::vector<RedactedShape> scan_shapes;
 
 private:
     class Writer;

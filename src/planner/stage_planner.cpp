@@ -10,6 +10,8 @@
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/plan_normalization.hpp"
 #include "planner/staging/scan_constraints.hpp"
+#include "planner/views/scan_shapes.hpp"
+#include "planner/views/view_matching.hpp"
 
 namespace splitplan {
 namespace {
@@ -41,6 +43,8 @@ constexpr auto kPasses = std::to_array<void (*)(StageBuilder&, OperatorPointer&)
     DeriveScanRanges,
     CountLeafRows,
     DeriveScanKeyFilters,
+    views::RecordScanShapes,
+    views::UseMaterializedViews,
 });
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "planner/pruning/input_ranges.hpp"
+#include "planner/views/view_options.hpp"
 #include "proto/plan.pb.h"
 
 namespace splitplan {
@@ -34,6 +35,7 @@ struct StagePlannerOptions {
     /// Optional. Receives, by the stage_id of a scan, a deterministic stage that reduces any set of its task outputs to
     /// one equivalent output. These stages are not part of the plan.
     std::map<uint32_t, proto::Stage>* output_mergers = nullptr;
+    views::ViewOptions views;
     uint32_t worker_count = 1;
     /// With more workers than this, the plan uses relays and merge stages.
     uint32_t max_fan_out = 48;

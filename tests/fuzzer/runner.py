@@ -189,6 +189,18 @@ def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
     return outcomes, failures
 
 
+def run_seeds(run_queries, options):
+    """Prints the failures and the running totals after each seed, and exits."""
+    total_outcomes = Counter()
+    with ProcessPoolExecutor(options.process_count, multiprocessing.get_context("spawn")) as executor:
+        for outcomes, failures in executor.map(
+            run_queries, range(options.first_seed, options.first_seed + options.seed_count)
+        ):
+            total_outcomes += outcomes
+            print(*failures, dict(total_outcomes), sep="\n", flush=True)
+    sys.exit(total_outcomes["failed"] > 0)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first-seed", type=int, default=100)
@@ -205,14 +217,7 @@ def main():
         append_count=options.append_count,
         excluded_patterns=options.exclude,
     )
-    total_outcomes = Counter()
-    with ProcessPoolExecutor(options.process_count, multiprocessing.get_context("spawn")) as executor:
-        for outcomes, failures in executor.map(
-            run_queries, range(options.first_seed, options.first_seed + options.seed_count)
-        ):
-            total_outcomes += outcomes
-            print(*failures, dict(total_outcomes), sep="\n", flush=True)
-    sys.exit(total_outcomes["failed"] > 0)
+    run_seeds(run_queries, options)
 
 
 if __name__ == "__main__":

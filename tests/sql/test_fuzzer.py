@@ -2,6 +2,7 @@
 
 import pytest
 
+from fuzzer import views
 from fuzzer.runner import run_seed
 
 QUERY_COUNT = 250
@@ -20,3 +21,9 @@ def test_queries_repeated_after_appends_equal_plain_duckdb():
     outcomes, failures = run_seed(22000, range(100), append_count=2)
     assert not failures, "\n".join(failures)
     assert outcomes["equal, of which with cached partial results"] > 50
+
+
+def test_queries_with_materialized_views_equal_plain_duckdb():
+    outcomes, failures = views.run_seed(1, change_count=20, query_count=15)
+    assert not failures, "\n".join(failures)
+    assert outcomes["used a view"] > 100

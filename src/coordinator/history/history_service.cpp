@@ -14,23 +14,26 @@ constexpr std::chrono::seconds kPeerTimeout{2};
 
 grpc::Status HistoryService::ListHistory(grpc::ServerContext* context, const proto::ListHistoryRequest* /*request*/,
                                          proto::QueryRecordList* response) {
-    return HandleCall([&] {
-        const Principal principal = tokens_.AuthenticateUser(*context);
-        const std::scoped_lock lock(mutex_);
-        if (context->IsCancelled()) {
-            return;
+    return HandleCall([&] { *response = ListRecords(*context, tokens_.AuthenticateUser(*context)); });
+}
+
+proto::QueryRecordList HistoryService::ListRecords(const grpc::ServerContext& context, const Principal& principal) {
+    const std::scoped_lock lock(mutex_);
+    if (context.IsCancelled()) {
+        return {};
+    }
+    proto::QueryRecordList records = CollectRecords();
+    std::map<std::tuple<int64_t, std::string, std::string>, proto::QueryRecord*> distinct_records;
+    for (proto::QueryRecord& record : *records.mutable_records()) {
+        if (principal.role == Role::kAdmin || record.user() == principal.user) {
+            distinct_records[{record.start_time_microseconds(), record.coordinator(), record.query_id()}] = &record;
         }
-        proto::QueryRecordList records = CollectRecords();
-        std::map<std::tuple<int64_t, std::string, std::string>, proto::QueryRecord*> distinct_records;
-        for (proto::QueryRecord& record : *records.mutable_records()) {
-            if (principal.role == Role::kAdmin || record.user() == principal.user) {
-                distinct_records[{record.start_time_microseconds(), record.coordinator(), record.query_id()}] = &record;
-            }
-        }
-        for (const auto& [key, record] : distinct_records) {
-            *response->add_records() = std::move(*record);
-        }
-    });
+    }
+    proto::QueryRecordList result;
+    for (const auto& [key, record] : distinct_records) {
+        *result.add_records() = std::move(*record);
+    }
+    return result;
 }
 
 /// A page that is no longer recent has its final object, so the store is read last.

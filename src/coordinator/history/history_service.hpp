@@ -17,6 +17,8 @@ public:
 
     grpc::Status ListHistory(grpc::ServerContext* context, const proto::ListHistoryRequest* request,
                              proto::QueryRecordList* response) override;
+    /// Returns the result of ListHistory, or nothing if the call is cancelled while it waits.
+    proto::QueryRecordList ListRecords(const grpc::ServerContext& context, const Principal& principal);
 
 private:
     proto::QueryRecordList CollectRecords();

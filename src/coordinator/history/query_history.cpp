@@ -80,9 +80,17 @@ void QueryHistory::MovePendingRecords() {
     }
     for (PendingRecord& pending : records) {
         // The stage planner does not check the grant of a scan that it removes.
-        *pending.record.mutable_plan() = pending.plan.BuildOperators([&](const ColumnLiteral& literal) {
+        const auto is_public = [&](const ColumnLiteral& literal) {
             return pending.principal.HasTableGrant(literal.table_name) && category_values_.ContainsLiteral(literal);
-        });
+        };
+        *pending.record.mutable_plan() = pending.plan.BuildOperators(is_public);
+        for (auto& [shape, literals] : pending.plan.scan_shapes) {
+            for (int index = 0; index < shape.filters_size(); ++index) {
+                shape.mutable_filters(index)->set_literal(
+                    is_public(literals[index]) ? literals[index].value.ToSQLString() : "");
+            }
+            *pending.record.add_scan_shapes() = std::move(shape);
+        }
         store_.AppendRecord(std::move(pending.record));
     }
 }

@@ -66,6 +66,7 @@ public:
         ScanResolver scans(environment_.database, principal_, selected.snapshot);
         PlannedQuery planned = PlanQuery(uploads, scans);
         redacted_plan_ = std::move(planned.redacted_plan);
+        view_decisions_ = std::move(planned.view_decisions);
         AnnouncePin(selected.pin);
         try {
             SendSummary(ExecuteWithViewFallback(std::move(planned), uploads, scans, selected));
@@ -280,6 +281,7 @@ private:
         }
         summary.mutable_statistics()->set_segments_scanned(scanned_segment_count_);
         summary.mutable_statistics()->set_segments_pruned(pruned_segment_count_);
+        *summary.mutable_view_decisions() = view_decisions_;
         if (start_.returns_profile()) {
             *summary.mutable_profile() = profiler_.BuildProfile();
         }
@@ -322,6 +324,7 @@ private:
     const proto::StartQuery& start_;
     QueryProfiler profiler_;
     RedactedPlan redacted_plan_;
+    views::ViewDecisions view_decisions_;
     std::atomic<bool> is_waiting_for_client_ = false;
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.

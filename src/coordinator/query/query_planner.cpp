@@ -5,7 +5,9 @@
 #include <duckdb/main/valid_checker.hpp>
 
 #include "base/error.hpp"
+#include "containment/execution_guard.hpp"
 #include "coordinator/query/scan_statistics.hpp"
+#include "coordinator/views/definition_cache.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
 
@@ -20,6 +22,17 @@ bool ReturnsWholeTable(const duckdb::LogicalOperator& plan) {
                : dynamic_cast<const LogicalRemoteScan*>(&plan) != nullptr;
 }
 
+std::vector<views::AvailableView> ListAvailableViews(ScanResolver& scans, const proto::StageScan& scan) {
+    std::vector<views::AvailableView> views;
+    for (const proto::ViewState& view : scans.ListViews(scan)) {
+        views::AvailableView& available = views.emplace_back(view.name(), view.schema());
+        // The scan's column names come from the client.
+        ExecutionGuard::RunExempt(
+            [&] { available.definition = GetViewDefinition(view.query(), scans.GetSchema(scan)); });
+    }
+    return views;
+}
+
 }  // namespace
 
 QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(options)) {
@@ -29,12 +42,30 @@ QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(opt
 PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
                                      uint32_t worker_count) {
     StagePlannerOptions options = options_;
-    options.uploads.assign(start.uploads().begin(), start.uploads().end());
     options.read_upload = [&](const LogicalInput& input, duckdb::DataChunk& rows) {
         return uploads.TryReadRows(input.input_id, rows);
     };
-    ProvideScanStatistics(scans, options);
+    options.views.measure_upload = [&](const LogicalInput& input, size_t column_index) {
+        const auto upload = std::ranges::find(start.uploads(), input.input_id, &proto::Upload::input_id);
+        return upload_magnitudes_.MeasureColumn(uploads, *upload, input, column_index);
+    };
     options.worker_count = std::max(worker_count, 1U);
+    return PlanWithOptions(start, scans, std::move(options));
+}
+
+views::ViewDecisions QueryPlanner::ExplainViews(const proto::StartQuery& start, ScanResolver& scans) {
+    StagePlannerOptions options = options_;
+    options.views.measure_upload = [](const LogicalInput&, size_t) { return 0; };
+    return PlanWithOptions(start, scans, std::move(options)).view_decisions;
+}
+
+PlannedQuery QueryPlanner::PlanWithOptions(const proto::StartQuery& start, ScanResolver& scans,
+                                           StagePlannerOptions options) {
+    options.uploads.assign(start.uploads().begin(), start.uploads().end());
+    ProvideScanStatistics(scans, options);
+    if (!start.skips_views()) {
+        options.views.list_views = std::bind_front(ListAvailableViews, std::ref(scans));
+    }
     try {
         duckdb::Connection connection(*GetValidInstance(SelectIcuLibrary(start.icu_version())));
         ApplyPlanSettings(*connection.context, start.settings());
@@ -46,6 +77,8 @@ PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, const Query
         if (start.uses_result_cache()) {
             options.output_mergers = &planned.output_mergers;
         }
+        options.views.shapes = &planned.redacted_plan.scan_shapes;
+        options.views.decisions = &planned.view_decisions;
         planned.plan = PlanStages(*connection.context, std::move(plan), options);
         // The client receives every task of the last stage, so a row limit cannot end it early.
         planned.plan.mutable_stages()->rbegin()->clear_row_limit();

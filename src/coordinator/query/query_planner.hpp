@@ -9,7 +9,7 @@
 #include <duckdb/main/database.hpp>
 
 #include "coordinator/query/scan_resolver.hpp"
-#include "coordinator/query/upload_service.hpp"
+#include "coordinator/query/upload_magnitudes.hpp"
 #include "icu/icu_library.hpp"
 #include "planner/plan_redaction.hpp"
 #include "planner/stage_planner.hpp"
@@ -22,6 +22,7 @@ struct PlannedQuery {
     bool returns_whole_table = false;                 ///< The result has one row for each row of the last stage's scan.
     std::map<uint32_t, proto::Stage> output_mergers;  ///< By stage_id. Empty without the partial-result cache.
     RedactedPlan redacted_plan;
+    views::ViewDecisions view_decisions;
 };
 
 /// Plans queries on one DuckDB instance per ICU library, which it replaces if a plan invalidates it. Thread-safe.
@@ -33,11 +34,15 @@ public:
     /// Throws INVALID_PLAN, or the errors of `scans`.
     PlannedQuery PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
                            uint32_t worker_count);
+    /// Like PlanQuery, without the uploads. It assumes that their values are too small to make a product overflow.
+    views::ViewDecisions ExplainViews(const proto::StartQuery& start, ScanResolver& scans);
 
 private:
+    PlannedQuery PlanWithOptions(const proto::StartQuery& start, ScanResolver& scans, StagePlannerOptions options);
     std::shared_ptr<duckdb::DuckDB> GetValidInstance(IcuLibrary icu_library);
 
     StagePlannerOptions options_;
+    UploadMagnitudes upload_magnitudes_;
     std::mutex mutex_;
     std::map<IcuLibrary, std::shared_ptr<duckdb::DuckDB>> instances_;
 };

@@ -1,6 +1,7 @@
 #include "coordinator/query/query_service.hpp"
 
 #include "base/error.hpp"
+#include "coordinator/query/planning_limits.hpp"
 #include "coordinator/query/running_task_usage.hpp"
 #include "coordinator/query/scan_statistics.hpp"
 #include "coordinator/query/snapshot_selection.hpp"
@@ -79,6 +80,19 @@ grpc::Status QueryService::FindSnapshot(grpc::ServerContext* context, const prot
 grpc::Status QueryService::Execute(grpc::ServerContext* context, ExecuteStream* stream) {
     return HandleUserCall(
         *context, [&](const Principal& principal) { ServeExecuteCall(environment_, principal, *context, *stream); });
+}
+
+grpc::Status QueryService::ExplainViews(grpc::ServerContext* context, const proto::StartQuery* request,
+                                        proto::ExplainViewsResponse* response) {
+    return HandleUserCall(*context, [&](const Principal& principal) {
+        CheckClientVersions(request->session());
+        Database& database = environment_.database;
+        ScanResolver scans(database, principal,
+                           SelectSnapshot(database, request->snapshot(), request->session(), principal.user).snapshot);
+        views::ViewDecisions decisions;
+        RunWithPlanningLimits([] {}, [&] { decisions = environment_.planner.ExplainViews(*request, scans); });
+        *response->mutable_view_decisions() = decisions;
+    });
 }
 
 grpc::Status QueryService::ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* /*request*/,

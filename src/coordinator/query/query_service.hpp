@@ -21,6 +21,8 @@ public:
     grpc::Status FindSnapshot(grpc::ServerContext* context, const proto::FindSnapshotRequest* request,
                               proto::SnapshotReference* response) override;
     grpc::Status Execute(grpc::ServerContext* context, ExecuteStream* stream) override;
+    grpc::Status ExplainViews(grpc::ServerContext* context, const proto::StartQuery* request,
+                              proto::ExplainViewsResponse* response) override;
     grpc::Status ListQueries(grpc::ServerContext* context, const proto::ListQueriesRequest* request,
                              proto::ListQueriesResponse* response) override;
     grpc::Status CancelQuery(grpc::ServerContext* context, const proto::CancelQueryRequest* request,

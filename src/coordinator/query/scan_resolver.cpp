@@ -66,6 +66,12 @@ bool ScanResolver::DisableViewsAfterDamage(const Error& error) {
     return is_view_damage;
 }
 
+proto::TableSchema ScanResolver::GetSchema(const proto::StageScan& scan) {
+    const auto& tables = AuthorizeScan(scan).ListTables();
+    const auto get_id = [](const proto::TableDescription& table) { return table.schema().table_id(); };
+    return std::ranges::find(tables, scan.table().table_id(), get_id)->schema();
+}
+
 const Snapshot& ScanResolver::AuthorizeScan(const proto::StageScan& scan) {
     principal_.RequireTableGrant(scan.table().name());
     const Snapshot& snapshot = GetSnapshot(scan);

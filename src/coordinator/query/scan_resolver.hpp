@@ -27,6 +27,8 @@ public:
     const google::protobuf::RepeatedPtrField<proto::ViewState>& ListViews(const proto::StageScan& scan);
     /// Returns true if `error` is the loss of a resolved view segment. ListViews then returns no views.
     bool DisableViewsAfterDamage(const Error& error);
+    /// Returns the snapshot's own schema of the base table of `scan`. Throws as ResolveScan does.
+    proto::TableSchema GetSchema(const proto::StageScan& scan);
     /// Throws SNAPSHOT_EXPIRED if a pin has expired and garbage collection has passed its snapshot.
     void CheckSnapshotsRetained() const;
 

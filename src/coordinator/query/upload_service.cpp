@@ -102,7 +102,7 @@ bool QueryUploads::TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const
     if (upload == start_.uploads().end() || upload->row_count() > rows.GetCapacity() || upload->batch_count() > 1) {
         return false;
     }
-    const auto batches = service_.store_.FindUpload(user_, upload->digest());
+    const auto batches = FindBatches(*upload);
     if (batches == nullptr || batches->GetBatchCount() != 1) {
         return batches != nullptr && batches->GetBatchCount() == 0;
     }

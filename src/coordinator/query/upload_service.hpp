@@ -42,6 +42,10 @@ public:
     [[nodiscard]] bool IsComplete() const { return receivers_.empty(); }
     /// Throws INVALID_BATCH, or OVERLOADED if the uploads of running queries fill the store.
     void AppendChunk(proto::UploadChunk chunk);
+    /// Returns null unless `upload` is complete.
+    [[nodiscard]] std::shared_ptr<const BatchBuffer> FindBatches(const proto::Upload& upload) const {
+        return service_.store_.FindUpload(user_, upload.digest());
+    }
     /// Decodes the complete upload `input_id` into the initialized `rows`. Returns false if it needs several chunks.
     bool TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const;
 

@@ -26,7 +26,7 @@ std::optional<std::pair<int64_t, int64_t>> FindPeriods(const views::ViewDefiniti
     const auto [column_id, grain] = *definition.period;
     const proto::ColumnRange& range = GetRange(segment.column_ranges(), column_id);
     const duckdb::LogicalType type =
-        duckdb::TransformStringToLogicalTypeId(definition.part_schema.columns(static_cast<int>(column_id) - 1).type());
+        duckdb::TransformStringToLogicalType(definition.part_schema.columns(static_cast<int>(column_id) - 1).type());
     const auto find_period = [&](const proto::Bound& bound) {
         return bound.has_integer() ? views::RoundTimeDown(bound.integer(), type, grain) : std::nullopt;
     };

@@ -6,6 +6,7 @@
 #include <duckdb/planner/operator/logical_explain.hpp>
 
 #include <format>
+#include <set>
 
 #include "extension/bridge/bridge_upload.hpp"
 #include "planner/placement/enum_labels.hpp"
@@ -17,6 +18,7 @@ namespace {
 using duckdb::PhysicalOperator;
 
 constexpr const char* kSiteKey = "Site";
+constexpr const char* kViewsKey = "Materialized Views";
 /// EXPLAIN ANALYZE titles every operator of an extension EXTENSION, so the name is repeated under this key.
 constexpr const char* kNameKey = "Operator";
 
@@ -134,6 +136,15 @@ void CorrectOperatorProfiles(const duckdb::QueryProfiler::TreeMap& nodes, const 
 
 }  // namespace
 
+std::string DescribeViewDecisions(const std::vector<proto::ViewDecision>& decisions) {
+    std::set<std::string> lines;
+    for (const proto::ViewDecision& decision : decisions) {
+        lines.insert(std::format("{}: {}", decision.view_name(),
+                                 decision.reason().empty() ? "used" : "not used, because " + decision.reason()));
+    }
+    return absl::StrJoin(lines, "\n");
+}
+
 ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns) {
     std::vector<std::string> lines;
     for (const auto& column : columns) {
@@ -162,6 +173,9 @@ ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
     if (!fragment.local_reason.empty()) {
         parameters["Reason"] = fragment.local_reason;
     }
+    if (!fragment.view_description.empty()) {
+        parameters[kViewsKey] = fragment.view_description;
+    }
     return parameters;
 }
 
@@ -171,6 +185,9 @@ ExplainParameters DescribeStatistics(const QueryStatistics& statistics) {
     parameters["upload_strategy"] = statistics.GetUploadStrategy();
     for (const auto& [name, count] : statistics.ListCounters()) {
         parameters[name] = std::to_string(count);
+    }
+    if (!statistics.view_decisions.empty()) {
+        parameters[kViewsKey] = DescribeViewDecisions(statistics.view_decisions);
     }
     return parameters;
 }
@@ -200,9 +217,13 @@ void CorrectProfile(duckdb::ClientContext& context, const PhysicalOperator& remo
     });
 }
 
+bool IsPlainExplain(const duckdb::LogicalOperator& plan) {
+    return plan.type == duckdb::LogicalOperatorType::LOGICAL_EXPLAIN &&
+           plan.Cast<duckdb::LogicalExplain>().explain_type == duckdb::ExplainType::EXPLAIN_STANDARD;
+}
+
 void AnnotateExplain(duckdb::LogicalOperator& plan) {
-    if (plan.type == duckdb::LogicalOperatorType::LOGICAL_EXPLAIN &&
-        plan.Cast<duckdb::LogicalExplain>().explain_type == duckdb::ExplainType::EXPLAIN_STANDARD) {
+    if (IsPlainExplain(plan)) {
         auto annotation = duckdb::make_uniq<LogicalSiteAnnotation>();
         annotation->AddChild(std::move(plan.children[0]));
         plan.children[0] = std::move(annotation);

@@ -10,6 +10,9 @@ namespace splitplan {
 
 using ExplainParameters = duckdb::InsertionOrderPreservingMap<std::string>;
 
+/// Returns one line for each distinct decision.
+std::string DescribeViewDecisions(const std::vector<proto::ViewDecision>& decisions);
+
 /// Lists the columns that leave the client, and in which form.
 ExplainParameters DescribeUpload(const std::vector<UploadColumn>& columns);
 
@@ -26,6 +29,9 @@ duckdb::PhysicalOperator& DescribeRemotePlan(duckdb::PhysicalPlanGenerator& plan
 /// Corrects the profile below a download, whose child is `remote_description`. DuckDB would report 0 rows for uploads,
 /// and for the operators that it did not run: remote ones, and those below a cached upload.
 void CorrectProfile(duckdb::ClientContext& context, const duckdb::PhysicalOperator& remote_description);
+
+/// Returns true for an EXPLAIN statement without ANALYZE.
+bool IsPlainExplain(const duckdb::LogicalOperator& plan);
 
 /// If `plan` is an EXPLAIN statement, makes it show the site of its local operators too.
 void AnnotateExplain(duckdb::LogicalOperator& plan);

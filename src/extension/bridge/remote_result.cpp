@@ -39,6 +39,7 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     }
     start.set_max_download_bytes(GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
+    start.set_skips_views(!AreViewsEnabled(context));
     start.set_returns_profile(duckdb::QueryProfiler::Get(context).IsEnabled());
     start.set_statement_timeout_seconds(GetStatementTimeoutSeconds(context));
     const auto statement_age =

@@ -1,6 +1,9 @@
 #include "extension/client/query_statistics.hpp"
 
+#include <absl/strings/str_join.h>
+
 #include <array>
+#include <set>
 
 namespace splitplan {
 namespace {
@@ -24,11 +27,22 @@ std::vector<const google::protobuf::FieldDescriptor*> ListExecutionCounters() {
 
 }  // namespace
 
+std::string QueryStatistics::JoinViewNames() const {
+    std::set<std::string> names;
+    for (const proto::ViewDecision& decision : view_decisions) {
+        if (decision.reason().empty()) {
+            names.insert(decision.view_name());
+        }
+    }
+    return absl::StrJoin(names, ",");
+}
+
 void QueryStatistics::AddCall(const QueryStatistics& call) {
     query_id = call.query_id;
     upload_rewrite = call.upload_rewrite.empty() ? upload_rewrite : call.upload_rewrite;
     snapshot_id = call.snapshot_id ? call.snapshot_id : snapshot_id;
     profiles.insert(profiles.end(), call.profiles.begin(), call.profiles.end());
+    view_decisions.insert(view_decisions.end(), call.view_decisions.begin(), call.view_decisions.end());
     for (const auto& [name, counter] : kClientCounters) {
         this->*counter += call.*counter;
     }

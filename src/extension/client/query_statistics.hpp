@@ -21,9 +21,12 @@ struct QueryStatistics {
     proto::ExecutionStatistics execution;       ///< Its retry_count includes the client's own retries.
     std::vector<proto::QueryProfile> profiles;  ///< Of each finished call, if DuckDB profiles the statement.
 
+    std::vector<proto::ViewDecision> view_decisions;
     std::string upload_rewrite;  ///< The rewrite that reduced a large upload, if any.
 
     [[nodiscard]] std::string GetUploadStrategy() const { return upload_rewrite.empty() ? "relation" : upload_rewrite; }
+    /// Returns the distinct names of the materialized views that were read, in order and separated by commas.
+    [[nodiscard]] std::string JoinViewNames() const;
     /// Adds the counters of a later call of the same statement and takes its ids.
     void AddCall(const QueryStatistics& call);
     /// Returns each counter with its name.

@@ -210,6 +210,8 @@ void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel,
         result_row_count_ = response.summary().row_count();
         statistics_.execution = response.summary().statistics();
         statistics_.execution.set_retry_count(statistics_.execution.retry_count() + sent_plan_count_ - 1);
+        statistics_.view_decisions.assign(response.summary().view_decisions().begin(),
+                                          response.summary().view_decisions().end());
         if (response.summary().has_profile()) {
             statistics_.profiles = {response.summary().profile()};
         }

@@ -54,6 +54,12 @@ struct PlanEstimate {
 
 bool IsConstant(const Expression& expression) { return expression.type == ExpressionType::VALUE_CONSTANT; }
 
+/// Returns true if the first leaf of `plan` was added by view matching.
+bool ReadsView(LogicalOperator& plan) {
+    const auto* scan = dynamic_cast<LogicalRemoteScan*>(&plan);
+    return plan.children.empty() ? scan != nullptr && scan->view_id : ReadsView(*plan.children[0]);
+}
+
 std::optional<SourceList> FindSources(const PlanEstimate& input, const Expression& expression) {
     constexpr size_t kMaxSourceCount = 8;
     SourceList sources;
@@ -84,6 +90,8 @@ public:
             estimate = EstimateUnaryOperator(plan, EstimatePlan(*plan.children[0]));
         } else if (IsJoin(plan)) {
             estimate = EstimateJoin(plan, {EstimatePlan(*plan.children[0]), EstimatePlan(*plan.children[1])});
+        } else if (plan.type == LOGICAL_UNION && ReadsView(plan)) {
+            estimate = EstimateViewUnion(plan);
         } else {
             const double first_count = EstimatePlan(*plan.children[0]).row_count;
             estimate = EstimatePlan(*plan.children[1]);
@@ -147,6 +155,20 @@ private:
             return std::nullopt;
         }
         return std::min(source.leaf_row_count, CountValues(source));
+    }
+
+    /// The first child holds a view's parts, whose values are assumed to be typical of the other rows of its table.
+    [[nodiscard]] PlanEstimate EstimateViewUnion(LogicalOperator& plan) const {
+        const PlanEstimate parts = EstimatePlan(*plan.children[0]);
+        PlanEstimate estimate{.row_count = parts.row_count + EstimatePlan(*plan.children[1]).row_count};
+        const BindingList part_columns = plan.children[0]->GetColumnBindings();
+        for (const duckdb::ColumnBinding& column : plan.GetColumnBindings()) {
+            if (const auto entry = parts.columns.find(part_columns[column.column_index]);
+                entry != parts.columns.end()) {
+                estimate.columns[column] = entry->second;
+            }
+        }
+        return estimate;
     }
 
     [[nodiscard]] PlanEstimate EstimateLeaf(LogicalOperator& plan) const {

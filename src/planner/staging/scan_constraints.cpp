@@ -88,6 +88,9 @@ proto::StageScan DescribeScan(const LogicalRemoteScan& scan) {
     if (scan.at_snapshot_id) {
         description.set_at_snapshot_id(*scan.at_snapshot_id);
     }
+    if (scan.view_id) {
+        description.set_view_id(*scan.view_id);
+    }
     description.mutable_column_ids()->Assign(scan.column_ids.begin(), scan.column_ids.end());
     description.mutable_ranges()->Assign(scan.ranges.begin(), scan.ranges.end());
     description.mutable_key_filters()->Assign(scan.key_filters.begin(), scan.key_filters.end());

@@ -121,6 +121,15 @@ double StageBuilder::EstimateDistinctCount(uint32_t input_id, size_t column_inde
                                                                              : input.row_count));
 }
 
+double StageBuilder::EstimateKeySelectivity(LogicalRemoteScan& scan) const {
+    double selectivity = 1;
+    for (const auto& filter : scan.key_filters) {
+        selectivity = std::min(selectivity, EstimateDistinctCount(filter.input_id(), filter.input_column_index()) /
+                                                GetColumnCounts(scan, filter.column_id()).distinct_count);
+    }
+    return selectivity;
+}
+
 void StageBuilder::SetLeafRowCounts(duckdb::LogicalOperator& plan) const {
     VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
         if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
@@ -244,15 +253,11 @@ proto::Stage& StageBuilder::AddStage(duckdb::LogicalOperator& plan, double row_c
         } else if (auto* scan = dynamic_cast<LogicalRemoteScan*>(&node)) {
             stage.set_parallelism(proto::Stage::SPLITS);
             *stage.mutable_scan() = DescribeScan(*scan);
-            double selectivity = 1;
             for (const auto& filter : scan->key_filters) {
-                selectivity =
-                    std::min(selectivity, EstimateDistinctCount(filter.input_id(), filter.input_column_index()) /
-                                              GetColumnCounts(*scan, filter.column_id()).distinct_count);
                 uint64_t& limit = key_row_limits[filter.input_id()];
                 limit = std::max(limit, RoundRowCount(ComputeMaxUsefulKeyCount(*this, *scan, filter)));
             }
-            stage.mutable_scan()->set_estimated_key_selectivity(selectivity);
+            stage.mutable_scan()->set_estimated_key_selectivity(EstimateKeySelectivity(*scan));
         }
     });
     for (const auto input_id : ListInputIds(plan)) {

@@ -130,6 +130,10 @@ bool IsPeriodBound(const Expression& bound, const duckdb::LogicalType& type, Tim
 
 std::string_view GetGrainName(TimeGrain grain) { return GetProperties(grain).name; }
 
+double GetMaxDayCount(TimeGrain grain) {
+    return static_cast<double>(GetProperties(grain).max_minute_count) / kMinutesPerDay;
+}
+
 bool IsNestedGrain(TimeGrain fine, TimeGrain coarse) { return fine == coarse || (fine < coarse && fine != kWeek); }
 
 bool IsTimeType(const duckdb::LogicalType& type) {

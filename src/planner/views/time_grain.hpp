@@ -14,6 +14,9 @@ enum class TimeGrain : uint8_t { kMinute, kHour, kDay, kWeek, kMonth, kQuarter, 
 /// Returns the unit's name in date_trunc.
 std::string_view GetGrainName(TimeGrain grain);
 
+/// Returns the length of the longest period.
+double GetMaxDayCount(TimeGrain grain);
+
 /// Returns true if each period of `fine` lies within one period of `coarse`.
 bool IsNestedGrain(TimeGrain fine, TimeGrain coarse);
 

@@ -5,6 +5,7 @@
 #include <duckdb/parser/expression_util.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 
 #include <algorithm>
@@ -219,13 +220,14 @@ private:
 
     /// Stores the columns that `expression` reads.
     void StoreColumns(const duckdb::Expression& expression) {
-        for (const duckdb::ColumnBinding& binding : ListReferences(expression)) {
-            if (!part_column_ids_.contains(binding.column_index)) {
-                const auto& column = view_.values.emplace_back(MakeBaseColumn(context_, table_, binding.column_index));
-                part_column_ids_[binding.column_index] =
-                    AddPartColumn(column->alias, column->return_type, QuoteName(column->alias));
-            }
-        }
+        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+            expression, [&](const auto& column) {
+                if (!part_column_ids_.contains(column.binding.column_index)) {
+                    view_.values.push_back(column.Copy());
+                    part_column_ids_[column.binding.column_index] =
+                        AddPartColumn(column.alias, column.return_type, QuoteName(column.alias));
+                }
+            });
     }
 
     void AnalyzeRowLimit() {
@@ -285,13 +287,6 @@ duckdb::LogicalType GetStateType(const duckdb::Expression& call) {
     const bool is_integer_sum = call.Cast<duckdb::BoundAggregateExpression>().function.name == "sum" &&
                                 call.return_type.id() == LogicalTypeId::HUGEINT;
     return is_integer_sum ? duckdb::LogicalType::DECIMAL(duckdb::DecimalType::MaxWidth(), 0) : call.return_type;
-}
-
-ExpressionPointer MakeBaseColumn(duckdb::ClientContext& context, const proto::TableSchema& table, uint32_t column_id) {
-    const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
-    return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(
-        column->name(), duckdb::TransformStringToLogicalType(column->type(), context),
-        duckdb::ColumnBinding(kBaseTableIndex, column_id));
 }
 
 std::string FindBaseTableName(const std::string& sql) { return ViewStatement(sql).GetTableName(); }

@@ -56,9 +56,6 @@ struct ViewDefinition {
 /// Returns the type in which a part stores the aggregate `call`. An exact sum is a DECIMAL of 38 digits.
 duckdb::LogicalType GetStateType(const duckdb::Expression& call);
 
-/// Returns a reference to a column of `table`, which must have it.
-ExpressionPointer MakeBaseColumn(duckdb::ClientContext& context, const proto::TableSchema& table, uint32_t column_id);
-
 /// Returns the name of the only table that `sql` reads, without qualifiers. Throws INVALID_ARGUMENT or UNSUPPORTED.
 std::string FindBaseTableName(const std::string& sql);
 

@@ -191,7 +191,9 @@ ExpressionPointer ViewStatement::BindRowExpression(duckdb::ClientContext& contex
     optimizer.rewriter.VisitOperator(*plan);
     PreparePlan(PlanPhase::kOptimized, {.client = context}, plan);
     return ReplaceReferences(*plan->expressions[0], [&](const duckdb::BoundColumnRefExpression& column) {
-        return MakeBaseColumn(context, table, table.columns(static_cast<int>(column.binding.column_index)).column_id());
+        const proto::ColumnSchema& schema = table.columns(static_cast<int>(column.binding.column_index));
+        return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(
+            schema.name(), column.return_type, duckdb::ColumnBinding(kBaseTableIndex, schema.column_id()));
     });
 }
 

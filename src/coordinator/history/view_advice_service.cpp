@@ -1,0 +1,196 @@
+#include "coordinator/history/view_advice_service.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+#include <duckdb/parser/keyword_helper.hpp>
+
+#include "base/digest.hpp"
+#include "coordinator/query/scan_statistics.hpp"
+#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_tasks.hpp"
+#include "planner/views/scan_shapes.hpp"
+#include "planner/views/view_advisor.hpp"
+#include "rpc/status.hpp"
+#include "storage/column_ranges.hpp"
+#include "storage/deletion_vector.hpp"
+#include "storage/segment_tree.hpp"
+
+namespace splitplan {
+namespace {
+
+using views::ViewCandidate;
+
+constexpr size_t kMaxCandidateCount = 48;
+constexpr uint64_t kSampleRowCount = 1 << 20;
+constexpr uint64_t kMaxSampleSegmentCount = 24;
+
+struct StoredSize {
+    double row_count = 0;
+    double byte_count = 0;
+};
+
+template <typename Segments>
+StoredSize MeasureSegments(const Segments& segments) {
+    StoredSize size;
+    for (const proto::Segment& segment : segments) {
+        size.row_count += static_cast<double>(CountLiveRows(segment));
+        size.byte_count += static_cast<double>(segment.byte_count());
+    }
+    return size;
+}
+
+/// Returns the segments that hold evenly spaced rows of the table.
+std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row_count) {
+    const double sample_size = std::min<double>(
+        kMaxSampleSegmentCount, std::ceil(kSampleRowCount * static_cast<double>(segments.size()) / row_count));
+    const double stride = row_count / sample_size;
+    std::vector<proto::Segment> sample;
+    double position = stride / 2;
+    for (const proto::Segment& segment : segments) {
+        position += static_cast<double>(CountLiveRows(segment));
+        if (position >= stride) {
+            sample.push_back(segment);
+            position = std::fmod(position, stride);
+        }
+    }
+    return sample;
+}
+
+views::TableWorkload DescribeWorkload(const Snapshot& snapshot, proto::TableDescription table,
+                                      std::vector<proto::ScanShape> scans) {
+    table = AddDistinctCounts(snapshot, std::move(table));
+    views::TableWorkload workload{.row_count = static_cast<double>(table.row_count()), .scans = std::move(scans)};
+    for (int index = 0; index < table.schema().columns_size(); ++index) {
+        const proto::ColumnSchema& column = table.schema().columns(index);
+        const proto::ColumnRange& range =
+            GetRange(snapshot.GetColumnRanges(table.schema().table_id()), column.column_id());
+        const double span =
+            static_cast<double>(range.maximum().integer()) - static_cast<double>(range.minimum().integer());
+        const bool is_date = column.type() == "DATE";
+        const uint64_t distinct_count = table.distinct_counts(index);
+        workload.columns[duckdb::KeywordHelper::WriteOptionallyQuoted(column.name())] = {
+            .distinct_count = distinct_count > 0 ? static_cast<double>(distinct_count) : workload.row_count,
+            .day_count = std::max(1.0, is_date ? span + 1 : span / duckdb::Interval::MICROS_PER_DAY),
+            .is_date = is_date};
+    }
+    return workload;
+}
+
+class TableAdvisor {
+public:
+    TableAdvisor(Database& database, const RewriteClient& rewrites, const proto::TableState& table)
+        : database_(database),
+          rewrites_(rewrites),
+          table_(table),
+          segments_(SearchTree(database.GetManifests(), table.root(), {})),
+          size_(MeasureSegments(segments_)) {}
+
+    void AddProposals(const views::TableWorkload& workload, double budget_percent,
+                      proto::SuggestViewsResponse& response) {
+        double budget_bytes = size_.byte_count * budget_percent / 100;
+        std::vector<ViewCandidate> existing_views;
+        auto candidates = views::ListCandidates(workload, kMaxCandidateCount);
+        for (const proto::ViewState& view : table_.views()) {
+            const StoredSize size = MeasureSegments(SearchTree(database_.GetManifests(), view.segment_root(), {}));
+            budget_bytes -= size.byte_count;
+            std::erase_if(candidates, [&](const ViewCandidate& candidate) { return candidate.query == view.query(); });
+            if (auto shape = views::FindViewShape(*GetViewDefinition(view.query(), table_.schema()), table_.schema())) {
+                existing_views.push_back(
+                    {.shape = std::move(*shape), .row_fraction = size.row_count / size_.row_count});
+            }
+        }
+        for (const auto& [view, scan_count, saving_fraction] :
+             views::SelectViews(workload, existing_views, MeasureCandidates(candidates), budget_bytes)) {
+            constexpr size_t kMaxPrefixBytes = 64;
+            const std::string& table_name = table_.schema().name();
+            proto::ViewProposal& proposal = *response.add_proposals();
+            proposal.set_name(std::format("{}_{}_{}", table_name.size() <= kMaxPrefixBytes ? table_name : "table",
+                                          absl::AsciiStrToLower(proto::ScanShape::Kind_Name(view.shape.kind())),
+                                          absl::BytesToHexString(ComputeDigest(view.query).substr(0, 4))));
+            proposal.set_table_name(table_name);
+            proposal.set_query(view.query);
+            proposal.set_estimated_row_count(std::llround(view.row_fraction * size_.row_count));
+            proposal.set_estimated_byte_count(std::llround(view.byte_count));
+            proposal.set_table_byte_count(std::llround(size_.byte_count));
+            proposal.set_scan_count(scan_count);
+            proposal.set_estimated_saving_percent(100 * saving_fraction);
+        }
+    }
+
+private:
+    /// Builds each candidate for a sample of the segments, and omits those that fail. Garbage collection deletes the
+    /// samples, which no commit names.
+    std::vector<ViewCandidate> MeasureCandidates(const std::vector<ViewCandidate>& candidates) {
+        ViewTasks tasks(table_);
+        const std::vector<proto::Segment> sample = SelectSample(segments_, size_.row_count);
+        std::vector<Error> errors;
+        for (size_t index = 0; index < candidates.size(); ++index) {
+            try {
+                proto::ViewState view;
+                view.set_query(candidates[index].query);
+                *view.mutable_schema() = GetViewDefinition(view.query(), table_.schema())->part_schema;
+                view.mutable_schema()->set_table_id(index);
+                tasks.AddBuild(view, sample, /*is_background=*/false);
+            } catch (const Error& error) {
+                errors.push_back(error);
+            }
+        }
+        TableChange change;
+        std::ranges::copy(tasks.RunTasks(rewrites_, database_.CreateWriter()->GetId(), change),
+                          std::back_inserter(errors));
+        for (const Error& error : errors) {
+            if (error.IsRetryable() || error.GetCode() == ErrorCode::kCancelled) {
+                throw Error(error);
+            }
+            spdlog::info("skipping a candidate view of table={}: error_code={}", table_.schema().name(),
+                         error.GetCodeName());
+        }
+        std::vector<ViewCandidate> measured;
+        for (const ViewEdit& edit : change.view_edits) {
+            ViewCandidate& view = measured.emplace_back(candidates[edit.view_id]);
+            const StoredSize size = MeasureSegments(edit.outputs);
+            // The sample shows the effect of skew and filters, but not that of merging the parts of many segments.
+            view.row_fraction = std::min(view.row_fraction, size.row_count / MeasureSegments(sample).row_count);
+            view.byte_count = view.row_fraction * size_.row_count * size.byte_count / std::max(1.0, size.row_count);
+        }
+        return measured;
+    }
+
+    Database& database_;
+    const RewriteClient& rewrites_;
+    const proto::TableState& table_;
+    SegmentList segments_;
+    StoredSize size_;
+};
+
+}  // namespace
+
+grpc::Status ViewAdviceService::SuggestViews(grpc::ServerContext* context, const proto::SuggestViewsRequest* request,
+                                             proto::SuggestViewsResponse* response) {
+    return HandleCall([&] {
+        const Principal principal = tokens_.AuthenticateUser(*context);
+        principal.RequireRole(Role::kAdmin);
+        if (std::isnan(request->budget_percent()) || request->budget_percent() <= 0) {
+            throw Error(ErrorCode::kInvalidArgument, "budget_percent={} must be positive", request->budget_percent());
+        }
+        std::map<std::string, std::vector<proto::ScanShape>> scans_by_table;
+        for (const auto history = history_.ListRecords(*context, principal); const auto& record : history.records()) {
+            for (const proto::ScanShape& scan : record.scan_shapes()) {
+                scans_by_table[scan.table_name()].push_back(scan);
+            }
+        }
+        const auto head = database_.PinHead();
+        const RewriteClient rewrites(workers_, channels_, context);
+        for (const proto::TableDescription& table : head->ListTables()) {
+            const std::string& name = table.schema().name();
+            if (table.row_count() > 0 && scans_by_table.contains(name) && principal.HasTableGrant(name)) {
+                TableAdvisor(database_, rewrites, head->GetTable(name))
+                    .AddProposals(DescribeWorkload(*head, table, std::move(scans_by_table[name])),
+                                  request->budget_percent(), *response);
+            }
+        }
+    });
+}
+
+}  // namespace splitplan

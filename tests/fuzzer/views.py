@@ -1,0 +1,202 @@
+"""Differential fuzzer for materialized views: compares views on, views off and plain DuckDB while the table changes.
+
+Usage: PYTHONPATH=tests:python python -m fuzzer.views --first-seed 100 --seed-count 40
+"""
+
+import argparse
+import functools
+import json
+import random
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import duckdb
+
+from fuzzer.expressions import TIME_ZONES
+from fuzzer.runner import generate_cluster_arguments, run_seeds
+from fuzzer.view_queries import DIMENSION_SQL, ViewGenerator, render_fact_rows, render_local_rows
+from harness.cluster import connect_plain_duckdb, run_cluster
+from harness.results import assert_results_equal, fetch_result
+
+DAY_COUNT = 120
+MAX_VIEW_COUNT = 6
+LAST_QUERY_SQL = "SELECT max(query_id), max(materialized_views) FROM splitplan_last_query()"
+
+
+class ViewFuzzer:
+    """One table in a cluster and in plain DuckDB, which also keeps a copy for each snapshot that is retained."""
+
+    def __init__(self, seed, cluster):
+        self.random, self.seed, self.cluster = random.Random(f"{seed}/views"), seed, cluster
+        self.generator = ViewGenerator(self.random)
+        self.views, self.snapshots, self.next_id, self.change_count, self.has_added_column = {}, {}, 0, 0, False
+        self.outcomes, self.failures, self.last_query_id = Counter(), [], None
+        self.reference = connect_plain_duckdb(threads=1).execute("CREATE SCHEMA wh")
+        self.reference.execute(f"CREATE TABLE wh.stores AS {DIMENSION_SQL}")
+        self.reference.execute(f"CREATE TABLE wh.facts AS {render_fact_rows(0, 'FROM range(0)', 0, 1)}")
+        cluster.load_query("stores", DIMENSION_SQL, "--create")
+        layout = self.random.choice([[], ["--cluster-by", "store"]])
+        layout += self.random.choice([[], ["--partition-by", "date_trunc('month', sold_at)"]])
+        self.append_rows(4000, 0, DAY_COUNT, "--create", *layout)
+        self.run_view_command("create", "sizes", "--query", "SELECT store, sum(fee) FROM stores GROUP BY ALL")
+        self.client = cluster.connect_client(uses_result_cache=self.random.random() < 0.5, threads=1)
+        self.execute_on_both(f"CREATE TABLE plan AS {render_local_rows(seed)}")
+
+    def execute_on_both(self, sql):
+        self.client.execute(sql)
+        self.reference.execute(sql)
+
+    def run_view_command(self, *arguments):
+        return json.loads(self.cluster.run_command("materialized-view", *arguments).stdout)
+
+    def load_rows(self, ids_sql, first_day, day_count, *arguments):
+        sql = render_fact_rows(f"{self.seed}.{self.change_count}", ids_sql, first_day, day_count)
+        sql = f"SELECT *, id % 3 AS added FROM ({sql})" if self.has_added_column else sql
+        self.reference.execute(f"INSERT INTO wh.facts {sql}")
+        snapshot_id = self.cluster.load_query("facts", sql, *arguments)["snapshot_id"]
+        self.reference.execute(f"CREATE TABLE facts_{snapshot_id} AS FROM wh.facts")
+        self.snapshots[snapshot_id] = list(self.views.values())
+
+    def append_rows(self, row_count, *arguments):
+        self.next_id += row_count
+        self.load_rows(f"FROM range({self.next_id - row_count}, {self.next_id})", *arguments)
+
+    def append_recent_rows(self):
+        self.append_rows(150, DAY_COUNT - 5, 5)
+
+    def append_late_rows(self):
+        self.append_rows(150, self.random.randrange(DAY_COUNT - 30), 30)
+
+    def merge_rows(self):
+        first_id = self.random.choice([0, self.next_id - 100])
+        ids_sql = f"FROM range({first_id}, {self.next_id}, {self.random.choice([37, 401])})"
+        self.reference.execute(f"DELETE FROM wh.facts WHERE id IN ({ids_sql})")
+        self.load_rows(ids_sql, 0, DAY_COUNT, "--merge-on", "id")
+
+    def replace_rows(self):
+        predicate = f"amount > {self.random.randrange(230, 280)} AND month(sold_at) = {self.random.randint(1, 3)}"
+        self.reference.execute(f"DELETE FROM wh.facts WHERE {predicate}")
+        self.append_rows(20, 0, DAY_COUNT, "--replace-where", predicate)
+
+    def compact_table(self):
+        self.cluster.run_command("compact", "facts")
+
+    def add_column(self):
+        if not self.has_added_column:
+            self.cluster.run_command("table", "add-column", "facts", "added", "BIGINT")
+            self.reference.execute("ALTER TABLE wh.facts ADD COLUMN added BIGINT")
+            self.generator.predicates["f.added"] = ["{} IS NULL", "{} = 1"]
+            self.has_added_column = True
+
+    def collect_garbage(self):
+        self.cluster.run_command("gc", "--retention", 0)
+        self.snapshots.clear()
+
+    def create_view(self):
+        if len(self.views) == MAX_VIEW_COUNT:
+            name = next(iter(self.views))
+            self.run_view_command("drop", name)
+            del self.views[name]
+        timed_views = [view for view in self.views.values() if view.time_column]
+        similar_view = self.random.choice(timed_views) if timed_views and self.random.random() < 0.35 else None
+        view = self.views[f"view_{self.change_count}"] = self.generator.generate_view(similar_view)
+        self.run_view_command("create", f"view_{self.change_count}", "--query", view.sql)
+
+    def complete_views(self):
+        for name, view in self.views.items():
+            self.run_view_command("create", name, "--query", view.sql)
+
+    def apply_change(self):
+        changes = [self.append_recent_rows, self.append_late_rows, self.merge_rows, self.replace_rows, self.add_column]
+        changes += [self.compact_table, self.collect_garbage, *[self.create_view] * 4]
+        change = self.random.choice(changes) if len(self.views) > 1 else self.create_view
+        self.change_count += 1
+        change()
+        if change in (self.merge_rows, self.replace_rows) and self.random.random() < 0.6:
+            self.complete_views()
+
+    def compare_results(self, sql, reference_sql):
+        """Returns the names of the views that the query read, or None if it fails on both sides."""
+        results = []
+        for connection, text in [
+            (self.reference, reference_sql),
+            (self.client, f"SET splitplan_use_materialized_views = false; {sql}"),
+            (self.client, f"RESET splitplan_use_materialized_views; {sql}"),
+        ]:
+            try:
+                results.append(fetch_result(connection, text))
+            except duckdb.Error as error:
+                results.append(error)
+        expected, without_views, with_views = results
+        if isinstance(expected, duckdb.Error) and isinstance(without_views, duckdb.Error):
+            assert isinstance(with_views, duckdb.Error), f"a view hides the error {without_views}"
+            return None
+        for result in (without_views, with_views):
+            if isinstance(result, duckdb.Error):
+                raise result
+        # DuckDB's optimizer can remove the remote scan, which leaves the statistics of an earlier query.
+        query_id, names = self.client.execute(LAST_QUERY_SQL).fetchone()
+        names, self.last_query_id = names if query_id != self.last_query_id else "", query_id
+        assert_results_equal(with_views, without_views, is_ordered=False)
+        try:
+            assert not isinstance(expected, duckdb.Error)
+            assert_results_equal(with_views, expected, is_ordered=False)
+        except AssertionError:  # DuckDB's optimizer has defects that the extension corrects.
+            self.reference.execute("PRAGMA disable_optimizer")
+            try:
+                assert_results_equal(with_views, fetch_result(self.reference, reference_sql), is_ordered=False)
+            finally:
+                self.reference.execute("PRAGMA enable_optimizer")
+        return [name for name in names.split(",") if name]
+
+    def run_query(self):
+        views, facts, reference_facts = list(self.views.values()), "wh.facts f", "wh.facts f"
+        snapshot_ids = [snapshot_id for snapshot_id, past_views in self.snapshots.items() if past_views]
+        if snapshot_ids and self.random.random() < 0.15:
+            snapshot_id = self.random.choice(snapshot_ids)
+            views = self.snapshots[snapshot_id]
+            facts, reference_facts = f"wh.facts f AT (VERSION => {snapshot_id})", f"facts_{snapshot_id} f"
+        view = self.random.choice(views)
+        template = self.generator.generate_query(view)
+        sql = template.replace("{facts}", facts)
+        try:
+            names = self.compare_results(sql, template.replace("{facts}", reference_facts))
+        except (AssertionError, duckdb.Error) as error:
+            self.outcomes["failed"] += 1
+            self.failures.append(f"seed={self.seed} change={self.change_count} {str(error)[:300]}\n {sql}\n {view.sql}")
+            return
+        self.outcomes["error on both sides" if names is None else "equal"] += 1
+        self.outcomes["used a view"] += bool(names)
+        self.outcomes["used several views"] += len(names or []) > 1
+        self.outcomes["used a view in a past snapshot"] += bool(names) and facts != reference_facts
+
+
+def run_seed(seed, change_count, query_count):
+    """Runs `query_count` queries after each change. Returns the count of each outcome, and the failures."""
+    with tempfile.TemporaryDirectory(prefix="splitplan-fuzz-") as directory:
+        arguments = generate_cluster_arguments(random.Random(seed), Path(directory))
+        with run_cluster(Path(directory) / "cluster", *arguments) as cluster:
+            fuzzer = ViewFuzzer(seed, cluster)
+            for _ in range(change_count):
+                fuzzer.apply_change()
+                fuzzer.execute_on_both(f"SET TimeZone = '{fuzzer.random.choice(['UTC', 'UTC', *TIME_ZONES])}'")
+                for _ in range(query_count):
+                    fuzzer.run_query()
+    return fuzzer.outcomes, fuzzer.failures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=100)
+    parser.add_argument("--seed-count", type=int, default=1)
+    parser.add_argument("--change-count", type=int, default=30, help="changes of the table or its views per seed")
+    parser.add_argument("--query-count", type=int, default=30, help="queries after each change")
+    parser.add_argument("--process-count", type=int, default=2)
+    options = parser.parse_args()
+    run_queries = functools.partial(run_seed, change_count=options.change_count, query_count=options.query_count)
+    run_seeds(run_queries, options)
+
+
+if __name__ == "__main__":
+    main()
