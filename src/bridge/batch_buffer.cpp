@@ -4,14 +4,22 @@
 #include "base/error.hpp"
 
 namespace splitplan {
+namespace {
+
+/// Creating a spill file costs more than writing this much, so larger buffers leave a quarter of the memory free.
+constexpr uint64_t kMaxSmallBufferBytes = 256 << 10;
+
+}  // namespace
 
 BatchStorage::BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes)
     : spill_directory_(std::move(spill_directory)), memory_capacity_bytes_(memory_capacity_bytes) {
     CreatePrivateDirectory(spill_directory_);
 }
 
-bool BatchStorage::TryReserveMemory(uint64_t byte_count) {
-    if (memory_bytes_.fetch_add(byte_count) + byte_count <= memory_capacity_bytes_) {
+bool BatchStorage::TryReserveMemory(uint64_t byte_count, uint64_t buffer_bytes) {
+    const bool is_small = buffer_bytes + byte_count <= kMaxSmallBufferBytes;
+    const uint64_t limit_bytes = memory_capacity_bytes_ - (is_small ? 0 : memory_capacity_bytes_ / 4);
+    if (memory_bytes_.fetch_add(byte_count) + byte_count <= limit_bytes) {
         return true;
     }
     memory_bytes_ -= byte_count;
@@ -24,7 +32,7 @@ BatchBuffer::~BatchBuffer() {
 }
 
 void BatchBuffer::AppendBatch(std::string batch) {
-    if (!storage_.TryReserveMemory(batch.size())) {
+    if (!storage_.TryReserveMemory(batch.size(), GetByteCount())) {
         SpillBatch(batch);
         return;
     }

@@ -24,7 +24,7 @@ public:
 private:
     friend class BatchBuffer;
 
-    bool TryReserveMemory(uint64_t byte_count);
+    bool TryReserveMemory(uint64_t byte_count, uint64_t buffer_bytes);
 
     std::filesystem::path spill_directory_;
     uint64_t memory_capacity_bytes_;
