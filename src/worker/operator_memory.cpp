@@ -13,7 +13,7 @@ constexpr uint64_t kPreferredGrantBytes = 512 << 20;
 constexpr uint64_t kSmallTaskBytes = 8 << 20;
 /// A task that can take a grant, or whose query is long, uses at most this fraction of the pool.
 constexpr uint64_t kPoolShareDivisor = 4;
-/// A grant is revoked only for a query with this many times less CPU time. Each revocation multiplies the time for
+/// Memory is revoked only for a query with this many times less CPU time. Each revocation multiplies the time for
 /// which the task then keeps a grant by the same factor, so every task finishes after a few restarts.
 constexpr int kRevocationFactor = 4;
 /// A task that has been revoked this often starts again only with a grant, so it cannot be revoked without end.
@@ -146,7 +146,7 @@ void OperatorMemory::Reservation::RevokePoolMemory() {
         if (task->is_revoked_) {
             used_bytes -= task->pool_bytes_;
         } else if (task->pool_bytes_ > 0 && task->IsRevocable(Clock::now()) && task->query_ != query_ &&
-                   (task->IsPaused() || !task->IsShort())) {
+                   (!task->IsShort() || (task->IsPaused() && IsFarShorterThan(*task)))) {
             candidates.emplace_back(task->GetCpuMicroseconds(), task);
             revocable_bytes += task->pool_bytes_;
         }
@@ -176,8 +176,7 @@ void OperatorMemory::Reservation::RevokeGrant(Clock::time_point now) {
         const uint32_t revocation_count = task->last_revoker_ == query_ ? 0 : task->revocation_count_;
         if (task->IsRevocable(now) &&
             now - *task->grant_time_ >= memory_.quantum_ * std::pow(kRevocationFactor, revocation_count) &&
-            task->GetCpuMicroseconds() > kRevocationFactor * GetCpuMicroseconds() &&
-            (victim == nullptr || task->grant_time_ > victim->grant_time_)) {
+            IsFarShorterThan(*task) && (victim == nullptr || task->grant_time_ > victim->grant_time_)) {
             victim = task;  // The latest holder loses the least work.
         }
     }
@@ -220,6 +219,10 @@ bool OperatorMemory::Reservation::IsPaused() const {
 
 bool OperatorMemory::Reservation::IsShort() const {
     return query_ != nullptr && query_->cpu_microseconds < memory_.max_short_cpu_microseconds_;
+}
+
+bool OperatorMemory::Reservation::IsFarShorterThan(const Reservation& other) const {
+    return kRevocationFactor * GetCpuMicroseconds() < other.GetCpuMicroseconds();
 }
 
 uint64_t OperatorMemory::Reservation::GetUsablePoolBytes() const {

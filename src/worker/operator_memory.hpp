@@ -19,10 +19,10 @@ namespace splitplan {
 /// memory, so some task always makes progress.
 ///
 /// A query is short until it has used one quantum of CPU time per thread. Its tasks can use the whole pool, and revoke
-/// the pool memory of long queries and of paused tasks. One that still cannot continue while long queries hold the
-/// grants is confined: it starts again with a limit that fits in the pool. Any task revokes the grant of a far longer
-/// query after waiting for half a quantum. A revoked task starts again, so a budget
-/// bounds the work that short queries lose in this way. See journal/isolation.md. Thread-safe.
+/// the pool memory of long queries and of far longer paused ones. One that still cannot continue while long queries
+/// hold the grants is confined: it starts again with a limit that fits in the pool. Any task revokes the grant of a far
+/// longer query after waiting for half a quantum. A revoked task starts again, so a budget bounds the work that short
+/// queries lose in this way. See journal/isolation.md. Thread-safe.
 class OperatorMemory {
     using Clock = std::chrono::steady_clock;
 
@@ -71,6 +71,7 @@ public:
         [[nodiscard]] bool IsRevocable(Clock::time_point now) const;
         [[nodiscard]] bool ShouldConfine() const;
         [[nodiscard]] bool IsShort() const;
+        [[nodiscard]] bool IsFarShorterThan(const Reservation& other) const;
         [[nodiscard]] bool IsPaused() const;
         [[nodiscard]] uint64_t GetUsablePoolBytes() const;
         [[nodiscard]] bool CanUsePool() const;

@@ -193,6 +193,16 @@ TEST_P(RunQueueTest, EvictsTasksThatAQueryStartedBeforeItBecameLarge) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small"));
 }
 
+TEST_P(RunQueueTest, FinishesStartedTasksBeforeThoseOfAnOlderQueryOfTheSameSize) {
+    RunQueue::Group& preempted = StartTasks("preempted", 1, /*service=*/10);
+    RunQueue::Group& very_large = StartTasks("very large", 1, /*service=*/48);
+    queue_.RequeueTask(preempted, tasks_["preempted"]);
+    queue_.RequeueTask(very_large, tasks_["very large"]);
+    AddQuery("older", /*age=*/100, /*service=*/10);
+    AddQuery("small", /*age=*/10);
+    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "preempted", "older", "very large"));
+}
+
 TEST_P(RunQueueTest, StartsNewQueryAtOnceWhereTypicalQueriesTakeMinutes) {
     FinishQueries("finished", 3000, /*service=*/10'000);
     AddQuery("running", /*age=*/5000, /*service=*/5000);
