@@ -9,6 +9,7 @@
 #include "base/memory_clearing.hpp"
 #include "base/thread_extents.hpp"
 #include "containment/execution_guard.hpp"
+#include "containment/shared_heap.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the C library and DuckDB's copy of jemalloc define these names.
 extern "C" {
@@ -17,17 +18,14 @@ void* __libc_calloc(size_t element_count, size_t element_bytes);
 void __libc_free(void* pointer);
 void* __libc_realloc(void* pointer, size_t byte_count);
 void* __libc_memalign(size_t alignment, size_t byte_count);
-void* duckdb_je_malloc(size_t byte_count);
-void duckdb_je_free(void* pointer);
-void* duckdb_je_realloc(void* pointer, size_t byte_count);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace splitplan {
 namespace {
 
-constinit thread_local int64_t thread_heap_bytes = 0;
-constinit thread_local int64_t thread_duckdb_bytes = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local int64_t thread_heap_bytes = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local int64_t thread_duckdb_bytes = 0;
 
 /// Returns nullptr for the allocations that an allocator or the guard makes for its own bookkeeping.
 ExecutionGuard* FindGuard() { return AllocatorScope::IsActive() ? nullptr : ExecutionGuard::GetCurrent(); }
@@ -81,24 +79,24 @@ namespace duckdb {
 
 // DBConfig::allocator is not enough: strings and many other buffers come from Allocator::DefaultAllocator().
 data_ptr_t Allocator::DefaultAllocate(PrivateAllocatorData* private_data, idx_t size) {
-    return static_cast<data_ptr_t>(
-        splitplan::AllocateCounted(size, splitplan::thread_duckdb_bytes, duckdb_je_free,
-                                   [&] { return splitplan::ClearAllocation(duckdb_je_malloc(size), size); }));
+    return static_cast<data_ptr_t>(splitplan::AllocateCounted(size, splitplan::thread_duckdb_bytes,
+                                                              splitplan::FreeHeapBlock,
+                                                              [&] { return splitplan::AllocateHeapBlock(size); }));
 }
 
 void Allocator::DefaultFree(PrivateAllocatorData* private_data, data_ptr_t pointer, idx_t size) {
     splitplan::CountDeallocation(splitplan::FindGuard(), pointer, size, splitplan::thread_duckdb_bytes);
     const splitplan::AllocatorScope scope;
-    duckdb_je_free(pointer);
+    splitplan::FreeHeapBlock(pointer);
 }
 
 data_ptr_t Allocator::DefaultReallocate(PrivateAllocatorData* private_data, data_ptr_t pointer, idx_t old_size,
                                         idx_t size) {
     splitplan::ExecutionGuard* guard = splitplan::FindGuard();
     return static_cast<data_ptr_t>(
-        splitplan::AllocateCounted(size, splitplan::thread_duckdb_bytes, duckdb_je_free, [&] {
+        splitplan::AllocateCounted(size, splitplan::thread_duckdb_bytes, splitplan::FreeHeapBlock, [&] {
             splitplan::CountDeallocation(guard, pointer, old_size, splitplan::thread_duckdb_bytes);
-            return splitplan::ClearGrowth(duckdb_je_realloc(pointer, size), old_size, size);
+            return splitplan::ClearGrowth(splitplan::ResizeHeapBlock(pointer, size), old_size, size);
         }));
 }
 
@@ -155,8 +153,8 @@ int posix_memalign(void** pointer, size_t alignment, size_t byte_count) {
 // The standard library defines the array and nothrow forms in terms of these.
 void* operator new(size_t byte_count) {
     void* pointer = splitplan::AllocateCounted(byte_count, splitplan::thread_heap_bytes, operator delete, [&] {
-        void* block = malloc(byte_count);
-        byte_count = malloc_usable_size(block);
+        void* block = splitplan::AllocateHeapBlock(byte_count);
+        byte_count = splitplan::GetHeapBlockBytes(block);
         return block;
     });
     if (pointer == nullptr) {
@@ -166,9 +164,10 @@ void* operator new(size_t byte_count) {
 }
 
 void operator delete(void* pointer) noexcept {
-    splitplan::CountDeallocation(splitplan::FindGuard(), pointer, malloc_usable_size(pointer),
-                                 splitplan::thread_heap_bytes);
-    free(pointer);
+    splitplan::ExecutionGuard* guard = splitplan::FindGuard();
+    const splitplan::AllocatorScope scope;
+    splitplan::CountDeallocation(guard, pointer, splitplan::GetHeapBlockBytes(pointer), splitplan::thread_heap_bytes);
+    splitplan::FreeHeapBlock(pointer);
 }
 
 void operator delete(void* pointer, size_t byte_count) noexcept { operator delete(pointer); }

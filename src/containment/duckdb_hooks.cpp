@@ -52,11 +52,7 @@ void DataChunk::Reset() {
     kOriginal(this);
 }
 
-// The buffer manager calls this after a large eviction. It takes the locks of all arenas.
-void Allocator::FlushAll() {
-    static const auto kOriginal = splitplan::FindOriginal<>("_ZN6duckdb9Allocator8FlushAllEv");
-    const splitplan::AllocatorScope allocator_scope;
-    kOriginal();
-}
+// DuckDB releases all free pages when an instance changes its memory limit or closes, but other tasks will reuse them.
+void Allocator::FlushAll() {}
 
 }  // namespace duckdb

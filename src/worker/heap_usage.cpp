@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <unistd.h>
-#include <duckdb/common/allocator.hpp>
 
 #include <sstream>
 
 #include "base/file.hpp"
+#include "containment/shared_heap.hpp"
 #include "scan/huge_page_allocator.hpp"
 
 namespace splitplan {
@@ -29,6 +29,7 @@ uint64_t GetAnonymousResidentBytes() {
 }  // namespace
 
 void ConfigureMalloc(uint32_t thread_count) {
+    ShareHeapArenas(thread_count);
     // glibc ignores this limit if more than 8 arenas already exist. Setting it earlier was part of a change that slowed
     // workers with small caches; see journal/cold-and-capped-caches.md.
     mallopt(M_ARENA_MAX, static_cast<int>(4 * thread_count));
@@ -40,7 +41,7 @@ bool TryShrinkResidentMemory(uint64_t limit_bytes) {
     if (GetAnonymousResidentBytes() <= limit_bytes) {
         return true;
     }
-    duckdb::Allocator::FlushAll();
+    ReleaseFreeHeapPages();
     ReleaseFreeHugePages();
     malloc_trim(0);
     return GetAnonymousResidentBytes() <= limit_bytes;

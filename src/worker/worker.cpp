@@ -5,6 +5,7 @@
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership.hpp"
 #include "catalog/membership_service.hpp"
+#include "containment/shared_heap.hpp"
 #include "rpc/server.hpp"
 #include "worker/compaction/compaction_service.hpp"
 #include "worker/heap_usage.hpp"
@@ -27,6 +28,7 @@ void RunWorker(const proto::NodeConfig& config) {
     ConfigureMalloc(limits.thread_count());
     const PeriodicTask monitor("resource monitor", kMonitorInterval, [&] {
         worker.scheduler.ReclaimStalledSlots();
+        ReleaseExpiredHeapPages();
         TryShrinkResidentMemory(limits.memory_limit_bytes() / 4 * 3);
     });
     WorkerService worker_service(worker);

@@ -9,6 +9,8 @@
 
 #include "base/memory_clearing.hpp"
 #include "base/thread.hpp"
+#include "containment/allocation_hooks.hpp"
+#include "containment/shared_heap.hpp"
 #include "containment/unwinding.hpp"
 #include "unit/error_matchers.hpp"
 
@@ -104,8 +106,7 @@ TEST_F(ExecutionGuardTest, ChecksASlowCallWithoutChangingItsResult) {
 }
 
 TEST_F(ExecutionGuardTest, FreesTheMemoryOfAnAbandonedCall) {
-    const auto get_heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
-    const size_t initial_bytes = get_heap_bytes();
+    const int64_t initial_bytes = GetThreadHeapBytes();
     // The call holds two arrays of 32 MB.
     EXPECT_THAT(
         [] {
@@ -113,12 +114,12 @@ TEST_F(ExecutionGuardTest, FreesTheMemoryOfAnAbandonedCall) {
                             CancelAfter(500ms));
         },
         ThrowsErrorCode(ErrorCode::kCancelled));
-    EXPECT_LT(get_heap_bytes(), initial_bytes + (8 << 20));
+    EXPECT_LT(GetThreadHeapBytes(), initial_bytes + (8 << 20));
 }
 
 TEST_F(ExecutionGuardTest, FreesTheMemoryOfACallWithNestedExpressions) {
     const auto get_resident_bytes = [] {
-        duckdb::Allocator::FlushAll();
+        ReleaseFreeHeapPages();
         malloc_trim(0);
         int64_t page_count = 0;
         std::ifstream("/proc/self/statm") >> page_count >> page_count;
