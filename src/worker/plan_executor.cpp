@@ -10,6 +10,7 @@
 #include "planner/plan_preparation.hpp"
 #include "planner/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
+#include "worker/operators/memory_window.hpp"
 
 namespace splitplan {
 namespace {
@@ -84,6 +85,7 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     context.config.get_result_collector = [&](duckdb::ClientContext&,
                                               duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
         ReplaceHashAggregates(context, *statement.physical_plan, callbacks.is_partial, callbacks.yield_cpu);
+        ReplaceWindows(context, *statement.physical_plan, callbacks.yield_cpu);
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.
