@@ -11,15 +11,44 @@ namespace {
 /// Bounds the unencoded rows of a task with many partitions.
 constexpr uint64_t kMaxPendingRowCount = 512 << 10;
 
+constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+
+uint64_t MixHash(uint64_t hash, uint64_t word) { return std::rotl(hash * kGoldenRatio, 29) ^ word; }
+
+/// Unlike DuckDB's function, it does not branch on the length of a short string, whose unused bytes are zero.
+void HashStrings(duckdb::Vector& strings, std::span<uint64_t> hashes) {
+    const auto* values = duckdb::FlatVector::GetData<duckdb::string_t>(strings);
+    const auto& validity = duckdb::FlatVector::Validity(strings);
+    for (size_t index = 0; index < hashes.size(); ++index) {
+        if (!validity.RowIsValid(index)) {
+            hashes[index] = 0;
+        } else if (values[index].IsInlined()) {
+            const auto words = std::bit_cast<std::array<uint64_t, 2>>(values[index]);
+            hashes[index] = duckdb::MurmurHash64(MixHash(words[0], words[1]));
+        } else {
+            hashes[index] = duckdb::Hash(values[index]);
+        }
+    }
+}
+
 /// DuckDB's hash tables take their bucket, radix partition and salt from the bits of the same hash. Mixing it first
-/// keeps all those bits uniform within one partition.
-void HashKeys(duckdb::DataChunk& chunk, duckdb::vector<duckdb::idx_t>& key_columns, uint32_t* positions) {
-    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-    duckdb::Vector hashes(duckdb::LogicalType::HASH);
-    chunk.Hash(key_columns, hashes);
-    hashes.Flatten(chunk.size());
-    std::ranges::transform(std::span(duckdb::FlatVector::GetData<duckdb::hash_t>(hashes), chunk.size()), positions,
-                           [](duckdb::hash_t hash) { return (hash * kGoldenRatio) >> 32; });
+/// keeps all those bits uniform within one partition. `chunk` must be flat.
+void HashKeys(duckdb::DataChunk& chunk, const duckdb::vector<duckdb::idx_t>& key_columns, uint32_t* positions) {
+    VectorArray<uint64_t> row_hashes{};
+    VectorArray<uint64_t> hashes;
+    for (const duckdb::idx_t column : key_columns) {
+        duckdb::Vector vector(duckdb::LogicalType::HASH, duckdb::data_ptr_cast(hashes.data()));
+        if (chunk.data[column].GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
+            HashStrings(chunk.data[column], {hashes.data(), chunk.size()});
+        } else {
+            duckdb::VectorOperations::Hash(chunk.data[column], vector, chunk.size());
+            vector.Flatten(chunk.size());
+        }
+        std::transform(row_hashes.data(), row_hashes.data() + chunk.size(),
+                       duckdb::FlatVector::GetData<duckdb::hash_t>(vector), row_hashes.data(), MixHash);
+    }
+    std::transform(row_hashes.data(), row_hashes.data() + chunk.size(), positions,
+                   [](uint64_t hash) { return (hash * kGoldenRatio) >> 32; });
 }
 
 }  // namespace
@@ -83,12 +112,11 @@ google::protobuf::RepeatedPtrField<proto::Unit> OutputWriter::FinishUnits(QueryO
 void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
     VectorArray<uint32_t> hashed_positions;
     const uint32_t* positions = hashed_positions.data();
-    if (!request_.stage().is_range_partitioned()) {
-        HashKeys(chunk, partition_column_indexes_, hashed_positions.data());
-    }
     chunk.Flatten();
     if (request_.stage().is_range_partitioned()) {
         positions = duckdb::FlatVector::GetData<uint32_t>(chunk.data[partition_column_indexes_[0]]);
+    } else {
+        HashKeys(chunk, partition_column_indexes_, hashed_positions.data());
     }
     // Multiplying the partition count by k divides each partition into k consecutive ones, as a two-hop shuffle needs.
     for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {

@@ -8,6 +8,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
+#include <numeric>
 
 #include "containment/allocation_hooks.hpp"
 #include "planner/value_summaries.hpp"
@@ -19,12 +20,11 @@ constexpr uint64_t kMaxMemoryBytes = 128 << 20;
 /// The task's memory limit divided by that of one table. The rest remains for operators that can spill.
 constexpr uint64_t kMemoryLimitDivisor = 8;
 constexpr size_t kSlotsPerGroup = 2;
-/// Smaller tables stay in the CPU cache.
-constexpr size_t kMinPrefetchedSlotCount = 1 << 16;
-constexpr size_t kPrefetchRowCount = 16;
+constexpr size_t kPrefetchRowCount = 24;
 /// With uniform keys, the hit rate is low if their number exceeds the product of these.
 constexpr size_t kMaxCachedGroupCount = 1 << 16;
 constexpr size_t kMaxRowsPerHit = 8;
+constexpr int64_t kMaxCachedBytes = 4 << 20;
 
 size_t GetColumnIndex(const duckdb::Expression& reference) {
     return reference.Cast<duckdb::BoundReferenceExpression>().index;
@@ -34,27 +34,64 @@ duckdb::vector<duckdb::LogicalType> GetKeyTypes(const duckdb::PhysicalHashAggreg
     return duckdb::LogicalOperator::MapTypes(GetExpandedTypes(aggregate), GetExpandedKeyColumns(aggregate));
 }
 
-/// Inlines where std::equal would call memcmp.
+/// Calls `function` with `word_count`, as a compile-time constant if it is small, so that loops over a key unroll.
+template <size_t kWordCount = 1, typename Function>
+void DispatchWordCount(size_t word_count, const Function& function) {
+    if constexpr (kWordCount > 7) {
+        function(word_count);
+    } else if (word_count == kWordCount) {
+        function(std::integral_constant<size_t, kWordCount>());
+    } else {
+        DispatchWordCount<kWordCount + 1>(word_count, function);
+    }
+}
+
+/// Unlike std::equal, it has no call and no branch.
 bool AreKeysEqual(const uint64_t* first, const uint64_t* second, size_t word_count) {
-    return std::mismatch(first, first + word_count, second).first == first + word_count;
+    uint64_t different_bits = 0;
+    for (size_t index = 0; index < word_count; ++index) {
+        different_bits |= first[index] ^ second[index];
+    }
+    return different_bits == 0;
+}
+
+uint32_t HashKey(const uint64_t* key, size_t word_count) {
+    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+    uint64_t hash = 0;
+    for (size_t index = 0; index < word_count; ++index) {
+        hash = (hash ^ key[index]) * kGoldenRatio;
+        hash ^= hash >> 32;
+    }
+    return (hash * kGoldenRatio) >> 32;
 }
 
 }  // namespace
 
 bool GroupTable::SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate) {
     const duckdb::GroupedAggregateData& data = aggregate.grouped_aggregate_data;
-    return !data.groups.empty() && aggregate.distinct_filter.empty() &&
+    const auto supports_call = [](const duckdb::BoundAggregateExpression* call) {
+        return !call->IsDistinct() ||
+               std::ranges::all_of(call->children, HasBitwiseEquality, &duckdb::Expression::return_type);
+    };
+    return !data.groups.empty() && std::ranges::all_of(data.bindings, supports_call) &&
            std::ranges::all_of(data.group_types, HasBitwiseEquality);
 }
 
-GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
+GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate,
+                       const duckdb::vector<duckdb::LogicalType>& key_types)
     : aggregate_(aggregate),
-      key_columns_(GetExpandedKeyColumns(aggregate)),
-      codec_(GetKeyTypes(aggregate)),
+      key_columns_(key_types.size()),
+      codec_(key_types),
       row_word_count_(codec_.GetWordCount()),
       memory_limit_bytes_(static_cast<int64_t>(std::min(
           kMaxMemoryBytes, duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / kMemoryLimitDivisor))),
       state_memory_(duckdb::BufferAllocator::Get(context)) {
+    std::iota(key_columns_.begin(), key_columns_.end(), 0);
+}
+
+GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
+    : GroupTable(context, aggregate, GetKeyTypes(aggregate)) {
+    key_columns_ = GetExpandedKeyColumns(aggregate);
     for (const auto& expression : aggregate.grouped_aggregate_data.aggregates) {
         const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
         auto copy = duckdb::unique_ptr_cast<duckdb::Expression, duckdb::BoundAggregateExpression>(call.Copy());
@@ -62,12 +99,27 @@ GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHas
         if (call.filter) {
             calls_.back().filter_column = aggregate.filter_indexes.at(call.filter.get());
         }
+        if (call.IsDistinct()) {
+            duckdb::vector<duckdb::LogicalType> types{duckdb::LogicalTypeId::POINTER};
+            std::ranges::transform(call.children, std::back_inserter(types), &duckdb::Expression::return_type);
+            calls_.back().seen_arguments.reset(new GroupTable(context, aggregate, types));
+            calls_.back().seen_arguments->memory_limit_bytes_ = static_cast<int64_t>(
+                duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / 2 / aggregate.distinct_filter.size());
+        }
         row_word_count_ += duckdb::AlignValue(call.function.state_size(call.function)) / sizeof(uint64_t);
+        calls_.back().state_end = row_word_count_;
+    }
+    initial_row_.resize(row_word_count_);
+    for (const Call& call : calls_) {
+        if (const duckdb::AggregateFunction& function = call.expression->function; function.destructor == nullptr) {
+            function.initialize(function, duckdb::data_ptr_cast(initial_row_.data() + call.state_offset));
+        }
     }
 }
 
 // NOLINTNEXTLINE(bugprone-exception-escape): duckdb::unique_ptr throws only if it is null.
 GroupTable::~GroupTable() {
+    group_count_ = initialized_group_count_;
     for (const Call& call : calls_) {
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
         const auto destroy_states = call.expression->function.destructor;
@@ -79,16 +131,8 @@ GroupTable::~GroupTable() {
 
 size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) {
     const int64_t initial_heap_bytes = GetThreadHeapBytes();
-    VectorArray<uint32_t> hashes;
     VectorArray<uint64_t*> rows;
-    if (!is_full_) {
-        ReserveSlots(group_count_ + input.size());
-    }
-    HashKeys(input, hashes.data());
-    const size_t initial_group_count = group_count_;
-    FindRows({hashes.data(), input.size()}, rows.data());
-    const size_t hit_count = input.size() - (group_count_ - initial_group_count);
-    has_low_hit_rate_ = initial_group_count >= kMaxCachedGroupCount && hit_count * kMaxRowsPerHit < input.size();
+    FindRows(input, rows.data());
     for (const Call& call : calls_) {
         UpdateStates(call, input, rows.data());
     }
@@ -98,9 +142,12 @@ size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) 
         skipped_count += static_cast<size_t>(rows[index] == nullptr);
     }
     allocated_bytes_ += GetThreadHeapBytes() - initial_heap_bytes;
-    is_full_ |=
-        std::cmp_greater(state_memory_.AllocationSize() + slots_.size_bytes(), memory_limit_bytes_ - allocated_bytes_);
+    is_full_ |= GetMemoryBytes() > memory_limit_bytes_;
     return skipped_count;
+}
+
+int64_t GroupTable::GetMemoryBytes() const {
+    return static_cast<int64_t>(state_memory_.AllocationSize() + slots_.size_bytes()) + allocated_bytes_;
 }
 
 void GroupTable::AddAllRows(duckdb::DataChunk& input) {
@@ -122,9 +169,7 @@ void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output
     for (const Call& call : calls_) {
         const duckdb::AggregateFunction& function = call.expression->function;
         const auto get_state = [&](uint64_t* row) { return duckdb::data_ptr_cast(row + call.state_offset); };
-        for (uint64_t* row : std::span(rows).first(row_count)) {
-            function.initialize(function, get_state(row));
-        }
+        InitializeStates(call, {rows.data(), row_count});
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
         const auto select_states = [&] {
             std::transform(rows.data(), rows.data() + row_count,
@@ -154,11 +199,8 @@ void GroupTable::AddGrandTotals() {
     input.SetCardinality(1);
     ExpandGroupingSets(aggregate_, input, [this](const duckdb::GroupingSet& set, duckdb::DataChunk& keys) {
         if (set.empty()) {
-            uint32_t hash = 0;
             uint64_t* row = nullptr;
-            ReserveSlots(group_count_ + 1);
-            HashKeys(keys, &hash);
-            FindRows({&hash, 1}, &row);
+            FindRows(keys, &row);
         }
     });
 }
@@ -188,37 +230,88 @@ void GroupTable::ReserveSlots(size_t group_count) {
     slot_memory_ = std::move(memory);
 }
 
-void GroupTable::HashKeys(duckdb::DataChunk& input, uint32_t* hashes) {
-    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-    const size_t word_count = codec_.GetWordCount();
+void GroupTable::FindRows(duckdb::DataChunk& input, uint64_t** rows) {
     const size_t row_count = input.size();
-    keys_.assign(row_count * word_count, 0);
+    keys_.assign(row_count * codec_.GetWordCount(), 0);
     for (size_t index = 0; index < key_columns_.size(); ++index) {
         codec_.EncodeColumn(index, input.data[key_columns_[index]], row_count, !is_full_, keys_.data());
     }
-    for (size_t index = 0; index < row_count; ++index) {
-        uint64_t hash = 0;
-        for (const uint64_t word : std::span(keys_).subspan(index * word_count, word_count)) {
-            hash = std::rotl((hash ^ word) * kGoldenRatio, 29);
-        }
-        hashes[index] = duckdb::MurmurHash64(hash) >> 32;
+    if (!is_full_) {
+        ReserveSlots(group_count_ + row_count);
+        ReserveRows(group_count_ + row_count);
     }
+    const uint32_t initial_group_count = group_count_;
+    VectorArray<uint32_t> run_starts;
+    size_t run_count = 0;
+    DispatchWordCount(codec_.GetWordCount(), [&](auto word_count) {
+        VectorArray<uint32_t> row_runs;
+        const uint64_t* key = keys_.data();
+        size_t count = 0;
+        for (size_t index = 0; index < row_count; ++index, key += word_count) {
+            run_starts[count] = index;
+            count += static_cast<size_t>(index == 0 || !AreKeysEqual(key, key - word_count, word_count));
+            row_runs[index] = count - 1;
+        }
+        LookUpKeys({run_starts.data(), count}, word_count, rows);
+        for (size_t index = 0; count < row_count && index < row_count; ++index) {
+            rows[index] = rows[run_starts[row_runs[index]]];
+        }
+        run_count = count;
+    });
+    const size_t added_count = group_count_ - initial_group_count;
+    VectorArray<uint64_t*> added_rows;
+    for (size_t index = 0; index < added_count; ++index) {
+        added_rows[index] = GetRow(initial_group_count + index);
+    }
+    for (const Call& call : calls_) {
+        InitializeStates(call, {added_rows.data(), added_count});
+    }
+    initialized_group_count_ = group_count_;
+    has_low_hit_rate_ = (initial_group_count >= kMaxCachedGroupCount ||
+                         (initial_group_count > 0 && GetMemoryBytes() >= kMaxCachedBytes)) &&
+                        (run_count - added_count) * kMaxRowsPerHit < run_count;
+    has_key_runs_ = (row_count - run_count) * kMaxRowsPerHit >= row_count;
 }
 
-void GroupTable::FindRows(std::span<const uint32_t> hashes, uint64_t** rows) {
-    const size_t word_count = codec_.GetWordCount();
+template <typename WordCount>
+void GroupTable::LookUpKeys(std::span<const uint32_t> indexes, WordCount word_count, uint64_t** rows) {
+    const uint64_t* keys = keys_.data();
     const size_t mask = slots_.size() - 1;
     HashSlot* slots = slots_.data();
-    const auto get_hash = [&](size_t index) { return hashes[std::min(index, hashes.size() - 1)]; };
-    for (size_t index = 0; index < hashes.size(); ++index) {
-        if (mask >= kMinPrefetchedSlotCount - 1) {
-            hwy::Prefetch(slots + (get_hash(index + (2 * kPrefetchRowCount)) & mask));
-            const HashSlot later_slot = slots[get_hash(index + kPrefetchRowCount) & mask];
-            const bool is_match = later_slot.hash == get_hash(index + kPrefetchRowCount);
-            hwy::Prefetch(GetRow(std::min(later_slot.group | (static_cast<uint32_t>(is_match) - 1), group_count_ - 1)));
-        }
-        const uint32_t hash = hashes[index];
-        const uint64_t* key = keys_.data() + (index * word_count);
+    const size_t count = indexes.size();
+    std::array<uint32_t, kVectorSize + kPrefetchRowCount> hashes;
+    for (size_t position = 0; position < count; ++position) {
+        hashes[position] = HashKey(keys + (indexes[position] * word_count), word_count);
+    }
+    std::fill_n(hashes.data() + count, kPrefetchRowCount, 0);
+    // Two loops without branches find the keys that are in one of their first two slots. Cache misses overlap in them.
+    std::array<uint64_t*, kVectorSize + kPrefetchRowCount> candidates;
+    const uint32_t group_count = group_count_;
+    for (size_t position = 0; position < count; ++position) {
+        hwy::Prefetch(slots + (hashes[position + kPrefetchRowCount] & mask));
+        const uint32_t hash = hashes[position];
+        const HashSlot slot = slots[(hash + static_cast<uint32_t>(slots[hash & mask].hash != hash)) & mask];
+        const uint32_t is_match =
+            static_cast<uint32_t>(slot.hash == hash) & static_cast<uint32_t>(slot.group < group_count);
+        candidates[position] = GetRow(slot.group & -is_match);
+    }
+    std::fill_n(candidates.data() + count, kPrefetchRowCount, nullptr);
+    std::array<uint32_t, kVectorSize + kPrefetchRowCount> misses;
+    size_t miss_count = 0;
+    for (size_t position = 0; position < count; ++position) {
+        hwy::Prefetch(candidates[position + kPrefetchRowCount]);
+        const uint32_t index = indexes[position];
+        rows[index] = candidates[position];
+        misses[miss_count] = position;
+        miss_count += static_cast<size_t>(group_count == 0 ||
+                                          !AreKeysEqual(keys + (index * word_count), candidates[position], word_count));
+    }
+    std::fill_n(misses.data() + miss_count, kPrefetchRowCount, 0);
+    for (size_t miss_index = 0; miss_index < miss_count; ++miss_index) {
+        hwy::Prefetch(slots + (hashes[misses[miss_index + kPrefetchRowCount]] & mask));
+        const uint32_t hash = hashes[misses[miss_index]];
+        const uint32_t index = indexes[misses[miss_index]];
+        const uint64_t* key = keys + (index * word_count);
         size_t slot = hash & mask;
         while (slots[slot].group != kNoMatch &&
                (slots[slot].hash != hash || !AreKeysEqual(key, GetRow(slots[slot].group), word_count))) {
@@ -229,27 +322,68 @@ void GroupTable::FindRows(std::span<const uint32_t> hashes, uint64_t** rows) {
         } else if (is_full_) {
             rows[index] = nullptr;
         } else {
-            rows[index] = AddGroup(key);
-            slots[slot] = {.hash = hash, .group = group_count_ - 1};
+            rows[index] = GetRow(group_count_);
+            std::memcpy(rows[index], key, word_count * sizeof(uint64_t));
+            slots[slot] = {.hash = hash, .group = group_count_++};
         }
     }
 }
 
-uint64_t* GroupTable::AddGroup(const uint64_t* key) {
-    if (group_count_ == blocks_.size() * kVectorSize) {
+void GroupTable::ReserveRows(size_t group_count) {
+    if (group_count > blocks_.size() * kVectorSize) {
         const size_t byte_count = kVectorSize * row_word_count_ * sizeof(uint64_t);
         void* block = block_memory_.emplace_back(state_memory_.GetAllocator().Allocate(byte_count)).get();
         blocks_.push_back(static_cast<uint64_t*>(block));
         allocated_bytes_ += static_cast<int64_t>(byte_count);
     }
-    uint64_t* row = GetRow(group_count_);
-    std::copy_n(key, codec_.GetWordCount(), row);
-    for (const Call& call : calls_) {
-        const duckdb::AggregateFunction& function = call.expression->function;
-        function.initialize(function, duckdb::data_ptr_cast(row + call.state_offset));
+}
+
+void GroupTable::InitializeStates(const Call& call, std::span<uint64_t* const> rows) const {
+    const duckdb::AggregateFunction& function = call.expression->function;
+    if (function.destructor != nullptr) {
+        for (uint64_t* row : rows) {
+            function.initialize(function, duckdb::data_ptr_cast(row + call.state_offset));
+        }
+        return;
     }
-    ++group_count_;
-    return row;
+    for (size_t offset = call.state_offset; offset < call.state_end; ++offset) {
+        for (const uint64_t word = initial_row_[offset]; uint64_t* row : rows) {
+            row[offset] = word;
+        }
+    }
+}
+
+size_t GroupTable::KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* indexes, size_t count) {
+    GroupTable& table = *call.seen_arguments;
+    uint32_t next_group = table.group_count_;
+    VectorArray<uint64_t*> rows;
+    const int64_t initial_heap_bytes = GetThreadHeapBytes();
+    {
+        duckdb::DataChunk keys;
+        keys.data.emplace_back(states_);
+        for (const auto& argument : call.expression->children) {
+            keys.data.emplace_back(input.data[GetColumnIndex(*argument)]);
+            if (count < input.size()) {
+                keys.data.back().Slice(duckdb::SelectionVector(indexes), count);
+            }
+        }
+        keys.SetCardinality(count);
+        table.FindRows(keys, rows.data());
+    }
+    table.allocated_bytes_ += GetThreadHeapBytes() - initial_heap_bytes;
+    if (table.GetMemoryBytes() > table.memory_limit_bytes_) {
+        throw duckdb::OutOfMemoryException("the arguments of a DISTINCT aggregate do not fit in memory");
+    }
+    auto* states = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_);
+    size_t new_count = 0;
+    for (size_t position = 0; next_group < table.group_count_; ++position) {
+        const auto is_new = static_cast<uint32_t>(rows[position] == table.GetRow(next_group));
+        indexes[new_count] = indexes[position];
+        states[new_count] = states[position];
+        new_count += is_new;
+        next_group += is_new;
+    }
+    return new_count;
 }
 
 void GroupTable::UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows) {
@@ -265,6 +399,9 @@ void GroupTable::UpdateStates(const Call& call, duckdb::DataChunk& input, uint64
             states[count] = duckdb::data_ptr_cast(rows[index] + call.state_offset);
             count += static_cast<size_t>(!has_filter || filter.values[index] != 0);
         }
+    }
+    if (call.seen_arguments && count > 0) {
+        count = KeepNewArguments(call, input, indexes.data(), count);
     }
     std::vector<duckdb::Vector> arguments;
     for (const auto& argument : call.expression->children) {

@@ -9,7 +9,8 @@
 namespace splitplan {
 
 /// Unlike DuckDB's table, it prefetches, compares packed keys and grows without reading its rows. It cannot spill, so
-/// it stops adding groups at a memory limit. Groups are numbered in order of first occurrence. Not thread-safe.
+/// it stops adding groups at a memory limit, and throws OutOfMemoryException if the arguments of DISTINCT aggregates do
+/// not fit. Groups are numbered in order of first occurrence. Not thread-safe.
 class GroupTable {
 public:
     /// Returns true if a GroupTable can compute `aggregate`, from the chunks of ExpandGroupingSets.
@@ -24,8 +25,11 @@ public:
     [[nodiscard]] bool IsFull() const { return is_full_; }
     /// Makes IsFull true.
     void StopAddingGroups() { is_full_ = true; }
-    /// Returns true if the table has outgrown the CPU cache, and yet most rows of the last chunk added a group.
+    /// Returns true if the table has outgrown the CPU cache, and yet most lookups of the last chunk added a group.
     [[nodiscard]] bool HasLowHitRate() const { return has_low_hit_rate_; }
+    /// Returns true if many rows of the last chunk had the key of the preceding row, and so needed no lookup.
+    [[nodiscard]] bool HasKeyRuns() const { return has_key_runs_; }
+
     /// Aggregates a chunk of the aggregate's input. If the table was full, it skips the rows of absent groups, writes
     /// their indexes and returns their count.
     size_t AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes);
@@ -42,6 +46,10 @@ public:
     bool ReadGroups(duckdb::DataChunk& output);
 
 private:
+    /// Makes a table without aggregate functions.
+    GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate,
+               const duckdb::vector<duckdb::LogicalType>& key_types);
+
     struct HashSlot {
         uint32_t hash = 0;
         uint32_t group = kNoMatch;
@@ -52,6 +60,9 @@ private:
         duckdb::unique_ptr<duckdb::BoundAggregateExpression> expression;
         std::optional<size_t> filter_column;
         size_t state_offset = 0;  ///< In words from the start of a row.
+        size_t state_end = 0;
+        /// For a DISTINCT aggregate: the combinations of a group's address and the arguments that have occurred.
+        std::unique_ptr<GroupTable> seen_arguments;
     };
 
     /// A row consists of a key and the states.
@@ -59,11 +70,17 @@ private:
         return blocks_[group / kVectorSize] + (group % kVectorSize * row_word_count_);
     }
     void ReserveSlots(size_t group_count);
-    /// Sets `keys_`.
-    void HashKeys(duckdb::DataChunk& input, uint32_t* hashes);
+    /// Requires that at most kVectorSize of the groups are new.
+    void ReserveRows(size_t group_count);
     /// Writes the row of each key, or nullptr if the table is full and lacks the key.
-    void FindRows(std::span<const uint32_t> hashes, uint64_t** rows);
-    uint64_t* AddGroup(const uint64_t* key);
+    void FindRows(duckdb::DataChunk& input, uint64_t** rows);
+    /// Does that for the `indexes` into `keys_` and `rows`. It does not initialize the states of new groups.
+    template <typename WordCount>
+    void LookUpKeys(std::span<const uint32_t> indexes, WordCount word_count, uint64_t** rows);
+    void InitializeStates(const Call& call, std::span<uint64_t* const> rows) const;
+    /// Keeps those of the first `count` `indexes` and `states_` whose arguments are new. Returns their count.
+    size_t KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* indexes, size_t count);
+    [[nodiscard]] int64_t GetMemoryBytes() const;
     void UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows);
     /// Sets `states_` to the states of up to kVectorSize groups. Returns their count.
     size_t SelectStates(const Call& call, uint32_t first_group);
@@ -77,12 +94,15 @@ private:
     int64_t allocated_bytes_ = 0;  ///< Excludes `state_memory_` and `slots_`.
     bool is_full_ = false;
     bool has_low_hit_rate_ = false;
+    bool has_key_runs_ = false;
+    std::vector<uint64_t> initial_row_;  ///< Holds the initial states that have no destructor.
     duckdb::ArenaAllocator state_memory_;
     std::vector<duckdb::AllocatedData> block_memory_;
     std::vector<uint64_t*> blocks_;  ///< Each has kVectorSize rows.
     duckdb::AllocatedData slot_memory_;
     std::span<HashSlot> slots_;  ///< Linear probing. The size is a power of 2.
     uint32_t group_count_ = 0;
+    uint32_t initialized_group_count_ = 0;  ///< Lower than `group_count_` only after an exception.
     uint32_t read_group_count_ = 0;
     std::vector<uint64_t> keys_;
     std::vector<uint64_t> temporary_rows_;  ///< For ConvertRows.

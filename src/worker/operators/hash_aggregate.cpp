@@ -49,7 +49,7 @@ public:
 };
 
 /// The groups that occur while the table is open are computed in it. The rows of all other groups are partitioned, so
-/// that they can spill and each partition's table fits in the CPU cache. The result is the concatenation of both.
+/// that they can spill. The result is the concatenation of both.
 class HybridAggregate final : public BlockingAggregate {
 public:
     HybridAggregate(duckdb::PhysicalPlan& plan, PhysicalHashAggregate& aggregate, std::function<void()> yield_cpu)
@@ -66,9 +66,6 @@ public:
         auto& state = sink_state->Cast<SinkState>();
         VectorArray<uint32_t> indexes;
         const size_t skipped_count = state.table->AddRows(chunk, indexes.data());
-        if (state.table->HasLowHitRate()) {
-            state.table->StopAddingGroups();
-        }
         if (skipped_count > 0) {
             if (!state.partitions) {
                 state.partitions = std::make_unique<PartitionedGroupTable>(context.client, GetAggregate());
@@ -140,7 +137,9 @@ public:
         }
         ExpandGroupingSets(GetAggregate(), input,
                            [&](const duckdb::GroupingSet& /*set*/, DataChunk& rows) { table.AddAllRows(rows); });
-        if (can_bypass_ && table.HasLowHitRate()) {
+        if (can_bypass_ && table.HasLowHitRate() && table.HasKeyRuns()) {
+            table.StopAddingGroups();  // An empty table merges the runs as well, and stays in the CPU cache.
+        } else if (can_bypass_ && table.HasLowHitRate()) {
             state.bypassed_chunk_count = kBypassedChunkCount;
         }
         return duckdb::OperatorResultType::NEED_MORE_INPUT;
@@ -227,15 +226,21 @@ PhysicalOperator& ReplaceInSubtree(ClientContext& context, duckdb::PhysicalPlan&
     const auto& calls = aggregate->grouped_aggregate_data.bindings;
     const auto summary = std::ranges::find_if(
         calls, [](const auto* call) { return FindSummaryFunctions(call->function.name) != nullptr; });
-    if (summary != calls.end() && !IsPartialSummary(**summary)) {
-        return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
-    }
+    const bool has_summaries = summary != calls.end();
     const bool has_sets = HasGroupingSets(*aggregate);
-    if (is_partial || (summary != calls.end() && !has_sets)) {
-        return plan.Make<PartialAggregate>(*aggregate, /*can_bypass=*/summary == calls.end() && !has_sets);
+    // The partial results of a DISTINCT aggregate can be merged only if each covers all rows of its values.
+    if (aggregate->distinct_filter.empty()) {
+        if (has_summaries && !IsPartialSummary(**summary)) {
+            return plan.Make<SummaryMerge>(*aggregate, yield_cpu);
+        }
+        if (is_partial || (has_summaries && !has_sets)) {
+            return plan.Make<PartialAggregate>(*aggregate, /*can_bypass=*/!has_summaries && !has_sets);
+        }
     }
     // With force_external, the task has already run out of memory once.
-    return has_sets || context.config.force_external ? root : plan.Make<HybridAggregate>(*aggregate, yield_cpu);
+    return has_sets || has_summaries || context.config.force_external
+               ? root
+               : plan.Make<HybridAggregate>(*aggregate, yield_cpu);
 }
 
 }  // namespace
