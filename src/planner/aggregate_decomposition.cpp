@@ -141,7 +141,11 @@ ExpressionPointer AggregateDecomposer::SummarizeAggregate(const duckdb::Expressi
     auto argument = BoundCastExpression::AddCastToType(context_, std::move(source.children[0]), LogicalTypeId::BIGINT);
     auto partial = AddPartial(source, functions.summarize_name, MakeExpressionList(std::move(argument)));
     auto summary = AddMerge(functions.merge_name, MakeExpressionList(std::move(partial)));
-    return BindScalarCall(context_, functions.finalize_name, MakeExpressionList(std::move(summary)));
+    auto arguments = MakeExpressionList(std::move(summary));
+    if (const auto fraction = FindQuantileFraction(source)) {
+        arguments.push_back(MakeConstant(Value::DOUBLE(*fraction)));
+    }
+    return BindScalarCall(context_, functions.finalize_name, std::move(arguments));
 }
 
 ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {

@@ -6,7 +6,7 @@
 
 namespace splitplan {
 
-/// Aggregate: DOUBLE -> state, or NULL without values.
+/// Aggregate: DOUBLE or the elements of a DOUBLE[] -> state, or NULL without values.
 inline constexpr const char* kCollectMomentsName = "__splitplan_collect_moments";
 /// Aggregate: state -> state.
 inline constexpr const char* kMergeMomentsName = "__splitplan_merge_moments";

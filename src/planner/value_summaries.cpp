@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
+#include <core_functions/aggregate/quantile_helpers.hpp>
+#include <duckdb/common/operator/interpolate.hpp>
 #include <duckdb/function/function_set.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 
@@ -51,10 +53,11 @@ public:
     }
     void MergeList(Integers list) { AddValues(list); }
     [[nodiscard]] const StateIntegers& GetBuffer() const { return values_; }
-    void AppendList(std::vector<int64_t>& elements) {
+    size_t PrepareList() {
         RemoveDuplicates();
-        elements.insert(elements.end(), values_.begin(), values_.end());
+        return values_.size();
     }
+    int64_t* WriteList(int64_t* output) const { return std::ranges::copy(values_, output).out; }
 
 private:
     void RemoveDuplicates() {
@@ -129,10 +132,14 @@ public:
             AddCount(list[index - 1], list[index]);
         }
     }
-    void AppendList(std::vector<int64_t>& elements) const {
+    [[nodiscard]] size_t GetListLength() const {
+        return 2 *
+               (counts_.size() + std::ranges::count_if(small_value_counts_, [](int64_t count) { return count > 0; }));
+    }
+    int64_t* WriteList(int64_t* output) const {
         const auto append_entry = [&](int64_t value, int64_t count) {
-            elements.push_back(value);
-            elements.push_back(count);
+            *output++ = value;
+            *output++ = count;
         };
         for (int64_t value = 0; value < std::ssize(small_value_counts_); ++value) {
             if (small_value_counts_[value] > 0) {
@@ -142,6 +149,7 @@ public:
         for (const auto& [value, count] : counts_) {
             append_entry(value, count);
         }
+        return output;
     }
 
 private:
@@ -172,19 +180,16 @@ public:
             counts_->MergeList(list);
         }
     }
-    void AppendList(std::vector<int64_t>& elements) const {
-        if (counts_) {
-            counts_->AppendList(elements);
-        } else {
-            elements.insert(elements.end(), short_list_.begin(), short_list_.end());
-        }
+    [[nodiscard]] size_t PrepareList() const { return counts_ ? counts_->GetListLength() : short_list_.size(); }
+    int64_t* WriteList(int64_t* output) const {
+        return counts_ ? counts_->WriteList(output) : std::ranges::copy(short_list_, output).out;
     }
     [[nodiscard]] const StateIntegers& GetBuffer() const { return short_list_; }
 
 private:
     /// Unless it returns true, it replaces `short_list_` with `counts_`.
     bool FitsShortList(size_t added_element_count) {
-        constexpr size_t kMaxShortListLength = 192;
+        constexpr size_t kMaxShortListLength = 4096;
         if (!counts_ && short_list_.size() + added_element_count > kMaxShortListLength) {
             counts_ = std::make_unique<ValueCounts>();
             counts_->MergeList(std::exchange(short_list_, {}));
@@ -219,7 +224,7 @@ void VisitIntegers(Vector& vector, idx_t row_count, const Function& visit) {
     }
 }
 
-/// The callbacks of an aggregate whose state is a `Summary`.
+/// The callbacks of an aggregate whose state is a `Summary`. Its PrepareList returns the length that WriteList writes.
 template <typename Summary>
 class SummaryAggregate {
 public:
@@ -285,28 +290,29 @@ private:
     static void CombineStates(Vector& sources, Vector& targets, AggregateInputData& /*data*/, idx_t count) {
         std::vector<int64_t> list;
         for (idx_t index = 0; index < count; ++index) {
-            list.clear();
-            GetState(sources, index).AppendList(list);
+            list.resize(GetState(sources, index).PrepareList());
+            GetState(sources, index).WriteList(list.data());
             GetState(targets, index).MergeList(list);
         }
     }
 
     static void FinalizeStates(Vector& states, AggregateInputData& /*data*/, Vector& result, idx_t count,
                                idx_t offset) {
-        const idx_t first_element = duckdb::ListVector::GetListSize(result);
-        std::vector<int64_t> elements;
+        idx_t element_count = duckdb::ListVector::GetListSize(result);
+        duckdb::list_entry_t* lists = duckdb::ListVector::GetData(result) + offset;
         for (idx_t index = 0; index < count; ++index) {
             if (index % kPrefetchStateCount == 0) {
                 PrefetchStates(states, index, count);
             }
-            const size_t begin = elements.size();
-            GetState(states, index).AppendList(elements);
-            duckdb::ListVector::GetData(result)[offset + index] = {first_element + begin, elements.size() - begin};
+            lists[index] = {element_count, GetState(states, index).PrepareList()};
+            element_count += lists[index].length;
         }
-        duckdb::ListVector::Reserve(result, first_element + elements.size());
-        duckdb::ListVector::SetListSize(result, first_element + elements.size());
-        std::ranges::copy(elements,
-                          duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(result)) + first_element);
+        duckdb::ListVector::Reserve(result, element_count);
+        duckdb::ListVector::SetListSize(result, element_count);
+        auto* elements = duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(result));
+        for (idx_t index = 0; index < count; ++index) {
+            GetState(states, index).WriteList(elements + lists[index].offset);
+        }
     }
 
     static void DestroyStates(Vector& states, AggregateInputData& /*data*/, idx_t count) {
@@ -321,26 +327,52 @@ private:
 
 using HistogramEntry = std::pair<int64_t, uint64_t>;
 
-/// Interpolates as DuckDB's median does. Returns nullopt for an empty histogram. `entries` is a buffer.
-std::optional<double> ComputeMedian(Integers histogram, std::vector<HistogramEntry>& entries) {
+/// Returns the value that has `rank` values before it, which must exist. It reorders `entries`.
+int64_t SelectValue(std::span<HistogramEntry> entries, uint64_t rank) {
+    while (entries.size() > 1) {
+        const size_t middle = entries.size() / 2;
+        std::ranges::nth_element(entries, entries.begin() + static_cast<ptrdiff_t>(middle), {}, &HistogramEntry::first);
+        uint64_t lower_count = 0;
+        for (const auto& [value, count] : entries.first(middle)) {
+            lower_count += count;
+        }
+        if (rank < lower_count) {
+            entries = entries.first(middle);
+        } else {
+            rank -= lower_count;
+            entries = entries.subspan(middle, rank < entries[middle].second ? 1 : std::dynamic_extent);
+        }
+    }
+    return entries[0].first;
+}
+
+/// Interpolates as DuckDB's quantile_cont does. Returns nullopt for an empty histogram. `entries` is a buffer.
+std::optional<double> ComputeQuantile(Integers histogram, double fraction, std::vector<HistogramEntry>& entries) {
     entries.clear();
     uint64_t total_count = 0;
     for (size_t index = 1; index < histogram.size(); index += 2) {
-        total_count += entries.emplace_back(histogram[index - 1], histogram[index]).second;
+        if (histogram[index] > 0) {
+            total_count += entries.emplace_back(histogram[index - 1], histogram[index]).second;
+        }
     }
-    std::ranges::sort(entries, {}, &HistogramEntry::first);
-    std::optional<double> lower_value;
-    uint64_t cumulative_count = 0;
+    if (total_count == 0 || total_count > INT64_MAX || !(fraction >= 0 && fraction <= 1)) {
+        return std::nullopt;
+    }
+    const double position = static_cast<double>(total_count - 1) * fraction;
+    const auto rank = static_cast<uint64_t>(position);
+    const int64_t lower_value = SelectValue(entries, rank);
+    if (position == static_cast<double>(rank)) {
+        return static_cast<double>(lower_value);
+    }
+    uint64_t covered_count = 0;
+    int64_t next_value = INT64_MAX;
     for (const auto& [value, count] : entries) {
-        cumulative_count += count;
-        if (!lower_value && cumulative_count > (total_count - 1) / 2) {
-            lower_value = static_cast<double>(value);
-        }
-        if (lower_value && cumulative_count > total_count / 2) {
-            return (*lower_value / 2) + (static_cast<double>(value) / 2);
-        }
+        covered_count += value <= lower_value ? count : 0;
+        next_value = std::min(next_value, value <= lower_value ? INT64_MAX : value);
     }
-    return std::nullopt;
+    return duckdb::InterpolateOperator::Operation<double>(
+        static_cast<double>(lower_value), position - static_cast<double>(rank),
+        static_cast<double>(rank + 1 < covered_count ? lower_value : next_value));
 }
 
 void FinalizeMedian(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
@@ -348,7 +380,10 @@ void FinalizeMedian(duckdb::DataChunk& arguments, duckdb::ExpressionState& state
     validity.SetAllInvalid(arguments.size());
     std::vector<HistogramEntry> entries;
     VisitIntegers(arguments.data[0], arguments.size(), [&](idx_t index, Integers histogram) {
-        if (const auto median = ComputeMedian(histogram, entries)) {
+        const duckdb::Value fraction = arguments.ColumnCount() > 1 ? arguments.GetValue(1, index) : duckdb::Value(0.5);
+        if (const auto median = fraction.IsNull()
+                                    ? std::nullopt
+                                    : ComputeQuantile(histogram, duckdb::DoubleValue::Get(fraction), entries)) {
             duckdb::FlatVector::GetData<double>(result)[index] = *median;
             validity.SetValid(index);
         }
@@ -369,7 +404,16 @@ const SummaryFunctions* FindSummaryFunctions(const duckdb::BoundAggregateExpress
     if (aggregate.IsDistinct()) {
         return aggregate.function.name == "count" ? &kSetFunctions : nullptr;
     }
-    return aggregate.function.name == "median" ? &kHistogramFunctions : nullptr;
+    return aggregate.function.name == "median" || FindQuantileFraction(aggregate) ? &kHistogramFunctions : nullptr;
+}
+
+std::optional<double> FindQuantileFraction(const duckdb::BoundAggregateExpression& aggregate) {
+    if (aggregate.function.name != "quantile_cont" || aggregate.return_type != LogicalTypeId::DOUBLE ||
+        !aggregate.bind_info) {
+        return std::nullopt;
+    }
+    const auto& data = aggregate.bind_info->Cast<duckdb::QuantileBindData>();
+    return data.quantiles.size() == 1 && !data.desc ? std::optional(data.quantiles[0].dbl) : std::nullopt;
 }
 
 const SummaryFunctions* FindSummaryFunctions(std::string_view name) {
@@ -395,9 +439,14 @@ void RegisterSummaryFunctions(duckdb::DatabaseInstance& database) {
     duckdb::ExtensionLoader loader(database, "splitplan");
     SummaryAggregate<ValueSet>::RegisterFunctions(loader, kSetFunctions);
     SummaryAggregate<Histogram>::RegisterFunctions(loader, kHistogramFunctions);
-    loader.RegisterFunction(duckdb::ScalarFunction(kHistogramFunctions.finalize_name,
-                                                   {duckdb::LogicalType::LIST(LogicalTypeId::BIGINT)},
-                                                   LogicalTypeId::DOUBLE, FinalizeMedian));
+    duckdb::ScalarFunction finalize(kHistogramFunctions.finalize_name,
+                                    {duckdb::LogicalType::LIST(LogicalTypeId::BIGINT)}, LogicalTypeId::DOUBLE,
+                                    FinalizeMedian);
+    duckdb::ScalarFunctionSet overloads(finalize.name);
+    overloads.AddFunction(finalize);
+    finalize.arguments.emplace_back(LogicalTypeId::DOUBLE);
+    overloads.AddFunction(finalize);
+    loader.RegisterFunction(overloads);
 }
 
 }  // namespace splitplan

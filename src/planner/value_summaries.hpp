@@ -1,10 +1,12 @@
 // Exact, mergeable summaries of a group's integers: the set of its values for count(DISTINCT), and their histogram for
-// median. Tasks exchange one summary per group, as a BIGINT[], instead of the rows. DuckDB cannot spill a summary;
+// quantiles. Tasks exchange one summary per group, as a BIGINT[], instead of the rows. DuckDB cannot spill a summary;
 // see worker/operators/hash_aggregate.cpp.
 #pragma once
 
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+
+#include <optional>
 
 namespace splitplan {
 
@@ -18,6 +20,9 @@ struct SummaryFunctions {
 
 /// Returns nullptr unless `aggregate` can be computed from summaries.
 const SummaryFunctions* FindSummaryFunctions(const duckdb::BoundAggregateExpression& aggregate);
+
+/// Returns the fraction of a quantile_cont with one result, which is the second argument of its `finalize_name`.
+std::optional<double> FindQuantileFraction(const duckdb::BoundAggregateExpression& aggregate);
 
 /// Returns the functions that include `name`, or nullptr.
 const SummaryFunctions* FindSummaryFunctions(std::string_view name);

@@ -16,7 +16,7 @@ ROWS = """
 def client(tmp_path_factory):
     arguments = ("--workers", 1, "--worker-threads", 1)
     with run_cluster(tmp_path_factory.mktemp("cluster"), *arguments) as cluster, cluster.connect_client() as connection:
-        cluster.load_query("events", ROWS, "--create")
+        cluster.load_query("events", ROWS, "--create", "--partition-by", "id // 300000")
         connection.execute(f"CREATE TABLE memory.events AS {ROWS}")
         yield connection
 
@@ -30,6 +30,10 @@ def client(tmp_path_factory):
         "SELECT DISTINCT name, key % 2 FROM {}",
         "SELECT label, name, grouping(name), sum(amount) FROM {} GROUP BY ROLLUP (label, name)",
         "SELECT label, count(DISTINCT name), count(DISTINCT key), sum(amount) FROM {} GROUP BY ALL",
+        "SELECT id // 3, sum(amount), min(name) FROM {} GROUP BY ALL",
+        "SELECT amount, count(DISTINCT name) FILTER (id % 3 > 0), sum(DISTINCT key), count(*) FROM {} GROUP BY ALL",
+        "SELECT key % 500, quantile_cont(key, 0.37), quantile_cont(amount, 1), median(key) FROM {} GROUP BY ALL",
+        "SELECT upper(label) || amount, floor(stddev(key)), max(repeat(label, amount)) FROM {} GROUP BY ALL",
         "FROM {} QUALIFY row_number() OVER (PARTITION BY name ORDER BY id DESC) = 1",
         "FROM {} QUALIFY rank() OVER (PARTITION BY label ORDER BY id // 9 DESC, name) <= 20",
     ],

@@ -154,7 +154,7 @@ void Accumulator::WriteLists(const int64_t* values, size_t list_count,
     }
     duckdb::ListVector::Reserve(output, value_count);
     duckdb::ListVector::SetListSize(output, value_count);
-    std::copy_n(values, value_count, duckdb::FlatVector::GetData<int64_t>(duckdb::ListVector::GetEntry(output)));
+    std::copy_n(values, value_count, duckdb::FlatVector::GetDataUnsafe<int64_t>(duckdb::ListVector::GetEntry(output)));
 }
 
 void Accumulator::WriteRows() {

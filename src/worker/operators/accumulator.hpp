@@ -7,7 +7,7 @@
 
 namespace splitplan {
 
-/// kList collects the BIGINT values that are not NULL.
+/// kList collects the BIGINT or DOUBLE values that are not NULL.
 enum class AccumulatorKind : uint8_t { kCount, kIntegerSum, kDoubleSum, kMinimum, kMaximum, kList };
 
 /// Assigns the rows of a batch to groups.

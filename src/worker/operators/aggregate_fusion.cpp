@@ -7,6 +7,7 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 
 #include "planner/determinism.hpp"
+#include "planner/moments.hpp"
 #include "planner/value_summaries.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 
@@ -64,7 +65,7 @@ std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpressio
         return std::nullopt;
     }
     const LogicalType& type = call.children[0]->return_type;
-    if (IsPartialSummary(call)) {
+    if (IsPartialSummary(call) || (name == kCollectMomentsName && IsWordType(type))) {
         return AccumulatorKind::kList;
     }
     if (name == "sum" && type.id() == duckdb::LogicalTypeId::DOUBLE) {
@@ -80,6 +81,9 @@ std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpressio
 }
 
 LogicalType GetPartialType(const BoundAggregateExpression& call, AccumulatorKind kind) {
+    if (kind == AccumulatorKind::kList && call.function.name == kCollectMomentsName) {
+        return LogicalType::LIST(LogicalType::DOUBLE);
+    }
     if (kind != AccumulatorKind::kIntegerSum || !IsWordType(call.children[0]->return_type)) {
         return call.return_type;
     }

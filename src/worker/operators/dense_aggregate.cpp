@@ -1,6 +1,7 @@
 #include "worker/operators/dense_aggregate.hpp"
 
 #include "worker/operators/group_coder.hpp"
+#include "worker/operators/sparse_cells.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,6 +14,10 @@ constexpr uint64_t kMaxStateCount = 1 << 20;
 /// cells, consecutive rows therefore use different copies of each cell.
 constexpr uint64_t kMaxReplicatedCellCount = 512;
 constexpr uint32_t kReplicaCount = 4;
+/// With this many cells, new groups remain frequent throughout a row group.
+constexpr uint64_t kMinBranchFreeCellCount = 1 << 16;
+/// After this many rows, a task hashes cells only while that removes an eighth of the rows.
+constexpr uint64_t kHashedSampleRowCount = 1 << 15;
 /// From this mean number of consecutive rows per cell, a state is updated once per run.
 constexpr size_t kMinRunLength = 12;
 
@@ -30,9 +35,10 @@ public:
     }
 
     void StartRowGroup() override {
-        for (const uint32_t cell : group_cells_) {
-            cell_groups_[cell] = kNoMatch;
+        for (size_t group = 0; !is_sparse_ && group < group_cells_.size(); ++group) {
+            cell_groups_[group_cells_[group]] = kNoMatch;
         }
+        sparse_cells_.ClearGroups(group_cells_.size());
         group_cells_.clear();
         row_counts_.clear();
         std::ranges::for_each(first_rows_, &std::vector<uint32_t>::clear);
@@ -47,7 +53,7 @@ public:
             if (!std::exchange(has_rows_, true)) {
                 AllocateCells();
             }
-            bool can_accumulate = cell_count_ > 0;
+            bool can_accumulate = cell_count_ > 0 || (is_sparse_ && ShouldHashCells());
             for (Accumulator& accumulator : accumulators_) {
                 can_accumulate &= accumulator.LoadBatch();
             }
@@ -61,8 +67,19 @@ public:
     }
 
 private:
+    [[nodiscard]] uint64_t GetMaxGroupCount() const {
+        return std::min(kMaxCellCount, kMaxStateCount / (accumulators_.size() + 1));
+    }
+
+    [[nodiscard]] bool ShouldHashCells() const {
+        return group_cells_.size() < GetMaxGroupCount() &&
+               (hashed_row_count_ < kHashedSampleRowCount || 8 * hashed_group_count_ <= 7 * hashed_row_count_);
+    }
+
     void AllocateCells() {
-        cell_count_ = coder_.BindRowGroup(std::min(kMaxCellCount, kMaxStateCount / (accumulators_.size() + 1)));
+        const uint64_t cell_count = coder_.BindRowGroup(UINT32_MAX);
+        is_sparse_ = cell_count > GetMaxGroupCount();
+        cell_count_ = is_sparse_ ? 0 : cell_count;
         replica_count_ = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() ? kReplicaCount : 1;
         cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
     }
@@ -72,9 +89,15 @@ private:
         alignas(64) VectorArray<uint32_t> cells{};
         coder_.ComputeCells(cells.data());
         VectorArray<uint32_t> run_ends;
-        const size_t run_count = FindRunEnds({cells.data(), row_count}, row_count / kMinRunLength, run_ends.data());
-        GroupAssignment assignment = run_count > 0 ? AssignRuns(cells.data(), {run_ends.data(), run_count})
-                                                   : AssignRows(cells.data(), row_count);
+        GroupAssignment assignment;
+        if (is_sparse_) {
+            assignment = AssignSparseRows(cells.data(), row_count);
+        } else if (const size_t run_count =
+                       FindRunEnds({cells.data(), row_count}, row_count / kMinRunLength, run_ends.data())) {
+            assignment = AssignRuns(cells.data(), {run_ends.data(), run_count});
+        } else {
+            assignment = AssignRows(cells.data(), row_count);
+        }
         assignment.group_count = group_cells_.size();
         for (Accumulator& accumulator : accumulators_) {
             accumulator.UpdateGroups(assignment);
@@ -96,7 +119,64 @@ private:
         return {.groups = {cells, run_ends.size()}, .run_ends = run_ends.data()};
     }
 
+    GroupAssignment AssignSparseRows(uint32_t* cells, uint32_t row_count) {
+        constexpr uint32_t kPrefetchRowCount = 16;  // A VectorArray has that many spare elements.
+        const size_t initial_group_count = group_cells_.size();
+        GroupAssignment assignment;
+        if (std::is_sorted(cells, cells + row_count)) {
+            // Each run of equal cells becomes a group, without a lookup.
+            uint32_t run_cell = 0;
+            uint32_t run_group = kNoMatch;
+            assignment = AssignRowsToNewGroups(cells, row_count, [&](uint32_t index) -> uint32_t& {
+                return run_group |= -static_cast<uint32_t>(std::exchange(run_cell, cells[index]) != cells[index]);
+            });
+        } else {
+            sparse_cells_.ReserveGroups(group_cells_);
+            assignment = AssignRowsToNewGroups(cells, row_count, [&](uint32_t index) -> uint32_t& {
+                sparse_cells_.PrefetchCell(cells[index + kPrefetchRowCount]);
+                return sparse_cells_.FindGroup(cells[index]);
+            });
+        }
+        hashed_row_count_ += row_count;
+        hashed_group_count_ += group_cells_.size() - initial_group_count;
+        return assignment;
+    }
+
+    /// Like AssignRows, without a branch on whether a row starts a group.
+    template <typename Function>
+    GroupAssignment AssignRowsToNewGroups(uint32_t* cells, uint32_t row_count, const Function& find_group) {
+        const auto first_group = static_cast<uint32_t>(group_cells_.size());
+        VectorArray<uint32_t> new_cells;
+        VectorArray<uint32_t> new_indexes;
+        uint32_t new_count = 0;
+        for (uint32_t index = 0; index < row_count; ++index) {
+            const uint32_t cell = cells[index];
+            uint32_t& cell_group = find_group(index);
+            const uint32_t group = cell_group;
+            cells[index] = cell_group = std::min(group, first_group + new_count);
+            new_cells[new_count] = cell;
+            new_indexes[new_count] = index;
+            new_count += static_cast<uint32_t>(group == kNoMatch);
+        }
+        group_cells_.insert(group_cells_.end(), new_cells.data(), new_cells.data() + new_count);
+        row_counts_.resize(group_cells_.size());
+        for (size_t source_index = 0; source_index < first_rows_.size(); ++source_index) {
+            first_rows_[source_index].resize(group_cells_.size());
+            std::transform(new_indexes.data(), new_indexes.data() + new_count,
+                           first_rows_[source_index].data() + first_group,
+                           [rows = batch_.GetRows(source_index)](uint32_t index) { return rows[index]; });
+        }
+        for (int64_t* row_counts = row_counts_.data(); const uint32_t group : std::span(cells, row_count)) {
+            ++row_counts[group];
+        }
+        return {.groups = {cells, row_count}};
+    }
+
     GroupAssignment AssignRows(uint32_t* cells, uint32_t row_count) {
+        if (cell_count_ >= kMinBranchFreeCellCount) {
+            return AssignRowsToNewGroups(cells, row_count,
+                                         [&](uint32_t index) -> uint32_t& { return cell_groups_[cells[index]]; });
+        }
         const uint32_t replica_mask = replica_count_ - 1;
         const auto cell_count = static_cast<uint32_t>(cell_count_);
         for (uint32_t index = 0; replica_mask > 0 && index < row_count; ++index) {
@@ -151,6 +231,10 @@ private:
     uint64_t cell_count_ = 0;
     uint32_t replica_count_ = 1;
     std::vector<uint32_t> cell_groups_;  ///< kNoMatch for a cell without rows.
+    bool is_sparse_ = false;             ///< If set, `sparse_cells_` replaces `cell_groups_`, and `cell_count_` is 0.
+    SparseCells sparse_cells_;
+    uint64_t hashed_row_count_ = 0;
+    uint64_t hashed_group_count_ = 0;
     std::vector<uint32_t> group_cells_;
     std::vector<int64_t> row_counts_;                ///< By group.
     std::vector<std::vector<uint32_t>> first_rows_;  ///< By source and group.

@@ -40,6 +40,16 @@ int64_t GetDatePartMicroseconds(const std::string& part_name) {
     }
 }
 
+/// Returns true if the strftime `format` has no specifier that depends on the time of day.
+bool IsDateFormat(std::string_view format) {
+    for (size_t index = format.find('%'); index != std::string_view::npos; index = format.find('%', index + 2)) {
+        if (format.find_first_of("aAbBdGhjmuUVwWyY%", index + 1) != index + 1) {
+            return false;
+        }
+    }
+    return true;
+}
+
 /// Returns the length of the aligned intervals of a TIMESTAMP argument within which `expression` is constant, or 0.
 int64_t GetBucketMicroseconds(const duckdb::Expression& expression) {
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
@@ -49,8 +59,19 @@ int64_t GetBucketMicroseconds(const duckdb::Expression& expression) {
         return 0;
     }
     const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    const std::string& name = call.function.name;
     if (call.children.size() == 1) {
-        return GetDatePartMicroseconds(call.function.name);
+        const bool is_date_function = name == "dayname" || name == "monthname" || name == "last_day";
+        return is_date_function ? duckdb::Interval::MICROS_PER_DAY : GetDatePartMicroseconds(name);
+    }
+    if (name == "strftime" && call.children[1]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {
+        const auto format = call.children[1]->Cast<duckdb::BoundConstantExpression>().value.ToString();
+        return IsDateFormat(format) ? duckdb::Interval::MICROS_PER_DAY : 0;
+    }
+    if ((name == "date_diff" || name == "datediff") &&
+        call.children[0]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {
+        const auto part = call.children[0]->Cast<duckdb::BoundConstantExpression>().value.ToString();
+        return part == "day" || GetDatePartMicroseconds(part) == kMonthBuckets ? GetDatePartMicroseconds(part) : 0;
     }
     if ((call.function.name == "date_trunc" || call.function.name == "date_part") &&
         call.children[0]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {
@@ -82,6 +103,13 @@ std::optional<FrameOfReference> MakeBucketFrame(ValueRange range, int64_t bucket
     return FrameOfReference{.base = base,
                             .step = static_cast<uint64_t>(bucket_microseconds),
                             .null_code = static_cast<uint64_t>((maximum - base) / bucket_microseconds) + 1};
+}
+
+size_t CountReferences(const duckdb::Expression& expression) {
+    size_t count = 0;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundReferenceExpression>(
+        expression, [&](const duckdb::BoundReferenceExpression& /*reference*/) { ++count; });
+    return count;
 }
 
 duckdb::Value EvaluateAtTimestamp(duckdb::ClientContext& context, const duckdb::Expression& expression,
@@ -123,7 +151,7 @@ void GroupCoder::AddExpressionDimensions(const duckdb::Expression& expression, S
             const Dimension dimension{.slot = slot, .bucket_microseconds = GetBucketMicroseconds(expression)};
             dimensions_.insert(dimension);
             if (dimension.bucket_microseconds > 0 && pipeline_.IsScannedColumn(slot) &&
-                &expression == batch_.GetExpression(computed_slot)) {
+                &expression == batch_.GetExpression(computed_slot) && CountReferences(expression) == 1) {
                 pipeline_.GetCursor().RequestBounds(slot);
                 bucket_columns_[computed_slot] = dimension;
             }

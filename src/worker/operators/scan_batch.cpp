@@ -107,6 +107,9 @@ duckdb::Vector& ScanBatch::ComputeVector(Slot slot) {
     if (column.constant) {
         vector.Reference(*column.constant);
     } else if (column.expression) {
+        if (column.try_evaluate && column.try_evaluate(vector)) {
+            return vector;
+        }
         if (!column.executor) {
             column.executor = std::make_unique<duckdb::ExpressionExecutor>(context_, *column.expression);
         }

@@ -36,6 +36,10 @@ public:
     void ReleaseStorage(Slot slot) { columns_[slot].storage.reset(); }
     /// While `value` is set, it replaces the evaluation of the computed column.
     void SetConstant(Slot slot, std::optional<duckdb::Value> value) { columns_[slot].constant = std::move(value); }
+    /// `try_evaluate` runs before each evaluation of the computed column by DuckDB, and replaces it if it returns true.
+    void SetEvaluator(Slot slot, std::function<bool(duckdb::Vector&)> try_evaluate) {
+        columns_[slot].try_evaluate = std::move(try_evaluate);
+    }
     const EncodedColumn& GetStorage(Slot slot);
     /// Returns nullptr unless the column is computed.
     [[nodiscard]] const duckdb::Expression* GetExpression(Slot slot) const { return columns_[slot].expression.get(); }
@@ -44,6 +48,7 @@ public:
     [[nodiscard]] Slot GetUncastSlot(Slot slot) const { return columns_[slot].uncast_slot; }
 
     [[nodiscard]] size_t GetRowCount() const { return row_count_; }
+    [[nodiscard]] size_t GetColumnCount() const { return columns_.size(); }
     [[nodiscard]] size_t GetSourceCount() const { return sources_.size(); }
     /// After writing row numbers, call SetRowCount unless no column of the source has been read since the last call.
     [[nodiscard]] uint32_t* GetRows(size_t source_index) { return sources_[source_index].rows.data(); }
@@ -79,6 +84,7 @@ private:
         std::unique_ptr<duckdb::ExpressionExecutor> executor;
         std::optional<Operation> operation;  ///< Equivalent to `expression`.
         std::optional<duckdb::Value> constant;
+        std::function<bool(duckdb::Vector&)> try_evaluate;
         std::vector<Slot> operand_slots;
         std::unique_ptr<duckdb::VectorCache> vector_buffer;
         std::unique_ptr<IntegerVector> integers;

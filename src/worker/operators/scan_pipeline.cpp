@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "planner/determinism.hpp"
+#include "worker/operators/expression_cache.hpp"
 #include "worker/task_profiler.hpp"
 
 namespace splitplan {
@@ -117,6 +118,17 @@ duckdb::unique_ptr<duckdb::Expression> ScanPipeline::ResolveExpression(const duc
     return copy;
 }
 
+Slot ScanPipeline::AddExpression(const duckdb::Expression& expression) {
+    const Slot first_slot = batch_.GetColumnCount();
+    const Slot result_slot = batch_.AddComputedColumn(ResolveExpression(expression));
+    for (Slot slot = first_slot; slot < batch_.GetColumnCount(); ++slot) {
+        if (auto reset_cache = AddExpressionCache(*this, slot)) {
+            cache_resets_.push_back(std::move(reset_cache));
+        }
+    }
+    return result_slot;
+}
+
 ScanStep& ScanPipeline::PrepareLastStep() {
     if (!unevaluated_slots_.empty()) {
         AddPredicate([this, slots = std::exchange(unevaluated_slots_, {})](uint32_t* /*indexes*/) {
@@ -170,6 +182,9 @@ bool ScanPipeline::StartNextRowGroup() {
     }
     for (Slot slot = 0; IsScannedColumn(slot); ++slot) {
         batch_.ReleaseStorage(slot);
+    }
+    for (const auto& reset_cache : cache_resets_) {
+        reset_cache();
     }
     selector_.SelectRuns(*row_count);
     for (const auto& step : steps_) {

@@ -39,9 +39,7 @@ public:
     [[nodiscard]] Slot GetSlot(duckdb::ColumnBinding binding) const;
     /// Returns a copy of `expression` that refers to slots instead of bindings.
     [[nodiscard]] duckdb::unique_ptr<duckdb::Expression> ResolveExpression(const duckdb::Expression& expression) const;
-    Slot AddExpression(const duckdb::Expression& expression) {
-        return batch_.AddComputedColumn(ResolveExpression(expression));
-    }
+    Slot AddExpression(const duckdb::Expression& expression);
     /// Ensures that `slot` is evaluated for all rows of the last step, so that later steps cannot hide its errors.
     void RequireEvaluation(Slot slot) { unevaluated_slots_.push_back(slot); }
 
@@ -82,6 +80,7 @@ private:
     std::vector<uint32_t> scanned_column_ids_;  ///< By slot.
     duckdb::column_binding_map_t<Slot> binding_slots_;
     std::vector<Slot> unevaluated_slots_;
+    std::vector<std::function<void()>> cache_resets_;
     proto::OperatorProfile* scan_profile_ = nullptr;
     bool has_started_ = false;
 };
