@@ -94,12 +94,42 @@ Fragment AppendRowNumbers(StageBuilder& builder, Fragment rows) {
     return builder.BroadcastRows(ApplyOperator(builder.GetContext(), std::move(window), std::move(rows), columns));
 }
 
-/// Returns an equi-join of the numbered broadcast rows to the numbers of those that have a match in `join`.
-BroadcastJoin JoinByRowNumber(StageBuilder& builder, BroadcastJoin join) {
+/// Appends row numbers to the broadcast rows, and makes the key filters of the other side read the same new input.
+void NumberBroadcastRows(StageBuilder& builder, BroadcastJoin& join) {
+    const auto get_input = [&]() -> const LogicalInput& {
+        return dynamic_cast<LogicalInput&>(*join.broadcast_rows.branches[0].plan);
+    };
+    const uint32_t old_input_id = get_input().input_id;
+    const BindingList old_columns = get_input().bindings;
     join.broadcast_rows = AppendRowNumbers(builder, std::move(join.broadcast_rows));
-    const auto row_number = join.broadcast_rows.columns.back();
+    const auto redirect_filters = [&](duckdb::LogicalOperator& node) {
+        auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
+        for (proto::KeyFilter& filter :
+             scan != nullptr ? std::span(scan->key_filters) : std::span<proto::KeyFilter>()) {
+            const auto index = filter.input_id() == old_input_id
+                                   ? FindBinding(get_input().bindings, old_columns[filter.input_column_index()])
+                                   : std::nullopt;
+            if (index) {
+                filter.set_input_id(get_input().input_id);
+                filter.set_input_column_index(*index);
+            }
+        }
+    };
+    for (const Branch& branch : join.distributed_rows.branches) {
+        VisitOperators(*branch.plan, redirect_filters);
+    }
+}
+
+/// Returns the inner join of the distributed rows of `join`, which it consumes, with a copy of the broadcast rows.
+Fragment FindMatches(StageBuilder& builder, BroadcastJoin& join, const BindingList& required) {
     auto rows = std::move(join.distributed_rows);
-    auto matches = JoinInEveryTask(builder, DeriveJoin(builder, join, JoinType::INNER, std::move(rows)), {row_number});
+    return JoinInEveryTask(builder, DeriveJoin(builder, join, JoinType::INNER, std::move(rows)), required);
+}
+
+/// Returns an equi-join of `numbered_rows` to the numbers that occur in `matches`.
+BroadcastJoin JoinByRowNumber(StageBuilder& builder, Fragment numbered_rows, Fragment matches) {
+    const auto row_number = numbered_rows.columns.back();
+    matches = SelectColumns(std::move(matches), {row_number});
     matches.columns = {{builder.AllocateTableIndex(), 0}};
     auto node = duckdb::make_uniq<LogicalComparisonJoin>(JoinType::INNER);
     node->conditions.push_back(MakeJoinCondition(duckdb::ExpressionType::COMPARE_EQUAL,
@@ -107,7 +137,7 @@ BroadcastJoin JoinByRowNumber(StageBuilder& builder, BroadcastJoin join) {
                                                  MakeColumnReference(duckdb::LogicalTypeId::BIGINT, row_number)));
     return {.node = std::move(node),
             .broadcast_side = kRightSide,
-            .broadcast_rows = std::move(join.broadcast_rows),
+            .broadcast_rows = std::move(numbered_rows),
             .distributed_rows = std::move(matches)};
 }
 
@@ -117,7 +147,9 @@ Fragment FilterBroadcastRows(StageBuilder& builder, BroadcastJoin join, JoinType
     if (IsEquiJoin(*join.node)) {
         DropUnmatchedKeys(builder, join);
     } else {
-        join = JoinByRowNumber(builder, std::move(join));
+        NumberBroadcastRows(builder, join);
+        auto matches = FindMatches(builder, join, {join.broadcast_rows.columns.back()});
+        join = JoinByRowNumber(builder, std::move(join.broadcast_rows), std::move(matches));
     }
     DeduplicateOperands(builder, join);
     MoveBroadcastToSide(join, kLeftSide);
@@ -134,8 +166,24 @@ bool CanEvaluateTwice(const Fragment& rows) {
     });
 }
 
+/// Returns the matches of `join` and its unmatched broadcast rows. It probes once, and passes the matches through an
+/// exchange, which costs less than probing an index that exceeds the CPU cache twice.
+std::pair<Fragment, Fragment> ShareMatches(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
+    const auto broadcast_columns = join.broadcast_rows.columns;
+    NumberBroadcastRows(builder, join);
+    auto columns = required;
+    columns.push_back(join.broadcast_rows.columns.back());
+    auto matches = FindMatches(builder, join, columns);
+    const double match_count = matches.row_count;
+    matches = MakeFragment(builder.ShareRows(std::move(matches)), match_count);
+    auto unmatched = FilterBroadcastRows(
+        builder, JoinByRowNumber(builder, std::move(join.broadcast_rows), CopyFragment(builder.GetContext(), matches)),
+        JoinType::ANTI, broadcast_columns);
+    return {SelectColumns(std::move(matches), required), std::move(unmatched)};
+}
+
 /// Computes an outer join that preserves the broadcast rows as the union of a join that does not and of the unmatched
-/// broadcast rows. It evaluates the distributed rows twice.
+/// broadcast rows. It usually evaluates the distributed rows twice.
 Fragment SplitOuterJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
     auto& rows = join.distributed_rows;
     if (!CanEvaluateTwice(rows)) {
@@ -147,10 +195,17 @@ Fragment SplitOuterJoin(StageBuilder& builder, BroadcastJoin join, const Binding
         return JoinInOneTask(builder, std::move(join), required);
     }
     const auto type = GetJoinType(*join.node) == JoinType::OUTER ? JoinType::LEFT : JoinType::INNER;
-    auto matched =
-        JoinInEveryTask(builder, DeriveJoin(builder, join, type, CopyFragment(builder.GetContext(), rows)), required);
     const auto broadcast_columns = join.broadcast_rows.columns;
-    auto unmatched = FilterBroadcastRows(builder, std::move(join), JoinType::ANTI, broadcast_columns);
+    Fragment matched;
+    Fragment unmatched;
+    if (type == JoinType::INNER && !IsEquiJoin(*join.node) && !GetKeyConditions(*join.node).empty() &&
+        join.broadcast_rows.row_count > static_cast<double>(builder.GetOptions().max_gather_rows)) {
+        std::tie(matched, unmatched) = ShareMatches(builder, std::move(join), required);
+    } else {
+        matched = JoinInEveryTask(builder, DeriveJoin(builder, join, type, CopyFragment(builder.GetContext(), rows)),
+                                  required);
+        unmatched = FilterBroadcastRows(builder, std::move(join), JoinType::ANTI, broadcast_columns);
+    }
     ExpressionList values;
     for (size_t index = 0; index < required.size(); ++index) {
         const auto& column_type = matched.types[index];

@@ -4,9 +4,11 @@
 #include <duckdb/planner/operator/logical_filter.hpp>
 
 #include <algorithm>
+#include <cmath>
 
 #include "planner/determinism.hpp"
 #include "planner/joins/join_terms.hpp"
+#include "planner/staging/cardinality.hpp"
 #include "planner/staging/fragment.hpp"
 #include "planner/staging/join_properties.hpp"
 
@@ -64,12 +66,25 @@ bool HasExactIndex(const JoinSides& sides, const duckdb::Expression& predicate) 
            });
 }
 
-}  // namespace
+/// Returns true if `columns` are those of the side `scan_side` of the inner `join`, or columns that it equates to them.
+bool OutputsScannedColumns(LogicalOperator& join, size_t scan_side, const BindingList& columns) {
+    const auto is_equal = [&](duckdb::ColumnBinding scanned_column, duckdb::ColumnBinding column) {
+        return column == scanned_column || std::ranges::any_of(GetKeyConditions(join), [&](auto* condition) {
+                   return GetReferencedBinding(*GetOperand(*condition, scan_side)) == scanned_column &&
+                          GetReferencedBinding(*GetOperand(*condition, 1 - scan_side)) == column;
+               });
+    };
+    return std::ranges::equal(join.children[scan_side]->GetColumnBindings(), columns, is_equal);
+}
 
-OperatorPointer RewriteCorrelatedExists(OperatorPointer node) {
-    if (node->type != LOGICAL_DELIM_JOIN) {
-        return node;
-    }
+bool HasFewDuplicates(const StageBuilder& builder, duckdb::LogicalComparisonJoin& delim_join) {
+    constexpr double kMaxRowsPerValue = 2;
+    LogicalOperator& rows = *delim_join.children[kLeftSide];
+    const double value_count = EstimateGroupCount(builder, rows, delim_join.duplicate_eliminated_columns);
+    return std::isfinite(value_count) && value_count * kMaxRowsPerValue >= EstimateRowCount(builder, rows);
+}
+
+OperatorPointer RewriteDelimJoin(const StageBuilder& builder, OperatorPointer node) {
     auto& delim_join = node->Cast<duckdb::LogicalComparisonJoin>();
     const bool is_filter =
         delim_join.join_type == duckdb::JoinType::SEMI || delim_join.join_type == duckdb::JoinType::ANTI;
@@ -91,7 +106,7 @@ OperatorPointer RewriteCorrelatedExists(OperatorPointer node) {
     }
     const auto is_delim_scan = [](LogicalOperator& child) { return child.type == LOGICAL_DELIM_GET; };
     const size_t scan_side = is_delim_scan(*join->children[kLeftSide]) ? kLeftSide : kRightSide;
-    if (!is_delim_scan(*join->children[scan_side]) || join->children[scan_side]->GetColumnBindings() != inner_columns ||
+    if (!is_delim_scan(*join->children[scan_side]) || !OutputsScannedColumns(*join, scan_side, inner_columns) ||
         ContainsOperator(*join->children[1 - scan_side], is_delim_scan)) {
         return node;
     }
@@ -113,8 +128,9 @@ OperatorPointer RewriteCorrelatedExists(OperatorPointer node) {
     if (!result->condition) {
         return node;
     }
-    ReplaceBindings(*result, inner_columns, outer_columns);
-    if (!HasExactIndex(JoinSides(*node->children[kLeftSide]), *result->condition)) {
+    ReplaceBindings(*result, join->children[scan_side]->GetColumnBindings(), outer_columns);
+    if (!HasExactIndex(JoinSides(*node->children[kLeftSide]), *result->condition) &&
+        !HasFewDuplicates(builder, delim_join)) {
         return node;
     }
     result->AddChild(std::move(node->children[kLeftSide]));
@@ -124,6 +140,25 @@ OperatorPointer RewriteCorrelatedExists(OperatorPointer node) {
     selection->projection_map = delim_join.left_projection_map;
     selection->AddChild(std::move(result));
     return selection;
+}
+
+}  // namespace
+
+OperatorPointer RewriteCorrelatedExists(const StageBuilder& builder, OperatorPointer node) {
+    if (node->type != LOGICAL_DELIM_JOIN) {
+        return node;
+    }
+    const duckdb::JoinType type = GetJoinType(*node);
+    const bool is_mirrored = type == duckdb::JoinType::RIGHT_SEMI || type == duckdb::JoinType::RIGHT_ANTI;
+    const auto mirror_join = [&] {
+        if (is_mirrored && node->type == LOGICAL_DELIM_JOIN) {
+            SwapJoinSides(node->Cast<duckdb::LogicalComparisonJoin>());
+        }
+    };
+    mirror_join();
+    node = RewriteDelimJoin(builder, std::move(node));
+    mirror_join();
+    return node;
 }
 
 }  // namespace splitplan::staging

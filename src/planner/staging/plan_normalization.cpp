@@ -154,7 +154,7 @@ private:
 }  // namespace
 
 void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
-    RewriteBottomUp(plan, RewriteCorrelatedExists);
+    RewriteBottomUp(plan, std::bind_front(RewriteCorrelatedExists, std::cref(builder)));
     RewriteBottomUp(plan, NormalizeJoinPredicate);
     RewriteBottomUp(plan, std::bind_front(AddDifferenceBounds, std::ref(builder.GetContext())));
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));

@@ -341,7 +341,16 @@ private:
 
 bool BenefitsFromIndexes(const duckdb::LogicalOperator& join) {
     const auto* comparison_join = dynamic_cast<const duckdb::LogicalComparisonJoin*>(&join);
-    return comparison_join == nullptr || std::ranges::any_of(comparison_join->conditions, IsInequality);
+    if (comparison_join == nullptr || std::ranges::any_of(comparison_join->conditions, IsInequality)) {
+        return true;
+    }
+    // The index of integers is usually a bitmap, which is built and probed several times faster than a hash table.
+    const auto& conditions = comparison_join->conditions;
+    return (comparison_join->join_type == duckdb::JoinType::SEMI ||
+            comparison_join->join_type == duckdb::JoinType::ANTI) &&
+           join.type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN && conditions.size() == 1 &&
+           conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
+           IsIntegerOrdered(conditions[0].right->return_type);
 }
 
 }  // namespace

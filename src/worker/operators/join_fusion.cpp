@@ -77,7 +77,7 @@ struct JoinKeys {
     std::vector<const duckdb::Expression*> probe_expressions;
     std::vector<uint32_t> build_columns;
     bool matches_nulls = false;
-    bool has_inequality = false;
+    bool has_inequality = false;   ///< Or another predicate that the indexes of an indexed join can narrow.
     bool has_build_casts = false;  ///< Only an index with integer keys can be probed with a wider type.
     duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> residual_predicates;
 };
@@ -103,13 +103,29 @@ JoinKeys SplitConditions(const duckdb::LogicalComparisonJoin& join, size_t scan_
                 condition.comparison, condition.left->Copy(), condition.right->Copy()));
         }
     }
+    if (join.predicate) {
+        keys.has_inequality = true;
+        keys.residual_predicates.push_back(join.predicate->Copy());
+    }
     return keys;
 }
 
 bool HasVolatileCondition(const duckdb::LogicalComparisonJoin& join) {
-    return std::ranges::any_of(join.conditions, [](const duckdb::JoinCondition& condition) {
-        return IsVolatile(*condition.left) || IsVolatile(*condition.right);
-    });
+    return (join.predicate && IsVolatile(*join.predicate)) ||
+           std::ranges::any_of(join.conditions, [](const duckdb::JoinCondition& condition) {
+               return IsVolatile(*condition.left) || IsVolatile(*condition.right);
+           });
+}
+
+/// Returns true if no key in `columns` of `input` has more than `max_row_count` rows.
+bool HasFewRowsPerKey(const ScanPipeline& pipeline, const InputRelation& input, const std::vector<uint32_t>& columns,
+                      uint32_t max_row_count) {
+    if (pipeline.GetKeyIndex(input, columns).IsUnique()) {
+        return true;
+    }
+    const auto& offsets = input.GetKeyRows(columns, pipeline.GetTask().build_scheduler).offsets;
+    return std::ranges::adjacent_find(
+               offsets, [&](uint32_t begin, uint32_t end) { return end - begin > max_row_count; }) == offsets.end();
 }
 
 /// Returns nullptr if a lookup on `keys` cannot compute a join of `join_type`.
@@ -122,7 +138,10 @@ const KeyIndex* FindJoinIndex(const ScanPipeline& pipeline, JoinType join_type, 
     const KeyIndex& index = pipeline.GetKeyIndex(input, keys.build_columns);
     const bool is_inexact =
         (keys.matches_nulls && index.HasNullKeys()) || (keys.has_build_casts && !index.HasIntegerKeys());
-    const bool compares_all_pairs = keys.has_inequality && !index.IsUnique();
+    // Testing this many pairs costs less than building and searching a range index.
+    constexpr uint32_t kMaxRowsPerKey = 4;
+    const bool compares_all_pairs =
+        keys.has_inequality && !HasFewRowsPerKey(pipeline, input, keys.build_columns, kMaxRowsPerKey);
     return is_inexact || compares_all_pairs ? nullptr : &index;
 }
 
@@ -159,7 +178,7 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
     }
     const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
     const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
-    if (join_type == JoinType::INVALID || join.predicate || !join.mark_types.empty() || HasVolatileCondition(join)) {
+    if (join_type == JoinType::INVALID || !join.mark_types.empty() || HasVolatileCondition(join)) {
         return false;
     }
     const InputRelation& input = *build_side.input;
@@ -197,12 +216,7 @@ bool HasSelectiveKeys(const ScanPipeline& pipeline, const JoinLookup& lookup, co
             columns.push_back(*column);
         }
     }
-    if (columns.empty() || pipeline.GetKeyIndex(*build_side.input, columns).IsUnique()) {
-        return !columns.empty();
-    }
-    const auto& offsets = build_side.input->GetKeyRows(columns, pipeline.GetTask().build_scheduler).offsets;
-    return std::ranges::adjacent_find(
-               offsets, [](uint32_t begin, uint32_t end) { return end - begin > kMaxRowsPerKey; }) == offsets.end();
+    return !columns.empty() && HasFewRowsPerKey(pipeline, *build_side.input, columns, kMaxRowsPerKey);
 }
 
 bool TryFuseIndexedJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index,
