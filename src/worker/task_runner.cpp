@@ -62,6 +62,7 @@ public:
           scan_task_{.column_cache = stage.worker.column_cache,
                      .scan = stage.request.stage().scan(),
                      .splits = task.splits(),
+                     .slice = task.slice(),
                      .yield_cpu = [this] { guard_->RunCheck(); },
                      .run_blocking = profiler.MeasureIo(std::bind_front(&TaskExecution::RunBlocking, this)),
                      .build_scheduler = {.yield_cpu = [this] { limits_.YieldCpuWhileBuilding(); },

@@ -57,6 +57,29 @@ void CombineMergedTasks(std::vector<TaskState>& tasks) {
     }
 }
 
+/// Moves the outputs of all slices of the same row groups to one task, or discards them if one is missing.
+void CombineSlices(std::vector<TaskState>& tasks) {
+    std::map<std::vector<std::pair<const proto::Segment*, uint32_t>>, std::vector<TaskState*>> slices_by_row_groups;
+    for (TaskState& task : tasks) {
+        if (task.slice_count > 1 && !task.output.empty()) {
+            decltype(slices_by_row_groups)::key_type key;
+            for (const RowGroupReference& row_group : task.row_groups) {
+                key.emplace_back(row_group.segment, row_group.row_group_index);
+            }
+            slices_by_row_groups[key].push_back(&task);
+        }
+    }
+    for (const auto& [key, slices] : slices_by_row_groups) {
+        std::vector<AttemptPart> parts;
+        for (TaskState* slice : slices) {
+            std::ranges::move(std::exchange(slice->output, {}), std::back_inserter(parts));
+        }
+        if (slices.size() == slices[0]->slice_count) {
+            slices[0]->output = std::move(parts);
+        }
+    }
+}
+
 CachedTask ExtractTask(TaskState& task) {
     CachedTask cached_task{.row_group_ids = std::vector<RowGroupId>(task.row_groups.size())};
     std::ranges::transform(task.row_groups, cached_task.row_group_ids.begin(), GetRowGroupId);
@@ -109,6 +132,7 @@ void CachedStages::StoreOutputs(TaskGraph& graph) const {
     for (const auto& [stage_id, key] : missed_keys_) {
         std::vector<CachedTask> cached_tasks;
         CombineMergedTasks(graph.GetStages()[stage_id].tasks);
+        CombineSlices(graph.GetStages()[stage_id].tasks);
         for (TaskState& task : graph.GetStages()[stage_id].tasks) {
             if (!task.output.empty() && std::ranges::none_of(task.output, &AttemptPart::has_retained_units)) {
                 cached_tasks.push_back(ExtractTask(task));

@@ -88,6 +88,10 @@ proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const T
     message.set_task_index(task->task_index);
     message.set_attempt_id(part.attempt_id);
     AddSplits(row_groups, *message.mutable_splits(), is_retry ? nullptr : &part.worker->GetScannedRowGroups());
+    if (task->slice_count > 1) {
+        message.mutable_slice()->set_index(task->slice_index);
+        message.mutable_slice()->set_count(task->slice_count);
+    }
     for (const proto::StageInput& stage_input : stage.inputs()) {
         if (stage_input.is_partitioned()) {
             proto::TaskInput& input = *message.add_partitioned_inputs();

@@ -51,10 +51,14 @@ std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanne
         const auto& worker = workers[worker_index];
         const uint32_t parallelism =
             ChooseParallelism(worker->GetDescription().thread_count, loads[worker_index].backlog);
-        auto divisions = DivideRowGroups(placement[worker_index], parallelism, limits);
-        rounds.resize(std::max(rounds.size(), divisions.size()));
-        for (size_t index = 0; index < divisions.size(); ++index) {
-            rounds[index].push_back({.row_groups = std::move(divisions[index]), .preferred_worker = worker});
+        const uint32_t slice_count = ChooseSliceCount(placement[worker_index], parallelism, limits);
+        const auto divisions = DivideRowGroups(placement[worker_index], parallelism, limits, slice_count);
+        rounds.resize(std::max(rounds.size(), divisions.size() * slice_count));
+        for (uint32_t index = 0; index < divisions.size() * slice_count; ++index) {
+            rounds[index].push_back({.row_groups = divisions[index / slice_count],
+                                     .slice_index = index % slice_count,
+                                     .slice_count = slice_count,
+                                     .preferred_worker = worker});
         }
     }
     std::vector<TaskState> tasks;
@@ -74,7 +78,10 @@ std::vector<TaskState> AvoidUnresponsiveWorkers(std::vector<TaskState> tasks, co
     std::vector<TaskState> assigned_tasks;
     for (const TaskState& task : tasks) {
         for (auto& [worker, row_groups] : AssignAttempt(task, usable_workers, placement.routes)) {
-            assigned_tasks.push_back({.row_groups = std::move(row_groups), .preferred_worker = worker});
+            assigned_tasks.push_back({.row_groups = std::move(row_groups),
+                                      .slice_index = task.slice_index,
+                                      .slice_count = task.slice_count,
+                                      .preferred_worker = worker});
         }
     }
     return assigned_tasks;

@@ -35,6 +35,8 @@ struct RetryCause {
 struct TaskState {
     uint32_t task_index = 0;
     std::vector<RowGroupReference> row_groups;
+    uint32_t slice_index = 0;  ///< See proto::RowSlice.
+    uint32_t slice_count = 1;
     PartitionRange partitions;
     std::shared_ptr<WorkerStatus> preferred_worker;
     uint32_t group_index = 0;  ///< A task of a merge stage reads only the tasks of its own group.

@@ -8,17 +8,23 @@ namespace splitplan {
 namespace {
 
 // The cost model; see journal/task-sizing.md.
-constexpr uint64_t kKeyFilteredRowsPerMillisecond = 2'000'000;
-constexpr uint64_t kUnfilteredRowsPerMillisecond = 200'000;
+constexpr double kIndexedKeyNanoseconds = 0.5;  ///< Per row of a scan with a key filter on the first cluster column.
+constexpr double kTestedKeyNanoseconds = 2;     ///< Per row of a scan with other key filters.
+constexpr double kSelectedRowNanoseconds = 5;
+constexpr double kOutputRowNanoseconds = 30;
 constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
 constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
 constexpr uint64_t kMaxTaskMilliseconds = 25;
 constexpr uint64_t kMaxTasksPerThread = 64;
+constexpr uint32_t kMaxSliceCount = 8;  ///< Each slice repeats the cost of opening its row groups.
+constexpr double kMaxAggregatedShare = 0.25;
 /// Behind queries of its own size, a scan on fewer threads still waits at least this many times as long as it runs.
 constexpr double kMinWaitPerRunTime = 4;
 
 constexpr uint64_t kSourceRowsPerPartition = 500'000;
+/// Up to this many partitions, those of a task cost too little to save on them.
+constexpr uint64_t kFewPartitionCount = 16;
 constexpr uint64_t kMaxEstimatedRowsPerPartition = 4'000'000;
 constexpr uint64_t kMaxPartitionCount = 512;
 constexpr uint64_t kMinRowsPerPartitionTask = 50'000;
@@ -27,18 +33,33 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
     return (dividend / divisor) + (dividend % divisor == 0 ? 0 : 1);
 }
 
-uint64_t GetRowsPerMillisecond(const proto::StageScan& scan) {
-    const double selectivity = scan.key_filters().empty() ? 1 : scan.estimated_key_selectivity();
-    constexpr double kMinSelectivity = 1.0 * kUnfilteredRowsPerMillisecond / kKeyFilteredRowsPerMillisecond;
-    return std::lround(kUnfilteredRowsPerMillisecond / std::max(selectivity, kMinSelectivity));
-}
-
 uint64_t CountScannedRows(const ExecutableQuery& query, const proto::Stage& stage) {
     uint64_t row_count = 0;
     for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
         row_count += CountLiveRows(segment);
     }
     return row_count;
+}
+
+/// `output_share` is the number of output rows per scanned row.
+uint64_t EstimateRowsPerMillisecond(const ExecutableQuery& query, const proto::StageScan& scan, double output_share) {
+    double nanoseconds = kSelectedRowNanoseconds;
+    if (!scan.key_filters().empty()) {
+        const auto& cluster_columns = scan.table().cluster_column_ids();
+        const bool is_indexed = !cluster_columns.empty() && std::ranges::count(scan.key_filters(), cluster_columns[0],
+                                                                               &proto::KeyFilter::column_id) > 0;
+        nanoseconds = std::max(nanoseconds * scan.estimated_key_selectivity(),
+                               is_indexed ? kIndexedKeyNanoseconds : kTestedKeyNanoseconds);
+    }
+    return DivideRoundingUp(std::lround(1e6 / (nanoseconds + (kOutputRowNanoseconds * output_share))),
+                            query.row_cost_factor);
+}
+
+/// Returns true if `stage` reads the first cluster column, joins nothing, and shuffles partial results.
+bool CanAggregateByClusterKey(const proto::Stage& stage) {
+    const auto& cluster_columns = stage.scan().table().cluster_column_ids();
+    return stage.is_partial() && !stage.partition_column_indexes().empty() && stage.inputs().empty() &&
+           !cluster_columns.empty() && std::ranges::count(stage.scan().column_ids(), cluster_columns[0]) > 0;
 }
 
 /// Returns, for each stage, the row count of the largest scan or upload in its lineage.
@@ -77,27 +98,46 @@ bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>
 
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count) {
-    const uint64_t rows_per_millisecond = DivideRoundingUp(GetRowsPerMillisecond(stage.scan()), query.row_cost_factor);
-    const uint64_t min_milliseconds =
-        kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond));
-    const uint64_t max_milliseconds = std::max(2 * min_milliseconds, kMaxTaskMilliseconds);
+    const double output_share = std::min(1.0, static_cast<double>(stage.estimated_row_count()) /
+                                                  static_cast<double>(CountScannedRows(query, stage) + 1));
+    // Tasks usually share the index of a broadcast, so the cost of building it limits only the tasks per thread.
+    const uint64_t min_milliseconds = kMinWorkPerFixedCost * kTaskStartMilliseconds;
+    const uint64_t max_milliseconds = std::max(
+        kMaxTaskMilliseconds,
+        2 * kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond)));
     // Units that stream to the client, or that a LIMIT bounds, do not accumulate on the coordinator.
     const bool is_incremental = stage.has_row_limit() || std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size());
-    return {.min_weight = min_milliseconds * rows_per_millisecond,
-            .max_weight = max_milliseconds * rows_per_millisecond,
-            .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread};
+    // The output spreads a scan over more threads, but adds no further tasks, which would aggregate less.
+    return {.min_weight = min_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), output_share),
+            .max_weight = max_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), /*output_share=*/0),
+            .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread,
+            .max_slice_count = query.plan.uses_relays() || stage.has_row_limit() ? 1 : kMaxSliceCount,
+            .prefers_slices = output_share <= kMaxAggregatedShare && CanAggregateByClusterKey(stage)};
 }
 
 uint32_t ChooseParallelism(uint32_t thread_count, double backlog) {
     return static_cast<uint32_t>(std::ceil(thread_count / std::max(1.0, backlog / kMinWaitPerRunTime)));
 }
 
+uint32_t ChooseSliceCount(std::span<const RowGroupReference> row_groups, uint32_t thread_count,
+                          const ScanTaskLimits& limits) {
+    uint64_t row_count = 0;
+    for (const RowGroupReference& row_group : row_groups) {
+        row_count += row_group.row_count;
+    }
+    const uint64_t task_count = std::min<uint64_t>(row_count / limits.min_weight, thread_count);
+    return std::clamp<uint64_t>(task_count / (limits.prefers_slices ? 1 : std::max<size_t>(1, row_groups.size())), 1,
+                                limits.max_slice_count);
+}
+
 std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
-                                                            uint32_t thread_count, const ScanTaskLimits& limits) {
+                                                            uint32_t thread_count, const ScanTaskLimits& limits,
+                                                            uint32_t slice_count) {
     const uint64_t total_weight = SumScanWeights(row_groups);
-    uint64_t task_count = std::clamp<uint64_t>(total_weight / limits.min_weight, 1, thread_count);
+    uint64_t task_count =
+        std::clamp<uint64_t>(total_weight / slice_count / limits.min_weight, 1, thread_count / slice_count);
     // A multiple of the thread count keeps every thread busy until the end.
-    task_count *= std::clamp<uint64_t>(DivideRoundingUp(total_weight, task_count * limits.max_weight), 1,
+    task_count *= std::clamp<uint64_t>(DivideRoundingUp(total_weight, task_count * slice_count * limits.max_weight), 1,
                                        limits.max_tasks_per_thread);
     const uint64_t task_weight = std::max<uint64_t>(1, DivideRoundingUp(total_weight, task_count));
 
@@ -117,8 +157,10 @@ std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32
     std::vector<uint32_t> partition_counts;
     for (const proto::Stage& stage : query.plan.stages()) {
         // Parallelism follows the sources, not the estimate: CoalescePartitions corrects a count that is too high.
+        const uint64_t source_row_count = source_row_counts[stage.stage_id()] * query.row_cost_factor;
         const uint64_t source_count =
-            source_row_counts[stage.stage_id()] * query.row_cost_factor / kSourceRowsPerPartition;
+            std::max(source_row_count / kSourceRowsPerPartition,
+                     std::min(source_row_count / kMinRowsPerPartitionTask, kFewPartitionCount));
         const uint64_t memory_count = DivideRoundingUp(stage.estimated_row_count(), kMaxEstimatedRowsPerPartition);
         const uint64_t count = std::min(source_count, std::max<uint64_t>(cluster_thread_count, memory_count));
         partition_counts.push_back(

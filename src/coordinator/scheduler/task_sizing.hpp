@@ -12,6 +12,10 @@ struct ScanTaskLimits {
     uint64_t max_weight = 1;  ///< Bounds the work that a retry repeats and the output that a task buffers.
     /// Overrides `max_weight`, to bound the number of units that the coordinator tracks.
     uint64_t max_tasks_per_thread = 1;
+    uint32_t max_slice_count = 1;
+    /// Equal slices of row groups that are sorted by a key hold similar keys, so a task then aggregates more rows per
+    /// key.
+    bool prefers_slices = false;
 };
 
 /// `broadcast_row_count` counts the input rows that each task builds hash tables from.
@@ -22,9 +26,14 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
 /// fewer tasks have a lower fixed cost.
 uint32_t ChooseParallelism(uint32_t thread_count, double backlog);
 
-/// Divides one worker's `row_groups` into consecutive, non-empty tasks of similar weight.
+/// Returns into how many slices, each for a task of its own, one worker's `row_groups` should be cut.
+uint32_t ChooseSliceCount(std::span<const RowGroupReference> row_groups, uint32_t thread_count,
+                          const ScanTaskLimits& limits);
+
+/// Divides one worker's `row_groups` into consecutive, non-empty tasks of similar weight, before those are sliced.
 std::vector<std::vector<RowGroupReference>> DivideRowGroups(std::span<const RowGroupReference> row_groups,
-                                                            uint32_t thread_count, const ScanTaskLimits& limits);
+                                                            uint32_t thread_count, const ScanTaskLimits& limits,
+                                                            uint32_t slice_count = 1);
 
 /// Returns the output partition count of each stage. Producers that share a consumer have equal counts.
 std::vector<uint32_t> ChoosePartitionCounts(const ExecutableQuery& query, uint32_t cluster_thread_count);

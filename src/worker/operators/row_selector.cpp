@@ -40,6 +40,22 @@ void KeepRows(const std::vector<uint32_t>& rows, std::vector<RowRun>& runs) {
     }
 }
 
+void KeepSlice(const proto::RowSlice& slice, uint32_t row_count, std::vector<RowRun>& runs) {
+    if (slice.count() <= 1) {
+        return;
+    }
+    const auto get_boundary = [&](uint64_t index) {
+        return static_cast<uint32_t>(std::min<uint64_t>(row_count, row_count * index / slice.count()));
+    };
+    const uint32_t begin = get_boundary(slice.index());
+    const uint32_t end = get_boundary(slice.index() + uint64_t{1});
+    for (RowRun& run : runs) {
+        run.begin = std::max(run.begin, begin);
+        run.end = std::min(run.end, end);
+    }
+    std::erase_if(runs, [](const RowRun& run) { return run.begin >= run.end; });
+}
+
 /// A filter on a dictionary of up to this size is cheap to bind, and can rule out the row group.
 constexpr double kMaxEagerEntryCount = 1024;
 
@@ -123,7 +139,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
         return;
     }
     if (!indexed_rows && !deferred_filters_.empty()) {
-        const auto candidate_count = static_cast<double>(CountRows(runs_));
+        const auto candidate_count = static_cast<double>(CountRows(runs_)) / std::max(1U, task_.slice.count());
         double pass_rate = 1;
         for (const Filter* filter : active_filters_) {
             pass_rate *= filter == run_filter_ ? 1 : filter->GetPassRate();
@@ -137,6 +153,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     if (task_.options.use_run_index) {
         SplitRunsByKey(row_count);
     }
+    KeepSlice(task_.slice, row_count, runs_);
     if (indexed_rows) {
         deferred_filters_.clear();
         KeepRows(*indexed_rows, runs_);

@@ -29,6 +29,7 @@ struct ScanTask {
     ColumnCache& column_cache;
     const proto::StageScan& scan;
     const google::protobuf::RepeatedPtrField<proto::Split>& splits;
+    proto::RowSlice slice;
     /// The complete inputs that are held in memory, by input_id. Key filters and joins on others are not fused.
     std::map<uint32_t, std::shared_ptr<const InputRelation>> inputs;
     /// The scan calls it for every vector of rows. It can block to let other tasks run, and throws on cancellation.
