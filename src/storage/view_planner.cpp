@@ -1,18 +1,30 @@
 #include "storage/view_planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <ranges>
+#include <set>
+
+#include "storage/column_ranges.hpp"
 
 namespace splitplan {
 namespace {
 
 constexpr uint64_t kMaxBuildBytes = uint64_t{1} << 30;
 constexpr size_t kMaxInputCount = 256;
-/// Segments with the same periods are merged up to this size, because equal keys then share a row.
-constexpr uint64_t kMaxReducedRowCount = uint64_t{8} << 20;
-/// Other segments are merged only to fill a row group, because wider ranges prune less.
-constexpr uint64_t kMaxConcatenatedRowCount = uint64_t{1} << 20;
-constexpr uint64_t kMaxMergeBytes = uint64_t{192} << 20;
+
+struct MergeLimits {
+    uint64_t row_count = 0;
+    uint64_t byte_count = 0;
+};
+
+/// For segments with the same periods and overlapping keys, whose equal keys come to share a row.
+constexpr MergeLimits kReductionLimits{.row_count = uint64_t{16} << 20, .byte_count = uint64_t{512} << 20};
+/// Other segments are merged only to fill one segment, because wider ranges prune less.
+constexpr MergeLimits kConcatenationLimits{.row_count = kViewSegmentRowCount, .byte_count = uint64_t{192} << 20};
+/// A reduction is expected to leave at most this share of its rows.
+constexpr double kMaxRemainingShare = 0.75;
 /// A larger segment is rewritten only together with half as many other rows, which bounds the rewrites of a row.
 constexpr uint64_t kSmallSegmentRowCount = uint64_t{64} << 10;
 /// Bounds the base rows that one correction uncovers, unless one partition or period has more.
@@ -57,19 +69,53 @@ private:
     std::vector<uint64_t> base_row_counts_;  ///< At a root, the sum over its set.
 };
 
+/// Maps bounds to numbers in the same order.
+double GetPosition(const proto::Bound& bound, size_t prefix_size) {
+    auto position = static_cast<double>(bound.integer());
+    for (int exponent = 0; const char byte : bound.text() | std::views::drop(prefix_size)) {
+        exponent -= CHAR_BIT;
+        position += std::ldexp(static_cast<uint8_t>(byte), exponent);
+    }
+    return position;
+}
+
 struct Candidate {
     const proto::Segment* segment = nullptr;
     size_t part_index = 0;
     std::optional<std::pair<int64_t, int64_t>> periods;
     std::string_view partition_value;  ///< Of the first base segment of the part.
+    // The positions of the bounds of the first sort column.
+    double first_key = 0;
+    double last_key = 0;
 
-    /// Segments that were built in turn from one sorted run have neighboring keys.
-    [[nodiscard]] auto GetSortKey() const {
+    [[nodiscard]] auto GetTimeOrder() const {
         return std::tuple(periods, partition_value.size(), partition_value, segment->segment_id());
     }
 };
 
-std::vector<Candidate> ListCandidates(const ViewLayout& layout) {
+using Candidates = std::vector<Candidate>;
+
+/// Skips the prefix that all text bounds share, which would exhaust the precision of a position.
+void LocateKeys(Candidates& candidates, uint32_t column_id) {
+    std::set<std::string_view> texts;
+    for (const Candidate& candidate : candidates) {
+        const proto::ColumnRange& range = GetRange(candidate.segment->column_ranges(), column_id);
+        if (range.minimum().has_text() && range.maximum().has_text()) {
+            texts.insert({std::string_view(range.minimum().text()), std::string_view(range.maximum().text())});
+        }
+    }
+    const size_t prefix_size =
+        texts.empty() ? 0 : std::ranges::mismatch(*texts.begin(), *texts.rbegin()).in1 - texts.begin()->begin();
+    for (Candidate& candidate : candidates) {
+        const proto::ColumnRange& range = GetRange(candidate.segment->column_ranges(), column_id);
+        if (range.minimum().value_case() == range.maximum().value_case()) {
+            candidate.first_key = GetPosition(range.minimum(), prefix_size);
+            candidate.last_key = GetPosition(range.maximum(), prefix_size);
+        }
+    }
+}
+
+Candidates ListCandidates(const ViewLayout& layout) {
     std::map<uint64_t, Candidate> by_segment_id;
     for (size_t part_index = 0; const proto::Segment& entry : layout.parts) {
         for (const auto& range : entry.view_part().view_segments()) {
@@ -80,57 +126,120 @@ std::vector<Candidate> ListCandidates(const ViewLayout& layout) {
         }
         ++part_index;
     }
-    std::vector<Candidate> candidates;
+    Candidates candidates;
     for (const proto::Segment& segment : layout.segments) {
         Candidate& candidate = candidates.emplace_back(by_segment_id.at(segment.segment_id()));
         candidate.segment = &segment;
         candidate.periods = layout.find_periods(segment);
     }
-    std::ranges::sort(candidates, {}, &Candidate::GetSortKey);
+    std::ranges::sort(candidates, {}, &Candidate::GetTimeOrder);
     return candidates;
 }
 
-/// Adds `group` without the segments that outweigh the others, if two or more remain.
-void AddBalancedGroup(std::vector<proto::Segment> group, uint64_t row_count, SegmentGroups& groups) {
-    std::ranges::stable_sort(group, {}, &proto::Segment::row_count);
-    while (!group.empty() && group.back().row_count() > std::max(kSmallSegmentRowCount, row_count * 2 / 3)) {
-        row_count -= group.back().row_count();
-        group.pop_back();
+uint64_t SumRowCounts(const Candidates& group) {
+    uint64_t row_count = 0;
+    for (const Candidate& candidate : group) {
+        row_count += candidate.segment->row_count();
     }
-    if (group.size() >= 2) {
-        groups.push_back(std::move(group));
-    }
+    return row_count;
 }
 
-void GroupNeighbors(std::span<const Candidate> candidates, uint64_t max_row_count, LinkedParts& links,
-                    SegmentGroups& groups) {
-    std::vector<proto::Segment> group;
-    const Candidate* previous = nullptr;
-    uint64_t row_count = 0;
-    uint64_t byte_count = 0;
-    for (const Candidate& candidate : candidates) {
-        const proto::Segment& segment = *candidate.segment;
-        if (segment.row_count() > max_row_count / 2 || segment.byte_count() > kMaxMergeBytes / 2) {
-            continue;
-        }
-        const bool continues_period = previous != nullptr && candidate.periods &&
-                                      candidate.periods == previous->periods &&
-                                      candidate.periods->first == candidate.periods->second;
-        if (previous != nullptr && group.size() < kMaxInputCount && row_count + segment.row_count() <= max_row_count &&
-            byte_count + segment.byte_count() <= kMaxMergeBytes &&
-            (continues_period || links.CanLinkParts(previous->part_index, candidate.part_index))) {
-            links.LinkParts(previous->part_index, candidate.part_index);
-        } else {
-            AddBalancedGroup(std::exchange(group, {}), std::exchange(row_count, 0), groups);
-            byte_count = 0;
-        }
-        group.push_back(segment);
-        row_count += segment.row_count();
-        byte_count += segment.byte_count();
-        previous = &candidate;
+/// Assumes that a segment's keys are uniform, and that the densest segment in a range has all keys of the others.
+double EstimateDuplicateCount(const Candidates& group) {
+    std::set<double> positions;
+    for (const Candidate& candidate : group) {
+        positions.insert({candidate.first_key, candidate.last_key});
     }
-    AddBalancedGroup(std::move(group), row_count, groups);
+    double duplicate_count = 0;
+    for (double begin = *positions.begin(); const double end : positions | std::views::drop(1)) {
+        double max_row_count = 0;
+        for (const Candidate& candidate : group) {
+            if (candidate.first_key <= begin && end <= candidate.last_key) {
+                const double row_count = static_cast<double>(candidate.segment->row_count()) * (end - begin) /
+                                         (candidate.last_key - candidate.first_key);
+                duplicate_count += row_count;
+                max_row_count = std::max(max_row_count, row_count);
+            }
+        }
+        duplicate_count -= max_row_count;
+        begin = end;
+    }
+    return duplicate_count;
 }
+
+/// Each merge reduces the number of segments or the overlap of their keys, so merging ends.
+class MergePlanner {
+public:
+    explicit MergePlanner(const SegmentList& parts) : links_(parts) {}
+
+    void PlanReductions(Candidates candidates, uint32_t key_column_id) {
+        LocateKeys(candidates, key_column_id);
+        std::ranges::stable_sort(candidates, {},
+                                 [](const Candidate& candidate) { return candidate.first_key + candidate.last_key; });
+        for (const Candidates& group : GroupNeighbors(candidates, kReductionLimits)) {
+            if (EstimateDuplicateCount(group) > (1 - kMaxRemainingShare) * static_cast<double>(SumRowCounts(group))) {
+                AddMerge(group);
+            }
+        }
+    }
+
+    void PlanConcatenations(Candidates candidates) {
+        std::erase_if(candidates, [](const Candidate& candidate) {
+            return candidate.segment->row_count() > kConcatenationLimits.row_count / 2 ||
+                   candidate.segment->byte_count() > kConcatenationLimits.byte_count / 2;
+        });
+        for (Candidates& group : GroupNeighbors(candidates, kConcatenationLimits)) {
+            std::ranges::stable_sort(group, {},
+                                     [](const Candidate& candidate) { return candidate.segment->row_count(); });
+            while (!group.empty() &&
+                   group.back().segment->row_count() > std::max(kSmallSegmentRowCount, SumRowCounts(group) * 2 / 3)) {
+                group.pop_back();
+            }
+            if (group.size() >= 2) {
+                AddMerge(group);
+            }
+        }
+    }
+
+    [[nodiscard]] const SegmentGroups& GetMerges() const { return merges_; }
+
+private:
+    /// The groups respect kMaxLinkedBaseRowCount even if all of them are merged.
+    [[nodiscard]] std::vector<Candidates> GroupNeighbors(const Candidates& candidates,
+                                                         const MergeLimits& limits) const {
+        LinkedParts links = links_;
+        const auto can_link = [&](const Candidate& left, const Candidate& right) {
+            return (left.periods && left.periods == right.periods && left.periods->first == left.periods->second) ||
+                   links.CanLinkParts(left.part_index, right.part_index);
+        };
+        std::vector<Candidates> groups;
+        MergeLimits size;
+        for (const Candidate& candidate : candidates) {
+            size.row_count += candidate.segment->row_count();
+            size.byte_count += candidate.segment->byte_count();
+            if (!groups.empty() && groups.back().size() < kMaxInputCount && size.row_count <= limits.row_count &&
+                size.byte_count <= limits.byte_count && can_link(groups.back().back(), candidate)) {
+                links.LinkParts(groups.back().back().part_index, candidate.part_index);
+            } else {
+                groups.emplace_back();
+                size = {.row_count = candidate.segment->row_count(), .byte_count = candidate.segment->byte_count()};
+            }
+            groups.back().push_back(candidate);
+        }
+        return groups;
+    }
+
+    void AddMerge(const Candidates& group) {
+        auto& segments = merges_.emplace_back();
+        for (const Candidate& candidate : group) {
+            links_.LinkParts(group.front().part_index, candidate.part_index);
+            segments.push_back(*candidate.segment);
+        }
+    }
+
+    LinkedParts links_;
+    SegmentGroups merges_;
+};
 
 }  // namespace
 
@@ -146,7 +255,7 @@ SegmentGroups PlanViewBuilds(std::vector<proto::Segment> segments, uint64_t tabl
         if (groups.empty() || groups.back().size() == kMaxInputCount || row_count > kMaxViewBuildRowCount ||
             byte_count > kMaxBuildBytes ||
             (groups.back().back().partition_value() != segment.partition_value() &&
-             (!mixes_partitions || row_count > kMaxConcatenatedRowCount))) {
+             (!mixes_partitions || row_count > kViewSegmentRowCount))) {
             groups.emplace_back();
             row_count = segment.row_count();
             byte_count = segment.byte_count();
@@ -157,18 +266,21 @@ SegmentGroups PlanViewBuilds(std::vector<proto::Segment> segments, uint64_t tabl
 }
 
 SegmentGroups PlanViewMerges(const ViewLayout& layout) {
-    const std::vector<Candidate> candidates = ListCandidates(layout);
-    LinkedParts links(layout.parts);
-    SegmentGroups groups;
+    const Candidates candidates = ListCandidates(layout);
+    MergePlanner planner(layout.parts);
     for (auto begin = candidates.begin(); layout.merges_rows && begin != candidates.end();) {
         const auto end = std::ranges::upper_bound(begin, candidates.end(), begin->periods, {}, &Candidate::periods);
-        GroupNeighbors({begin, end}, kMaxReducedRowCount, links, groups);
+        const size_t merge_count = planner.GetMerges().size();
+        planner.PlanReductions({begin, end}, layout.key_column_id);
+        if (planner.GetMerges().size() == merge_count) {
+            planner.PlanConcatenations({begin, end});
+        }
         begin = end;
     }
-    if (groups.empty()) {
-        GroupNeighbors(candidates, kMaxConcatenatedRowCount, links, groups);
+    if (planner.GetMerges().empty()) {
+        planner.PlanConcatenations(candidates);
     }
-    return groups;
+    return planner.GetMerges();
 }
 
 }  // namespace splitplan

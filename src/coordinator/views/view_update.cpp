@@ -116,8 +116,10 @@ private:
 
     void PlanMerges() {
         const auto definition = GetViewDefinition(view_.query(), table_.schema());
+        const auto& key_ids = view_.schema().cluster_column_ids();
         for (auto& group : PlanViewMerges({.parts = SearchTree(manifests_, view_.part_root(), {}),
                                            .segments = SearchTree(manifests_, view_.segment_root(), {}),
+                                           .key_column_id = key_ids.empty() ? 0 : key_ids[0],
                                            .merges_rows = definition->kind != views::ViewKind::kProjection,
                                            .find_periods = std::bind_front(FindPeriods, std::cref(*definition))})) {
             if (!IsFull()) {

@@ -222,8 +222,9 @@ TEST_P(ViewChangeTest, CompactionKeepsTheSegmentsOfAView) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ViewChangeTest, testing::Range(0, 8));
 
 /// Returns the sizes of the merges of a view with one segment for each of 60 daily partitions.
-std::vector<size_t> PlanDailyMerges(uint64_t base_row_count, uint64_t view_row_count, int64_t days_per_period) {
-    ViewLayout layout{.merges_rows = true, .find_periods = [&](const proto::Segment& segment) {
+std::vector<size_t> PlanDailyMerges(uint64_t base_row_count, uint64_t view_row_count, int64_t days_per_period,
+                                    uint64_t key_range_count = 1) {
+    ViewLayout layout{.key_column_id = 1, .merges_rows = true, .find_periods = [&](const proto::Segment& segment) {
                           const int64_t period = static_cast<int64_t>(segment.segment_id()) / days_per_period;
                           return std::pair(period, period);
                       }};
@@ -231,6 +232,10 @@ std::vector<size_t> PlanDailyMerges(uint64_t base_row_count, uint64_t view_row_c
         const auto segment = std::make_shared<proto::Segment>();
         segment->set_segment_id(day);
         segment->set_row_count(view_row_count);
+        proto::ColumnRange& keys = *segment->add_column_ranges();
+        keys.set_column_id(1);
+        keys.mutable_minimum()->set_text(std::format("a prefix of all keys {:c}0", 'A' + (day % key_range_count)));
+        keys.mutable_maximum()->set_text(std::format("a prefix of all keys {:c}9", 'A' + (day % key_range_count)));
         proto::ViewPart& part = *segment->mutable_view_part();
         part.set_base_row_count(base_row_count);
         part.add_base_segments()->set_partition_value(std::to_string(day));
@@ -246,6 +251,11 @@ std::vector<size_t> PlanDailyMerges(uint64_t base_row_count, uint64_t view_row_c
 
 TEST(ViewPlannerTest, MergesTheSegmentsOfEachPeriod) {
     EXPECT_EQ(PlanDailyMerges(1 << 30, 100'000, 30), std::vector<size_t>(2, 30));
+}
+
+TEST(ViewPlannerTest, MergesFullSegmentsOnlyIfTheirKeysOverlap) {
+    EXPECT_EQ(PlanDailyMerges(1 << 30, kViewSegmentRowCount, 60, 4), (std::vector<size_t>{16, 16, 16, 12}));
+    EXPECT_TRUE(PlanDailyMerges(1 << 30, kViewSegmentRowCount, 60, 60).empty());
 }
 
 TEST(ViewPlannerTest, MergesOtherSegmentsOnlyToFillARowGroup) {
