@@ -26,6 +26,9 @@ public:
 
     [[nodiscard]] int64_t GetThreshold() const { return lowest_ranks_.top(); }
 
+    /// `index` counts the rows that passed the last call of SelectRows.
+    [[nodiscard]] int64_t GetPassedRank(size_t index) const { return passed_ranks_[index]; }
+
     [[nodiscard]] int64_t FindLowestRank(const std::optional<ColumnBounds>& bounds) const {
         return bounds ? std::min({ComputeRank(bounds->range.minimum), ComputeRank(bounds->range.maximum),
                                   bounds->can_have_nulls ? null_rank_ : INT64_MAX})
@@ -39,6 +42,7 @@ public:
         for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
             const int64_t rank = keys.IsNull(index) ? null_rank_ : ComputeRank(keys.values[index]);
             if (rank <= threshold) {
+                passed_ranks_[row_count] = rank;
                 indexes[row_count++] = index;
                 if (rank < threshold) {
                     lowest_ranks_.pop();
@@ -64,6 +68,54 @@ private:
     int64_t null_rank_;
     bool is_double_;
     std::priority_queue<int64_t> lowest_ranks_;
+    VectorArray<int64_t> passed_ranks_{};
+};
+
+/// Holds the rows that pass the threshold until the row group ends or they fill a batch, and tests them again. So the
+/// other columns are read once, and for fewer rows.
+class DeferringStep final : public ScanStep {
+public:
+    DeferringStep(ScanStep& child, ScanBatch& batch, std::shared_ptr<const ThresholdPredicate> predicate)
+        : child_(child), batch_(batch), predicate_(std::move(predicate)), source_count_(batch.GetSourceCount()) {}
+
+    bool ReadBatch() override {
+        size_t row_count = 0;
+        while (row_count == 0 && (next_index_ < ranks_.size() || CollectRows())) {
+            for (; next_index_ < ranks_.size() && row_count < kVectorSize; ++next_index_) {
+                for (size_t source = 0; source < source_count_; ++source) {
+                    batch_.GetRows(source)[row_count] = rows_[(next_index_ * source_count_) + source];
+                }
+                row_count += ranks_[next_index_] <= predicate_->GetThreshold() ? 1 : 0;
+            }
+        }
+        batch_.SetRowCount(row_count);
+        return row_count > 0;
+    }
+
+private:
+    /// Returns false at the end of the row group.
+    bool CollectRows() {
+        ranks_.clear();
+        rows_.clear();
+        next_index_ = 0;
+        while (ranks_.size() < kVectorSize && child_.ReadBatch()) {
+            for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
+                ranks_.push_back(predicate_->GetPassedRank(index));
+                for (size_t source = 0; source < source_count_; ++source) {
+                    rows_.push_back(batch_.GetRows(source)[index]);
+                }
+            }
+        }
+        return !ranks_.empty();
+    }
+
+    ScanStep& child_;
+    ScanBatch& batch_;
+    std::shared_ptr<const ThresholdPredicate> predicate_;
+    size_t source_count_;
+    std::vector<int64_t> ranks_;
+    std::vector<uint32_t> rows_;  ///< For each of `ranks_`, its row in every source.
+    size_t next_index_ = 0;
 };
 
 }  // namespace
@@ -80,6 +132,7 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
         const auto predicate = std::make_shared<ThresholdPredicate>(pipeline.GetBatch(), slot, top_n.orders[0],
                                                                     top_n.limit + top_n.offset);
         pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectRows, predicate));
+        pipeline.AddStep(std::make_unique<DeferringStep>(pipeline.GetLastStep(), pipeline.GetBatch(), predicate));
         if (pipeline.IsScannedColumn(slot)) {
             pipeline.GetCursor().OrderRowGroups(slot, std::bind_front(&ThresholdPredicate::FindLowestRank, predicate),
                                                 std::bind_front(&ThresholdPredicate::GetThreshold, predicate));
