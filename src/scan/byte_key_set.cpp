@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kBitmapBitsPerKey = 32;
 constexpr size_t kMinBitmapBits = 1 << 14;
+/// With more keys, most pages of a dictionary hold an entry whose whole fingerprint matches by chance.
+constexpr size_t kMaxListedFingerprintCount = 1 << 16;
 
 size_t ChooseBitmapWordCount(size_t key_count) {
     return std::clamp<size_t>(std::bit_ceil(key_count * kBitmapBitsPerKey), kMinBitmapBits, kMaxFingerprint + 1) / 32;
@@ -88,6 +90,20 @@ size_t ByteKeySet::SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t
         fingerprint &= mask;
     }
     return SelectCodesInBitmap(fingerprints, kNoMatch, fingerprint_bitmap_, 0, indexes);
+}
+
+bool ByteKeySet::CanContainFingerprint(uint32_t fingerprint) const {
+    if (GetEntryCount() > kMaxListedFingerprintCount) {
+        return true;
+    }
+    std::call_once(fingerprints_listed_, [&] {
+        absl::flat_hash_set<uint32_t> fingerprints(2 * size_t{GetEntryCount()});
+        for (uint32_t code = 0; code < GetEntryCount(); ++code) {
+            fingerprints.insert(GetFingerprints().GetValue(code));
+        }
+        fingerprints_.swap(fingerprints);
+    });
+    return fingerprints_.contains(fingerprint);
 }
 
 }  // namespace splitplan

@@ -1,6 +1,10 @@
 // A hash index on the dictionary entries of a column, which it does not copy.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
+
 #include "scan/encoded_column.hpp"
 #include "scan/lazy_value.hpp"
 #include "scan/number_table.hpp"
@@ -21,6 +25,8 @@ public:
     /// Writes the indexes of the `fingerprints` that can belong to a key, and returns their count. It overwrites
     /// `fingerprints`.
     size_t SelectFingerprints(std::span<uint32_t> fingerprints, uint32_t* indexes) const;
+    /// Slower than SelectFingerprints, but compares all bits. Always true for a large set.
+    [[nodiscard]] bool CanContainFingerprint(uint32_t fingerprint) const;
 
     /// Returns one for each entry.
     [[nodiscard]] PackedArray GetFingerprints() const { return column_->GetFingerprints(); }
@@ -39,6 +45,8 @@ private:
 
     std::shared_ptr<const EncodedColumn> column_;
     uint32_t key_count_ = 0;
+    mutable std::once_flag fingerprints_listed_;
+    mutable absl::flat_hash_set<uint32_t> fingerprints_;
     NumberTable numbers_;
     HugePageVector<uint32_t> entry_numbers_;  ///< By code, then kNoMatch for the code of NULL.
     HugePageVector<RankWord> fingerprint_bitmap_;

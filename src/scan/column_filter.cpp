@@ -382,12 +382,31 @@ protected:
         if (column.GetType().IsFloating()) {
             return false;
         }
+        if (column.IsPaged()) {
+            LoadCandidateEntries(column);
+        }
         EvaluateCodes(column.GetFrame().null_code,
                       std::bind_front(&KeyIndex::LookUpEntries, &index_, std::cref(column)));
         return true;
     }
 
 private:
+    /// One batch of reads is faster than one for each vector.
+    void LoadCandidateEntries(const EncodedColumn& column) const {
+        std::vector<uint32_t> candidate_codes;
+        VectorArray<uint32_t> codes;
+        VectorArray<uint32_t> indexes;
+        for (uint64_t first_code = 0; first_code < column.GetFrame().null_code; first_code += kVectorSize) {
+            const RowSelection entries =
+                SelectRange(first_code, std::min(kVectorSize, column.GetFrame().null_code - first_code), codes);
+            const size_t count = index_.SelectCandidateEntries(column, entries, indexes.data());
+            for (const uint32_t index : std::span(indexes).first(count)) {
+                candidate_codes.push_back(codes[index]);
+            }
+        }
+        column.LoadHeapEntries(candidate_codes);
+    }
+
     const KeyIndex& index_;
 };
 

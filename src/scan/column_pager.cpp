@@ -100,7 +100,7 @@ void ColumnPager::LoadSection(const ImageSection& section) {
 
 void ColumnPager::LoadPages(const ImageSection& section) {
     if (pages_) {
-        pages_->RequestFollowingPages(section.offset + section.GetByteCount());
+        pages_->RequestFollowingPages(section);
         FillPages(section);
     }
 }

@@ -395,12 +395,20 @@ void KeyIndex::LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const {
     ConvertToKeyIds({key_ids, keys.size()});
 }
 
-void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, uint32_t* key_ids) const {
+size_t KeyIndex::SelectCandidateEntries(const EncodedColumn& column, RowSelection entries, uint32_t* indexes) const {
     alignas(64) VectorArray<uint32_t> fingerprints;
+    const PackedArray all_fingerprints = column.GetFingerprints();
+    UnpackCodes(all_fingerprints, entries, fingerprints.data());
+    const size_t count = byte_keys_->SelectFingerprints({fingerprints.data(), entries.count}, indexes);
+    const auto is_false_positive = [&](uint32_t index) {
+        return !byte_keys_->CanContainFingerprint(all_fingerprints.GetValue(entries.rows[index]));
+    };
+    return column.IsPaged() ? std::remove_if(indexes, indexes + count, is_false_positive) - indexes : count;
+}
+
+void KeyIndex::LookUpEntries(const EncodedColumn& column, RowSelection entries, uint32_t* key_ids) const {
     VectorArray<uint32_t> indexes;
-    UnpackCodes(column.GetFingerprints(), entries, fingerprints.data());
-    std::vector<std::string_view> keys(
-        byte_keys_->SelectFingerprints({fingerprints.data(), entries.count}, indexes.data()));
+    std::vector<std::string_view> keys(SelectCandidateEntries(column, entries, indexes.data()));
     VectorArray<uint32_t> codes;
     for (size_t index = 0; index < keys.size(); ++index) {
         codes[index] = entries.rows[indexes[index]];

@@ -52,6 +52,8 @@ public:
     [[nodiscard]] const KeyIndex* GetDigitIndex(size_t key_column) const { return digits_[key_column].index; }
     /// `keys` must have the types of the key columns.
     void LookUpVectors(duckdb::DataChunk& keys, uint32_t* key_ids) const;
+    /// Writes the indexes into `entries` of those whose bytes LookUpEntries reads. Returns their count.
+    size_t SelectCandidateEntries(const EncodedColumn& column, RowSelection entries, uint32_t* indexes) const;
     /// Looks up the selected dictionary entries of `column`. Requires one key column that is not floating-point.
     void LookUpEntries(const EncodedColumn& column, RowSelection entries, uint32_t* key_ids) const;
 

@@ -19,14 +19,16 @@ void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
 
 }  // namespace
 
-void PageBuffer::RequestFollowingPages(uint64_t end) {
+void PageBuffer::RequestFollowingPages(const ImageSection& section) {
     if (!HasRequests()) {
         return;
     }
     const uint64_t begin = std::ranges::min(requested_pages_) * kImagePageBytes;
     const auto [loaded_begin, loaded_end] = FindLoadedExtent(begin - 1);
-    if (const uint64_t loaded_bytes = loaded_end - loaded_begin; loaded_bytes >= kMinSequentialBytes) {
-        RequestBytes(begin, std::min(end, begin + (loaded_bytes / kSequentialBytesPerReadAheadByte)));
+    const uint64_t loaded_bytes = loaded_end - std::min(loaded_end, std::max(loaded_begin, section.offset));
+    if (loaded_bytes >= kMinSequentialBytes) {
+        RequestBytes(begin, std::min(section.offset + section.GetByteCount(),
+                                     begin + (loaded_bytes / kSequentialBytesPerReadAheadByte)));
     }
 }
 

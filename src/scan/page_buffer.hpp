@@ -27,8 +27,8 @@ public:
         }
     }
     [[nodiscard]] bool HasRequests() const { return !requested_pages_.empty(); }
-    /// If the requests continue a long sequence of loaded pages, adds pages that follow them, up to the byte `end`.
-    void RequestFollowingPages(uint64_t end);
+    /// If the requests continue a long sequence of loaded pages of `section`, adds pages that follow them.
+    void RequestFollowingPages(const ImageSection& section);
     /// Waits for the requested pages. After an exception, the buffer must not be used.
     void LoadPages(const PageReader& read_pages);
 
