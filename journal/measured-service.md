@@ -74,6 +74,32 @@ at peak. Each needed 2 CPU seconds. The 5,347 queries beside them had a short p9
 Throughput is lower than `ad3ebeb`'s in both tables. The machine explains some of it, since single freight queries also used more CPU time than published.
 These rounds cannot tell how much evictions and held memory add.
 
+## Discarded work
+
+`bench.traffic` now reports the evicted CPU time, and on the varied mix it was a fifth of the workers' total. A query became large with its first
+tasks half done. Those held their memory until the query's turn, 20 s later. Meanwhile every new task counted as short, and revoked the pool memory of
+whichever task had paused before it, only to pause in its turn.
+
+Single rounds of 3,000 requests: tuning half, 5 million rows, 6 cores of a busy machine, two workers of 5 GiB. Each row includes those above it.
+
+| Change | Factor | Evicted for memory, s | Evicted for room, s | Server CPU per query, ms | Short p99, ms | Long p99, s |
+|---|---|---|---|---|---|---|
+| None | 100 | 49 | 14 | 108 | 365 | 34 |
+| A large query lends its turn to started tasks | 100 | 22 | 9 | 87 | 379 | 34 |
+| The same | 30 | 19 | 9 | 88 | 994 | 33 |
+| Paused tasks are revoked only for a far shorter query | 30 | 8 | 5 | 77 | 1,180 | 28 |
+| `ad3ebeb` | | | | 73 | 6,371 | 6.9 |
+
+**A wrong guess: the longest queries starve.** In every round, all large templates had about the same p99, so they ran in arrival order as intended.
+Only 5 to 10% of the requests exceed three means, and those fill the 150 sessions, so they take 10 to 20 M. The peer delays all 20% that are labelled long,
+and its long p99 is 5 M. A lower factor hardly changes that share. Ordering memory grants by the run queue's priority was therefore not built.
+
+A factor from the Gittins index of the measured distribution of service would put the step into the gap between short and long templates by itself.
+It was not built, because freight has no such gap: q02 and q07 cost about the same, and the slowest short queries would get several times the typical factor.
+
+On freight, the waiting large queries are mostly q08, whose uploads fill the memory for batches. Every small output then created a spill file, and the
+kernel had 24% of one worker profile, against 9% at `ad3ebeb`. Buffers above 256 KiB now leave a quarter of that memory free. That change's own gain was not measured.
+
 ## Not solved
 
 - A large query that builds a shared index can be preempted while a short one waits for that index. The builder does not inherit the waiter's priority.
