@@ -16,6 +16,8 @@ using Measurements = nlohmann::ordered_json;
 double AppendSegments(Committer& committer, uint64_t first_time, uint64_t segment_count);
 /// Fills an empty database with one table. Its segments have full-size descriptions and one-byte objects.
 Measurements BuildTable(Database& database, uint64_t segment_count, uint64_t commit_count);
+/// Like BuildTable, but stores no segment objects and no history. Every release can read the result.
+Measurements BuildTree(Database& database, uint64_t segment_count);
 /// Measures the table of BuildTable. `database` must not have been used yet.
 Measurements MeasureTable(Database& database);
 Measurements MeasureMaintenance(Database& database);

@@ -15,6 +15,8 @@ int main(int argc, char** argv) try {
     auto* build = app.add_subcommand("build");
     const auto* segment_count = build->add_option("--segments")->required();
     const auto* commit_count = build->add_option("--commits")->required();
+    auto* tree = app.add_subcommand("tree");
+    const auto* tree_segment_count = tree->add_option("--segments")->required();
     const auto* measure = app.add_subcommand("measure");
     const auto* maintain = app.add_subcommand("maintain");
     auto* pins = app.add_subcommand("pins");
@@ -34,6 +36,8 @@ int main(int argc, char** argv) try {
     Database database(config.catalog(), channels, *object_store, "benchmark");
     if (*build) {
         std::cout << BuildTable(database, segment_count->as<uint64_t>(), commit_count->as<uint64_t>());
+    } else if (*tree) {
+        std::cout << BuildTree(database, tree_segment_count->as<uint64_t>());
     } else if (*measure) {
         std::cout << MeasureTable(database);
     } else if (*maintain) {

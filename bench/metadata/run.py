@@ -67,7 +67,7 @@ def measure_coordinator(cluster: LocalCluster) -> Measurements:
                     "coordinator_start_mib": get_peak_resident_mib(coordinator.pid),
                 }
                 start_seconds = get_cpu_seconds([coordinator.pid])
-                client.execute("SELECT sum(1) FROM wh.facts").fetchall()  # Reads no column.
+                client.execute("SELECT count(column_1) FROM wh.facts").fetchall()  # Reads every segment's entry.
                 result["coordinator_scan_cpu_s"] = get_cpu_seconds([coordinator.pid]) - start_seconds
                 result["coordinator_scan_mib"] = get_peak_resident_mib(coordinator.pid)
                 return result

@@ -34,9 +34,8 @@ proto::ColumnRange MakeRange(uint32_t column_id, int64_t minimum, int64_t maximu
 }
 
 /// The segment covers one unit of time and the whole domain of the other columns.
-proto::Segment CreateSegment(Database& database, LeaseId lease_id, uint64_t time) {
+proto::Segment DescribeSegment(proto::Segment segment, uint64_t time) {
     std::mt19937_64 random(time);
-    proto::Segment segment = StoreSegment(database.GetObjectStore(), lease_id, "x");
     segment.set_byte_count(kSegmentBytes);
     while (segment.block_checksums_size() * kChecksumBlockBytes < kSegmentBytes) {
         segment.add_block_checksums(random());
@@ -48,8 +47,22 @@ proto::Segment CreateSegment(Database& database, LeaseId lease_id, uint64_t time
         segment.add_column_ids(column_id);
         *segment.add_column_ranges() =
             column_id == kTimeColumnId ? MakeRange(column_id, time, time) : MakeRange(column_id, 0, random() >> 24);
+        segment.mutable_column_ranges()->rbegin()->set_null_count(0);
+        segment.mutable_column_ranges()->rbegin()->set_distinct_sketch(std::string(64, '\x10'));
     }
     return segment;
+}
+
+TableChange MakeAppend(uint64_t segment_count) {
+    TableChange change{.added_segments = SegmentGroup(segment_count)};
+    change.table.set_name(kTableName);
+    for (uint32_t column_id = 1; column_id <= kColumnCount; ++column_id) {
+        proto::ColumnSchema& column = *change.table.add_columns();
+        column.set_column_id(column_id);
+        column.set_name(std::format("column_{}", column_id));
+        column.set_type("BIGINT");
+    }
+    return change;
 }
 
 /// Leaves what expiry would after `commit_count` commits: a week of records, with the horizon a day behind the head.
@@ -92,17 +105,11 @@ double GetPeakMemoryMebibytes() {
 }  // namespace
 
 double AppendSegments(Committer& committer, uint64_t first_time, uint64_t segment_count) {
-    TableChange change{.added_segments = SegmentGroup(segment_count)};
-    change.table.set_name(kTableName);
-    for (uint32_t column_id = 1; column_id <= kColumnCount; ++column_id) {
-        proto::ColumnSchema& column = *change.table.add_columns();
-        column.set_column_id(column_id);
-        column.set_name(std::format("column_{}", column_id));
-        column.set_type("BIGINT");
-    }
+    TableChange change = MakeAppend(segment_count);
     const auto lease = committer.GetDatabase().CreateWriter();
     RunThreads(segment_count, [&](size_t index) {
-        change.added_segments[index] = CreateSegment(committer.GetDatabase(), lease->GetId(), first_time + index);
+        change.added_segments[index] = DescribeSegment(
+            StoreSegment(committer.GetDatabase().GetObjectStore(), lease->GetId(), "x"), first_time + index);
     });
     const WriteIdentity write{
         .lease_id = lease->GetId(), .batch_id = GenerateRandomId(), .content_digest = ComputeDigest("")};
@@ -120,6 +127,24 @@ Measurements BuildTable(Database& database, uint64_t segment_count, uint64_t com
                  }
                  ExtendHistory(database, commit_count);
              })}};
+}
+
+Measurements BuildTree(Database& database, uint64_t segment_count) {
+    for (uint64_t time = 0; time < segment_count;) {
+        const auto lease = database.CreateWriter();
+        TableChange change = MakeAppend(std::min(kSegmentsPerPartition, segment_count - time));
+        for (proto::Segment& segment : change.added_segments) {
+            segment.set_object_key(GenerateSegmentKey(lease->GetId()));
+            segment = DescribeSegment(segment, time++);
+        }
+        const SnapshotPointer head = database.PinHead();
+        auto [content, record] =
+            BuildLayer(database.GetManifests(), *head, change, lease->GetId(), /*format_version=*/1);
+        record.mutable_snapshot()->set_manifest_digest(
+            database.GetManifests().WriteManifest(record.snapshot().manifest_key(), content));
+        database.GetCatalog().SwapHead(head->GetRecord(), record, lease->GetId());
+    }
+    return {{"segment_count", database.PinHead()->GetTable(kTableName).root().segment_count()}};
 }
 
 Measurements MeasureTable(Database& database) {

@@ -1,5 +1,8 @@
 #include "coordinator/coordinator.hpp"
 
+#include <duckdb/common/local_file_system.hpp>
+#include <duckdb/main/config.hpp>
+
 #include <algorithm>
 
 #include "base/periodic_task.hpp"
@@ -23,6 +26,12 @@ namespace {
 constexpr uint64_t kResultMemoryBytes = 256 << 20;
 constexpr std::chrono::milliseconds kPartitionCheckInterval{200};
 
+/// The tree of a table with 250,000 segments takes about 2 GB.
+uint64_t ChooseMetadataCacheBytes() {
+    duckdb::LocalFileSystem file_system;
+    return std::max(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 8, kMinMetadataCacheBytes);
+}
+
 /// Returns after a shutdown signal, once the running calls have drained.
 void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> services,
                   PartitionDetector& partition_detector, const NodeDirectory& coordinators) {
@@ -43,7 +52,8 @@ void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> s
 void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     ChannelPool channels(config.security());
     const auto object_store = CreateS3ObjectStore(config.object_store());
-    Database database(config.catalog(), channels, *object_store, config.name());
+    Database database(config.catalog(), channels, *object_store, config.name(),
+                      {.metadata_cache_bytes = ChooseMetadataCacheBytes()});
     TokenRegistry tokens(config, channels);
     AdminService admin_service(config.security(), tokens);
     NodeDirectory worker_directory(config.catalog(), channels);

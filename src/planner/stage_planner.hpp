@@ -10,6 +10,7 @@
 
 #include "planner/pruning/input_ranges.hpp"
 #include "planner/views/view_options.hpp"
+#include "proto/manifest.pb.h"
 #include "proto/plan.pb.h"
 
 namespace splitplan {
@@ -18,12 +19,17 @@ struct StagePlannerOptions {
     std::vector<proto::Upload> uploads;
     /// Optional. See KnownInputs::read_rows.
     decltype(pruning::KnownInputs::read_rows) read_upload;
-    /// Returns the row count of the segments that match `scan.ranges`. It is called for every scan, so it is also where
-    /// the caller checks grants and schemas; its exceptions propagate.
+    /// Returns the row count of the table, or an upper bound on that of the segments that match `scan.ranges`. It is
+    /// called for every scan, so it is also where the caller checks grants and schemas; its exceptions propagate.
     std::function<uint64_t(const proto::StageScan& scan)> count_scan_rows;
     /// Optional. Visits those segments.
     std::function<void(const proto::StageScan& scan, const std::function<void(const proto::Segment&)>& visit)>
         visit_segments;
+    /// Required with visit_segments. In bounded time, visits subtrees and segments that together contain those.
+    std::function<void(const proto::StageScan& scan,
+                       const std::function<void(const proto::NodeReference&)>& visit_subtree,
+                       const std::function<void(const proto::Segment&)>& visit_segment)>
+        visit_subtrees;
     /// Optional. Returns the number of integers between the bounds of a column in those segments.
     std::function<std::optional<uint64_t>(const proto::StageScan& scan, uint32_t column_id)> count_range_values;
     /// Optional. Estimates the distinct values of a column in those segments from their sketches.

@@ -1,6 +1,7 @@
 // Comparison and union of the column ranges in segment statistics.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "proto/table.pb.h"
@@ -9,6 +10,9 @@ namespace splitplan {
 
 /// A column without an entry is unbounded.
 using ColumnRanges = google::protobuf::RepeatedPtrField<proto::ColumnRange>;
+
+/// Returns false only if a scan needs no row within `statistics`.
+using StatisticsFilter = std::function<bool(const ColumnRanges& statistics)>;
 
 const proto::ColumnRange& GetRange(const ColumnRanges& ranges, uint32_t column_id);
 

@@ -38,7 +38,7 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       holder_(kNodeHolderPrefix + node_name),
       catalog_(config, channels),
       object_store_(object_store),
-      manifests_(object_store),
+      manifests_(object_store, options.metadata_cache_bytes),
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
       count_catalog_connections_([endpoints = config.endpoints(), &channels] {

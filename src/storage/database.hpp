@@ -21,6 +21,7 @@ struct DatabaseOptions {
     std::chrono::milliseconds head_verification_interval{2000};
     /// Without retries, a slow catalog does not delay destruction, but can keep the pin until its lease expires.
     bool retries_at_shutdown = false;
+    uint64_t metadata_cache_bytes = kMinMetadataCacheBytes;
 };
 
 /// Initializes an empty catalog on first use if the object store holds no commit records. Methods throw UNAVAILABLE

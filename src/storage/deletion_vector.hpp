@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/table.pb.h"
+#include "proto/manifest.pb.h"
 
 namespace splitplan {
 
@@ -24,6 +24,8 @@ inline const std::string& GetContentId(const proto::Segment& segment) {
 inline uint64_t CountLiveRows(const proto::Segment& segment) {
     return segment.row_count() - segment.deletion_vector().row_count();
 }
+
+inline uint64_t CountLiveRows(const proto::NodeReference& subtree) { return subtree.row_count(); }
 
 /// Returns ascending, disjoint ranges of row indexes within one row group.
 std::vector<DeletedRange> ListDeletedRanges(const proto::Segment& segment, uint32_t row_group_index);

@@ -16,6 +16,8 @@ namespace splitplan {
 /// The nodes of a larger manifest are parsed on demand, because queries wait while a new head is read.
 inline constexpr size_t kMaxEagerManifestBytes = size_t{2} << 20;
 
+inline constexpr uint64_t kMinMetadataCacheBytes = uint64_t{512} << 20;
+
 /// Throws VERSION_MISMATCH unless this release can read `format_version`.
 void CheckFormatVersion(uint32_t format_version, std::string_view object_key);
 
@@ -27,7 +29,7 @@ enum class CachePolicy : uint8_t { kInsert, kBypass };
 /// Every read is verified against the digest in its reference and throws CORRUPT_OBJECT on a mismatch. Thread-safe.
 class ManifestStore {
 public:
-    explicit ManifestStore(ObjectStore& object_store, uint64_t cache_capacity_bytes = uint64_t{512} << 20)
+    explicit ManifestStore(ObjectStore& object_store, uint64_t cache_capacity_bytes = kMinMetadataCacheBytes)
         : object_store_(object_store), cache_(cache_capacity_bytes) {}
 
     /// Returns the manifest without its nodes.

@@ -19,6 +19,9 @@ public:
     [[nodiscard]] const std::vector<proto::TableDescription>& ListTables() const override { return tables_; }
     [[nodiscard]] SegmentList FindSegments(uint64_t table_id,
                                            const std::vector<proto::ColumnRange>& ranges) const override;
+    [[nodiscard]] const proto::NodeReference& GetRoot(uint64_t table_id) const override {
+        return GetTable(table_id).root();
+    }
     [[nodiscard]] uint64_t GetSegmentCount(uint64_t table_id) const override;
     [[nodiscard]] const ColumnRanges& GetColumnRanges(uint64_t table_id) const override {
         return GetTable(table_id).root().column_ranges();

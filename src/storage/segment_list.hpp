@@ -20,6 +20,8 @@ public:
         }
     }
 
+    void RemoveSegments(const auto& should_remove) { std::erase_if(segments_, should_remove); }
+
     [[nodiscard]] std::vector<proto::Segment> CopySegments() const { return {begin(), end()}; }
 
     // NOLINTBEGIN(readability-identifier-naming)

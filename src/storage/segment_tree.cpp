@@ -191,18 +191,23 @@ void VisitTree(ManifestStore& manifests, const proto::NodeReference& root, const
 SegmentList SearchTree(ManifestStore& manifests, const proto::NodeReference& root,
                        std::span<const proto::ColumnRange> ranges) {
     SegmentList segments;
-    const auto enter_node = [&](const proto::NodeReference& node) {
-        return OverlapsRanges(node.column_ranges(), ranges);
-    };
-    VisitNodes(manifests, {&root}, {.enter_node = enter_node}, [&](const NodePointer& node) {
+    SearchSubtrees(
+        manifests, {&root}, [&](const ColumnRanges& statistics) { return OverlapsRanges(statistics, ranges); },
+        segments);
+    return segments;
+}
+
+void SearchSubtrees(ManifestStore& manifests, std::vector<const proto::NodeReference*> subtrees,
+                    const StatisticsFilter& filter, SegmentList& segments) {
+    const auto enter_node = [&](const proto::NodeReference& node) { return filter(node.column_ranges()); };
+    VisitNodes(manifests, std::move(subtrees), {.enter_node = enter_node}, [&](const NodePointer& node) {
         const std::shared_ptr<const void> owner = node;
         for (const proto::Segment& segment : node->segments()) {
-            if (OverlapsRanges(segment.column_ranges(), ranges)) {
+            if (filter(segment.column_ranges())) {
                 segments.AddSegment(segment, owner);
             }
         }
     });
-    return segments;
 }
 
 proto::NodeReference UpdateTree(ManifestStore& manifests, const proto::NodeReference& root, std::vector<TreeEdit> edits,

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "storage/column_ranges.hpp"
 #include "storage/manifest_store.hpp"
 #include "storage/segment_list.hpp"
 
@@ -29,6 +30,10 @@ using SegmentIdRanges = google::protobuf::RepeatedPtrField<proto::SegmentIdRange
 /// Returns the segments that the tree has in `ranges`.
 std::vector<proto::Segment> FindSegmentsById(ManifestStore& manifests, const proto::NodeReference& root,
                                              const SegmentIdRanges& ranges);
+
+/// Appends the segments of `subtrees` that pass `filter`.
+void SearchSubtrees(ManifestStore& manifests, std::vector<const proto::NodeReference*> subtrees,
+                    const StatisticsFilter& filter, SegmentList& segments);
 
 struct TreeEdit {
     const proto::Segment* segment = nullptr;

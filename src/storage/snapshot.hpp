@@ -22,6 +22,7 @@ public:
     /// Returns the segments of `table_id` whose column ranges overlap all of `ranges`, in a repeatable order.
     [[nodiscard]] virtual SegmentList FindSegments(uint64_t table_id,
                                                    const std::vector<proto::ColumnRange>& ranges) const = 0;
+    [[nodiscard]] virtual const proto::NodeReference& GetRoot(uint64_t table_id) const = 0;
     [[nodiscard]] virtual uint64_t GetSegmentCount(uint64_t table_id) const = 0;
     /// Returns the union of the statistics of the table's segments.
     [[nodiscard]] virtual const ColumnRanges& GetColumnRanges(uint64_t table_id) const = 0;

@@ -101,12 +101,13 @@ std::set<size_t> CacheWarmer::CountRowGroup(const proto::StageScan& scan, const 
     return worker_indexes;
 }
 
-void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
+void CacheWarmer::CountSample(const proto::StageScan& scan, const SegmentCover& cover, const WorkerList& workers,
                               const QueryRoutes& routes, SchedulerTime now, std::vector<WarmCall>& calls) {
-    if (segments.size() > kMaxSampledSegmentCount) {
+    if (cover.GetSegmentCount() > kMaxSampledSegmentCount) {
         return;
     }
     std::map<size_t, std::vector<RowGroupReference>> row_groups_by_worker;
+    const SegmentList segments = cover.ReadAllSegments();
     const std::vector<RowGroupReference> scanned_row_groups = ListRowGroups(segments);
     const size_t choice_count = CountChoices(scanned_row_groups.size(), workers.size());
     for (const RowGroupReference& row_group : scanned_row_groups) {

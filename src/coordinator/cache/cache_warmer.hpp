@@ -48,7 +48,7 @@ private:
     /// Returns the indexes of the workers that must be sent the columns of `row_group`.
     std::set<size_t> CountRowGroup(const proto::StageScan& scan, const RowGroupReference& row_group,
                                    size_t choice_count);
-    void CountSample(const proto::StageScan& scan, const SegmentList& segments, const WorkerList& workers,
+    void CountSample(const proto::StageScan& scan, const SegmentCover& cover, const WorkerList& workers,
                      const QueryRoutes& routes, SchedulerTime now, std::vector<WarmCall>& calls);
 
     WorkerPool& worker_pool_;

@@ -186,7 +186,7 @@ const std::string& CachedStages::GetOutputFingerprint(uint32_t stage_id) {
     if (!fingerprint.empty()) {
         DigestBuilder builder;
         builder.AddBytes(fingerprint);
-        for (const proto::Segment& segment : query_.stage_segments[stage_id]) {
+        for (const proto::Segment& segment : query_.stage_segments[stage_id].ReadAllSegments()) {
             builder.AddBytes(GetContentId(segment));
             builder.AddBytes("\n");
         }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <ranges>
 #include <thread>
 
 #include "base/thread.hpp"
@@ -75,6 +76,9 @@ proto::QuerySummary QueryExecutor::RunQuery() {
     const auto& stages = scheduler_.GetGraph().GetStages();
     summary_.set_row_count(stages.back().committed_row_count);
     summary_.mutable_statistics()->set_task_count(GetProgress().completed_task_count);
+    for (const SegmentList& batch : stages | std::views::transform(&StageState::segment_batches) | std::views::join) {
+        summary_.mutable_statistics()->set_segments_scanned(summary_.statistics().segments_scanned() + batch.size());
+    }
     std::ranges::for_each(stages, RecordScannedRowGroups);
     cached_stages_.StoreOutputs(scheduler_.GetGraph());
     return summary_;
@@ -83,7 +87,7 @@ proto::QuerySummary QueryExecutor::RunQuery() {
 QueryProgress QueryExecutor::GetProgress() const {
     QueryProgress progress{.cpu_microseconds = summary_.statistics().cpu_microseconds()};
     for (const StageState& stage : scheduler_.GetGraph().GetStages()) {
-        progress.task_count += stage.tasks.size() - stage.cached_task_count;
+        progress.task_count += stage.EstimateTaskCount() - stage.cached_task_count;
         progress.completed_task_count += stage.CountExecutedTasks();
     }
     return progress;

@@ -61,7 +61,7 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
     request.set_output_partition_count(stage.output_partition_count);
     const bool is_relayed_broadcast = query.plan.uses_relays() && IsBroadcast(graph, *stage.stage);
     request.set_max_inline_bytes((is_relayed_broadcast ? kMaxRelayedBroadcastInlineBytes : kMaxInlineBytesPerStage) /
-                                 (stage.tasks.size() * (query.plan.uses_relays() ? query.row_cost_factor : 1)));
+                                 (stage.EstimateTaskCount() * (query.plan.uses_relays() ? query.row_cost_factor : 1)));
     request.set_is_client_output(stage.stage == &*query.plan.stages().rbegin());
     for (const proto::StageInput& stage_input : stage.stage->inputs()) {
         if (stage_input.is_partitioned() ||

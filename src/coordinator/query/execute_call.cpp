@@ -5,6 +5,7 @@
 
 #include "base/digest.hpp"
 #include "coordinator/execution/query_executor.hpp"
+#include "coordinator/query/key_pruning.hpp"
 #include "coordinator/query/planning_limits.hpp"
 #include "coordinator/query/query_profiler.hpp"
 #include "coordinator/query/result_stream.hpp"
@@ -25,7 +26,7 @@ TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans)
     const proto::Stage& stage = *planned.plan.stages().rbegin();
     TableSize size;
     if (planned.returns_whole_table && stage.has_scan()) {
-        for (const proto::Segment& segment : scans.ResolveScan(stage.scan()).segments) {
+        for (const proto::Segment& segment : scans.ListSegments(stage.scan())) {
             size.row_count += CountLiveRows(segment);
             size.stored_bytes += segment.byte_count();
         }
@@ -63,7 +64,8 @@ public:
         SelectedSnapshot selected = SelectSnapshot(environment_.database, start_.snapshot(), start_.session(),
                                                    principal_.user, batching_interval);
         profiler_.StartPhase(Phase::kPlanning);
-        ScanResolver scans(environment_.database, principal_, selected.snapshot);
+        ScanResolver scans(environment_.database, principal_, selected.snapshot,
+                           environment_.limits.scan_batch_segments);
         PlannedQuery planned = PlanQuery(uploads, scans);
         redacted_plan_ = std::move(planned.redacted_plan);
         view_decisions_ = std::move(planned.view_decisions);
@@ -153,8 +155,10 @@ private:
         };
         const size_t worker_count = environment_.worker_pool.ListRegisteredWorkers()->size();
         PlannedQuery planned;
-        RunWithPlanningLimits(check_cancellation,
-                              [&] { planned = environment_.planner.PlanQuery(start_, uploads, scans, worker_count); });
+        RunWithPlanningLimits(check_cancellation, [&] {
+            planned = environment_.planner.PlanQuery(start_, uploads, scans, worker_count);
+            SelectStageSegments(planned.plan, uploads, scans);
+        });
         return planned;
     }
 
@@ -173,7 +177,7 @@ private:
 
     proto::QuerySummary ExecutePlan(PlannedQuery planned, ScanResolver& scans, SelectedSnapshot& selected) {
         OpenResult(planned, scans, selected);
-        const ExecutableQuery query = BuildExecutableQuery(std::move(planned), scans, selected.pin);
+        const ExecutableQuery query = BuildExecutableQuery(std::move(planned), selected.pin);
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
         environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
 
@@ -181,6 +185,19 @@ private:
         QueryExecutor executor(query, environment_.worker_pool, environment_.channels, environment_.result_storage,
                                *this);
         return executor.RunQuery();
+    }
+
+    void SelectStageSegments(const proto::StagePlan& plan, const QueryUploads& uploads, ScanResolver& scans) {
+        stage_segments_.assign(plan.stages_size(), {});
+        table_segment_count_ = 0;
+        for (const proto::Stage& stage : plan.stages()) {
+            if (stage.has_scan()) {
+                const ResolvedScan& scan = scans.ResolveScan(stage.scan());
+                stage_segments_[stage.stage_id()] = scan.segments;
+                PruneByUploadedKeys(stage, uploads, stage_segments_[stage.stage_id()]);
+                table_segment_count_ += scan.table_segment_count;
+            }
+        }
     }
 
     void AnnouncePin(const proto::Pin& pin) {
@@ -232,10 +249,11 @@ private:
                                                  });
     }
 
-    ExecutableQuery BuildExecutableQuery(PlannedQuery planned, ScanResolver& scans, const proto::Pin& pin) {
+    ExecutableQuery BuildExecutableQuery(PlannedQuery planned, const proto::Pin& pin) {
         ExecutableQuery query{.plan = std::move(planned.plan),
                               .upload_address = environment_.config.internal_address(),
                               .row_cost_factor = environment_.limits.row_cost_factor,
+                              .batch_segment_count = environment_.limits.scan_batch_segments,
                               .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr,
                               .result_cache_merger = &environment_.result_cache_merger,
                               .output_mergers = std::move(planned.output_mergers)};
@@ -251,15 +269,7 @@ private:
         for (const proto::Upload& upload : start_.uploads()) {
             query.uploads_by_digest.emplace(upload.digest(), upload);
         }
-        query.stage_segments.resize(query.plan.stages_size());
-        for (const proto::Stage& stage : query.plan.stages()) {
-            if (stage.has_scan()) {
-                const ResolvedScan& scan = scans.ResolveScan(stage.scan());
-                query.stage_segments[stage.stage_id()] = scan.segments;
-                scanned_segment_count_ += scan.segments.size();
-                pruned_segment_count_ += scan.pruned_segment_count;
-            }
-        }
+        query.stage_segments = std::move(stage_segments_);
         return query;
     }
 
@@ -279,8 +289,8 @@ private:
         if (auto last_chunk = result_->FinishResult()) {
             *response_.mutable_result() = std::move(*last_chunk);
         }
-        summary.mutable_statistics()->set_segments_scanned(scanned_segment_count_);
-        summary.mutable_statistics()->set_segments_pruned(pruned_segment_count_);
+        summary.mutable_statistics()->set_segments_pruned(table_segment_count_ -
+                                                          summary.statistics().segments_scanned());
         *summary.mutable_view_decisions() = view_decisions_;
         if (start_.returns_profile()) {
             *summary.mutable_profile() = profiler_.BuildProfile();
@@ -332,8 +342,8 @@ private:
     bool has_created_pin_ = false;  ///< In RetainPin.
     uint32_t progress_percent_ = 0;
     SchedulerTime progress_time_ = SchedulerClock::now();
-    uint64_t scanned_segment_count_ = 0;
-    uint64_t pruned_segment_count_ = 0;
+    std::vector<SegmentCover> stage_segments_;
+    uint64_t table_segment_count_ = 0;  ///< Summed over the scans, before pruning.
 };
 
 }  // namespace

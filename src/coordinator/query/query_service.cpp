@@ -88,7 +88,8 @@ grpc::Status QueryService::ExplainViews(grpc::ServerContext* context, const prot
         CheckClientVersions(request->session());
         Database& database = environment_.database;
         ScanResolver scans(database, principal,
-                           SelectSnapshot(database, request->snapshot(), request->session(), principal.user).snapshot);
+                           SelectSnapshot(database, request->snapshot(), request->session(), principal.user).snapshot,
+                           environment_.limits.scan_batch_segments);
         views::ViewDecisions decisions;
         RunWithPlanningLimits([] {}, [&] { decisions = environment_.planner.ExplainViews(*request, scans); });
         *response->mutable_view_decisions() = decisions;

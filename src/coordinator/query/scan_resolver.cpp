@@ -4,8 +4,6 @@
 
 #include "base/error.hpp"
 #include "containment/execution_guard.hpp"
-#include "storage/deletion_vector.hpp"
-#include "storage/segment_tree.hpp"
 
 namespace splitplan {
 namespace {
@@ -34,13 +32,12 @@ bool ReadsViewParts(const proto::StageScan& scan) {
     return scan.has_view_id() && scan.view_id() == scan.table().table_id();
 }
 
-SegmentList FindSegments(ManifestStore& manifests, const Snapshot& snapshot, const proto::StageScan& scan) {
-    const std::vector<proto::ColumnRange> ranges(scan.ranges().begin(), scan.ranges().end());
+const proto::NodeReference& GetRoot(const Snapshot& snapshot, const proto::StageScan& scan) {
     if (!scan.has_view_id()) {
-        return snapshot.FindSegments(scan.table().table_id(), ranges);
+        return snapshot.GetRoot(scan.table().table_id());
     }
     const proto::ViewState& view = snapshot.GetView(scan.view_id());
-    return SearchTree(manifests, ReadsViewParts(scan) ? view.segment_root() : view.uncovered_root(), ranges);
+    return ReadsViewParts(scan) ? view.segment_root() : view.uncovered_root();
 }
 
 uint64_t CountUnprunedSegments(const Snapshot& snapshot, const proto::StageScan& scan) {
@@ -58,9 +55,12 @@ const google::protobuf::RepeatedPtrField<proto::ViewState>& ScanResolver::ListVi
 }
 
 bool ScanResolver::DisableViewsAfterDamage(const Error& error) {
+    if (error.GetCode() != ErrorCode::kObjectNotFound && error.GetCode() != ErrorCode::kCorruptObject) {
+        return false;
+    }
     const bool is_view_damage =
-        std::ranges::any_of(std::exchange(view_segment_lists_, {}), [&](const SegmentList& segments) {
-            return database_.GetDamagedViewSegments().AddLostSegment(error, segments);
+        std::ranges::any_of(std::exchange(view_segment_covers_, {}), [&](const SegmentCover& segments) {
+            return database_.GetDamagedViewSegments().AddLostSegment(error, segments.ReadAllSegments());
         });
     are_views_disabled_ |= is_view_damage;
     return is_view_damage;
@@ -88,6 +88,12 @@ const ResolvedScan& ScanResolver::ResolveScan(const proto::StageScan& scan) {
     return *resolved;
 }
 
+SegmentList ScanResolver::ListSegments(const proto::StageScan& scan) {
+    SegmentList segments;
+    ExecutionGuard::RunExempt([&] { segments = FindOrPruneSegments(scan).segments.ReadAllSegments(); });
+    return segments;
+}
+
 const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& scan) {
     const Snapshot& snapshot = AuthorizeScan(scan);
     const uint64_t table_id = scan.table().table_id();
@@ -98,13 +104,14 @@ const ResolvedScan& ScanResolver::FindOrPruneSegments(const proto::StageScan& sc
     *key.mutable_ranges() = scan.ranges();
     const std::string serialized_key = key.SerializeAsString();
     if (!resolved_scans_.contains(serialized_key)) {
-        ResolvedScan resolved{.segments = FindSegments(database_.GetManifests(), snapshot, scan)};
-        resolved.pruned_segment_count = CountUnprunedSegments(snapshot, scan) - resolved.segments.size();
-        for (const proto::Segment& segment : resolved.segments) {
-            resolved.row_count += CountLiveRows(segment);
-        }
+        constexpr uint32_t kSegmentsPerSplitLeaf = 16;
+        ResolvedScan resolved{.segments = {database_.GetManifests(),
+                                           GetRoot(snapshot, scan),
+                                           {scan.ranges().begin(), scan.ranges().end()},
+                                           batch_segment_count_ / kSegmentsPerSplitLeaf},
+                              .table_segment_count = CountUnprunedSegments(snapshot, scan)};
         if (ReadsViewParts(scan)) {
-            view_segment_lists_.push_back(resolved.segments);
+            view_segment_covers_.push_back(resolved.segments);
         }
         resolved_scans_.emplace(serialized_key, std::move(resolved));
     }

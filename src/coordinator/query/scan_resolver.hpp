@@ -6,20 +6,25 @@
 #include "proto/plan.pb.h"
 #include "rpc/authentication.hpp"
 #include "storage/database.hpp"
+#include "storage/segment_cover.hpp"
 
 namespace splitplan {
 
 struct ResolvedScan {
-    SegmentList segments;
-    uint64_t row_count = 0;
-    uint64_t pruned_segment_count = 0;
+    SegmentCover segments;
+    uint64_t table_segment_count = 0;
 };
 
 /// Keeps the snapshots of time-travel scans pinned for its lifetime. Not thread-safe.
 class ScanResolver {
 public:
-    ScanResolver(Database& database, const Principal& principal, std::shared_ptr<const Snapshot> snapshot)
-        : database_(database), principal_(principal), snapshot_(std::move(snapshot)) {}
+    /// A scan of more than about `batch_segment_count` segments is resolved only to subtrees.
+    ScanResolver(Database& database, const Principal& principal, std::shared_ptr<const Snapshot> snapshot,
+                 uint32_t batch_segment_count)
+        : database_(database),
+          principal_(principal),
+          snapshot_(std::move(snapshot)),
+          batch_segment_count_(batch_segment_count) {}
 
     /// Throws PERMISSION_DENIED, SCHEMA_CHANGED or SNAPSHOT_NOT_FOUND. Equal scans are pruned once.
     const ResolvedScan& ResolveScan(const proto::StageScan& scan);
@@ -29,6 +34,8 @@ public:
     bool DisableViewsAfterDamage(const Error& error);
     /// Returns the snapshot's own schema of the base table of `scan`. Throws as ResolveScan does.
     proto::TableSchema GetSchema(const proto::StageScan& scan);
+    /// Unlike ResolveScan, takes time in proportion to the number of segments.
+    SegmentList ListSegments(const proto::StageScan& scan);
     /// Throws SNAPSHOT_EXPIRED if a pin has expired and garbage collection has passed its snapshot.
     void CheckSnapshotsRetained() const;
 
@@ -41,9 +48,10 @@ private:
     Database& database_;
     const Principal& principal_;
     std::shared_ptr<const Snapshot> snapshot_;
+    uint32_t batch_segment_count_;
     std::map<uint64_t, std::shared_ptr<const Snapshot>> past_snapshots_;
     std::map<std::string, ResolvedScan> resolved_scans_;
-    std::vector<SegmentList> view_segment_lists_;
+    std::vector<SegmentCover> view_segment_covers_;
     bool are_views_disabled_ = false;
 };
 

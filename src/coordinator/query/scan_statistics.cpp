@@ -1,5 +1,7 @@
 #include "coordinator/query/scan_statistics.hpp"
 
+#include <absl/functional/overload.h>
+
 #include "bridge/distinct_sketch.hpp"
 #include "storage/column_ranges.hpp"
 #include "storage/deletion_vector.hpp"
@@ -12,25 +14,25 @@ namespace {
 std::optional<uint64_t> MeasureIntegerRange(const ResolvedScan& scan, uint32_t column_id) {
     int64_t minimum = INT64_MAX;
     int64_t maximum = INT64_MIN;
-    for (const proto::Segment& segment : scan.segments) {
-        const proto::ColumnRange& range = GetRange(segment.column_ranges(), column_id);
+    scan.segments.VisitEntries([&](const auto& entry) {
+        const proto::ColumnRange& range = GetRange(entry.column_ranges(), column_id);
         if (range.minimum().has_integer() && range.maximum().has_integer()) {
             minimum = std::min(minimum, range.minimum().integer());
             maximum = std::max(maximum, range.maximum().integer());
         }
-    }
+    });
     const uint64_t width = static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum);
     return minimum <= maximum && width < UINT64_MAX ? std::optional(width + 1) : std::nullopt;
 }
 
 proto::ColumnRange FindColumnRange(ScanResolver& scans, const proto::StageScan& scan, uint32_t column_id) {
     std::optional<ColumnRanges> ranges;
-    for (const proto::Segment& segment : scans.ResolveScan(scan).segments) {
+    scans.ResolveScan(scan).segments.VisitEntries([&](const auto& entry) {
         if (!ranges) {
-            *ranges.emplace().Add() = GetRange(segment.column_ranges(), column_id);
+            *ranges.emplace().Add() = GetRange(entry.column_ranges(), column_id);
         }
-        WidenRanges(*ranges, segment.column_ranges());
-    }
+        WidenRanges(*ranges, entry.column_ranges());
+    });
     return GetRange(ranges.value_or(ColumnRanges()), column_id);
 }
 
@@ -63,22 +65,28 @@ double MeasureOverlap(const proto::ColumnRange& bounds,
 double EstimateRangeSelectivity(ScanResolver& scans, const proto::StageScan& scan) {
     const ResolvedScan& resolved = scans.ResolveScan(scan);
     double row_count = 0;
-    for (const proto::Segment& segment : resolved.segments) {
+    resolved.segments.VisitEntries([&](const auto& entry) {
         double overlap = 1;
-        for (const proto::ColumnRange& bounds : segment.column_ranges()) {
-            overlap = std::min(overlap, MeasureOverlap(bounds, scan.ranges()));
+        for (const proto::ColumnRange& range : scan.ranges()) {
+            overlap =
+                std::min(overlap, MeasureOverlap(GetRange(entry.column_ranges(), range.column_id()), scan.ranges()));
         }
-        row_count += overlap * static_cast<double>(CountLiveRows(segment));
-    }
-    return row_count / std::max(1.0, static_cast<double>(resolved.row_count));
+        row_count += overlap * static_cast<double>(CountLiveRows(entry));
+    });
+    return row_count / std::max(1.0, static_cast<double>(resolved.segments.GetRowCount()));
 }
 
 }  // namespace
 
 void ProvideScanStatistics(ScanResolver& scans, StagePlannerOptions& options) {
-    options.count_scan_rows = [&](const proto::StageScan& scan) { return scans.ResolveScan(scan).row_count; };
+    options.count_scan_rows = [&](const proto::StageScan& scan) {
+        return scans.ResolveScan(scan).segments.GetRowCount();
+    };
     options.visit_segments = [&](const proto::StageScan& scan, const auto& visit) {
-        std::ranges::for_each(scans.ResolveScan(scan).segments, std::cref(visit));
+        std::ranges::for_each(scans.ListSegments(scan), std::cref(visit));
+    };
+    options.visit_subtrees = [&](const proto::StageScan& scan, const auto& visit_subtree, const auto& visit_segment) {
+        scans.ResolveScan(scan).segments.VisitEntries(absl::Overload{visit_subtree, visit_segment});
     };
     options.count_range_values = [&](const proto::StageScan& scan, uint32_t column_id) {
         return MeasureIntegerRange(scans.ResolveScan(scan), column_id);

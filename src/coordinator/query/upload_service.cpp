@@ -111,6 +111,32 @@ bool QueryUploads::TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const
     return rows.size() == upload->row_count();
 }
 
+bool QueryUploads::TryVisitRows(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types,
+                                uint64_t max_row_count,
+                                const std::function<void(duckdb::DataChunk& rows)>& visit) const {
+    constexpr uint64_t kMaxVisitedBytes = 4 << 20;
+    const auto upload = std::ranges::find(start_.uploads(), input_id, &proto::Upload::input_id);
+    const bool is_small = upload != start_.uploads().end() && upload->row_count() <= max_row_count &&
+                          upload->byte_count() <= kMaxVisitedBytes;
+    const auto batches = is_small ? service_.store_.FindUpload(user_, upload->digest()) : nullptr;
+    if (batches == nullptr) {
+        return false;
+    }
+    duckdb::DataChunk rows;
+    rows.Initialize(duckdb::Allocator::DefaultAllocator(), types);
+    for (uint64_t index = 0, row_count = 0; index < batches->GetBatchCount(); ++index) {
+        const std::string batch = batches->ReadBatch(index);
+        for (BatchDecoder decoder(types, batch); decoder.ReadChunk(rows);) {
+            row_count += rows.size();
+            if (row_count > max_row_count) {
+                return false;  // The declared row count is the client's.
+            }
+            visit(rows);
+        }
+    }
+    return true;
+}
+
 void QueryUploads::StoreCompleteUploads() {
     for (auto entry = receivers_.begin(); entry != receivers_.end();) {
         if (entry->second.IsComplete()) {

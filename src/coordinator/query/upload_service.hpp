@@ -48,6 +48,9 @@ public:
     }
     /// Decodes the complete upload `input_id` into the initialized `rows`. Returns false if it needs several chunks.
     bool TryReadRows(uint32_t input_id, duckdb::DataChunk& rows) const;
+    /// Decodes the complete upload `input_id` chunk by chunk. Returns false if it exceeds `max_row_count` or 4 MiB.
+    bool TryVisitRows(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types, uint64_t max_row_count,
+                      const std::function<void(duckdb::DataChunk& rows)>& visit) const;
 
 private:
     void StoreCompleteUploads();

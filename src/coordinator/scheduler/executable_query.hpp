@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "proto/task.pb.h"
-#include "storage/segment_list.hpp"
+#include "storage/segment_cover.hpp"
 
 namespace splitplan {
 
@@ -18,12 +18,14 @@ struct ExecutableQuery {
     proto::RunTasksRequest request_prototype;
     proto::StagePlan plan;
     /// The segments that remain after pruning, by stage_id. Empty for a stage without a scan.
-    std::vector<SegmentList> stage_segments;
+    std::vector<SegmentCover> stage_segments;
     std::map<std::string, proto::Upload> uploads_by_digest;
     /// The ExchangeService that serves the uploads.
     std::string upload_address;
     /// Multiplies the cost of a row in task sizing, and lowers the size of the outputs that relays merge.
     uint64_t row_cost_factor = 1;
+    /// The tasks of a scan are created for this many segments at a time.
+    uint64_t batch_segment_count = UINT64_MAX;
     ResultCache* result_cache = nullptr;               ///< Null if the query does not use it.
     ResultCacheMerger* result_cache_merger = nullptr;  ///< Required if there are `output_mergers`.
     std::map<uint32_t, proto::Stage> output_mergers;   ///< By stage_id; see StagePlannerOptions.

@@ -24,6 +24,9 @@ std::set<std::string> ListRetainingAddresses(const TaskState& task) {
     return addresses;
 }
 
+/// Creating the tasks of a large scan as they are needed lets it start at once, and follow the workers' loads.
+bool NeedsTasks(const StageState& stage) { return !stage.HasAllTasks() && stage.pending_task_indexes.empty(); }
+
 }  // namespace
 
 QueryScheduler::QueryScheduler(const ExecutableQuery& query, WorkerPool& worker_pool,
@@ -60,7 +63,7 @@ void QueryScheduler::StartRunnableTasks(bool should_hedge, SchedulerTime now) {
         if (!is_running(*stage) && ++running_stage_count > kMaxRunningStageCount) {
             continue;
         }
-        if (stage->tasks.empty() && !PrepareStage(*stage, now)) {
+        if (NeedsTasks(*stage) && !PrepareStage(*stage, now)) {
             StartRunnableTasks(should_hedge, now);  // The stage's consumers can be runnable now.
             return;
         }
@@ -85,7 +88,11 @@ bool QueryScheduler::PrepareStage(StageState& stage, SchedulerTime now) {
     if (stage.is_skipped) {
         return false;
     }
-    std::vector<RowGroupReference> row_groups = ListRowGroups(query_.stage_segments[stage.stage->stage_id()]);
+    if (!stage.segment_cursor) {
+        stage.segment_cursor.emplace(query_.stage_segments[stage.stage->stage_id()]);
+    }
+    stage.segment_batches.push_back(stage.segment_cursor->ReadBatch(query_.batch_segment_count));
+    std::vector<RowGroupReference> row_groups = ListRowGroups(stage.segment_batches.back());
     std::vector<TaskState> cached_tasks = actions_.TakeCachedTasks(stage, row_groups);
     const StagePlacement placement{.query = query_,
                                    .graph = graph_,
@@ -93,8 +100,8 @@ bool QueryScheduler::PrepareStage(StageState& stage, SchedulerTime now) {
                                    .workers = RefreshWorkers(),
                                    .routes = routes_,
                                    .now = now};
-    TaskGraph::SetTasks(stage, CreateTasks(placement, row_groups, std::move(cached_tasks)));
-    return !stage.IsComplete();
+    TaskGraph::AddTasks(stage, CreateTasks(placement, row_groups, std::move(cached_tasks)));
+    return !stage.IsComplete() && !stage.pending_task_indexes.empty();
 }
 
 std::vector<TaskState*> QueryScheduler::SelectLateTasks(StageState& stage, SchedulerTime now) {
@@ -261,8 +268,8 @@ void QueryScheduler::HandleLostResult(const Error& error, SchedulerTime now) {
 }
 
 bool QueryScheduler::IsFinished() const {
-    const auto& tasks = graph_.GetStages().back().tasks;
-    return !tasks.empty() && delivered_task_count_ == tasks.size();
+    const StageState& stage = graph_.GetStages().back();
+    return stage.HasAllTasks() && delivered_task_count_ == stage.tasks.size();
 }
 
 }  // namespace splitplan

@@ -40,8 +40,8 @@ public:
 };
 
 /// A state machine: events go in through the Handle methods, and the following call of Advance emits the actions. It
-/// performs no I/O, starts no thread and reads no clock, so a simulator can drive it. A method that throws an Error
-/// ends the query. Not thread-safe.
+/// performs no I/O other than through a SegmentCursor, starts no thread and reads no clock, so a simulator can drive
+/// it. A method that throws an Error ends the query. Not thread-safe.
 class QueryScheduler {
 public:
     /// `workers` is a non-empty result of `worker_pool.ListCompatibleWorkers()`.
@@ -72,7 +72,7 @@ public:
 private:
     void StartRunnableTasks(bool should_hedge, SchedulerTime now);
     const WorkerList& RefreshWorkers();
-    /// Creates the tasks of `stage`. Returns false if it has none to run, because it is skipped or cached.
+    /// Creates the next tasks of `stage`. Returns false if it has none to run, because it is skipped or cached.
     bool PrepareStage(StageState& stage, SchedulerTime now);
     std::vector<TaskState*> SelectLateTasks(StageState& stage, SchedulerTime now);
     std::vector<TaskState*> SelectPendingTasks(StageState& stage, const WorkerList& workers, SchedulerTime now);

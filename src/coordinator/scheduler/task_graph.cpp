@@ -31,7 +31,7 @@ size_t StageState::CountCommittedTasks() const {
 }
 
 bool StageState::IsComplete() const {
-    return !tasks.empty() && (CountCommittedTasks() == tasks.size() ||
+    return !tasks.empty() && ((HasAllTasks() && CountCommittedTasks() == tasks.size()) ||
                               (stage->has_row_limit() && committed_row_count >= stage->row_limit()));
 }
 
@@ -67,16 +67,17 @@ std::vector<StageState*> TaskGraph::FindRunnableStages() {
     return runnable_stages;
 }
 
-void TaskGraph::SetTasks(StageState& stage, std::vector<TaskState> tasks) {
-    stage.tasks = std::move(tasks);
-    for (uint32_t index = 0; index < stage.tasks.size(); ++index) {
-        stage.tasks[index].task_index = index;
-        stage.committed_row_count += CountRows(stage.tasks[index].output);
-        if (stage.tasks[index].output.empty()) {
-            stage.pending_task_indexes.insert(stage.pending_task_indexes.end(), index);
+void TaskGraph::AddTasks(StageState& stage, std::vector<TaskState> tasks) {
+    for (TaskState& task : tasks) {
+        task.task_index = stage.tasks.size();
+        stage.committed_row_count += CountRows(task.output);
+        if (task.output.empty()) {
+            stage.pending_task_indexes.insert(stage.pending_task_indexes.end(), task.task_index);
+        } else {
+            ++stage.cached_task_count;
         }
+        stage.tasks.push_back(std::move(task));
     }
-    stage.cached_task_count = stage.CountCommittedTasks();
 }
 
 void TaskGraph::AddAttempt(StageState& stage, TaskState& task, Attempt attempt) {

@@ -60,8 +60,11 @@ struct TaskState {
 struct StageState {
     const proto::Stage* stage = nullptr;
     uint32_t output_partition_count = 1;
-    /// Empty until the stage's inputs are first complete, and fixed afterwards, so unit ids are stable.
+    /// Empty until the stage's inputs are first complete, and only appended to afterwards, so unit ids are stable.
     std::vector<TaskState> tasks;
+    /// Set once the stage has tasks. The segments that it has not returned have none yet.
+    std::optional<SegmentCursor> segment_cursor;
+    std::vector<SegmentList> segment_batches;  ///< Keep the segments of `tasks` alive.
     /// A task that is in neither set is committed.
     std::set<uint32_t> pending_task_indexes;
     std::set<uint32_t> running_task_indexes;
@@ -74,6 +77,11 @@ struct StageState {
     [[nodiscard]] size_t CountCommittedTasks() const;
     /// Counts the committed tasks that ran for this query.
     [[nodiscard]] size_t CountExecutedTasks() const { return CountCommittedTasks() - cached_task_count; }
+    [[nodiscard]] bool HasAllTasks() const { return !tasks.empty() && (!segment_cursor || segment_cursor->IsAtEnd()); }
+    /// Includes the tasks that are yet to be created.
+    [[nodiscard]] size_t EstimateTaskCount() const {
+        return segment_cursor ? segment_cursor->ExtrapolateCount(tasks.size()) : tasks.size();
+    }
     [[nodiscard]] bool IsComplete() const;
 };
 
@@ -98,7 +106,7 @@ public:
     std::vector<StageState*> FindRunnableStages();
 
     /// A task that already has its `output` is committed.
-    static void SetTasks(StageState& stage, std::vector<TaskState> tasks);
+    static void AddTasks(StageState& stage, std::vector<TaskState> tasks);
     static void AddAttempt(StageState& stage, TaskState& task, Attempt attempt);
     /// Returns nullptr if the attempt has ended or was abandoned.
     [[nodiscard]] static AttemptPart* FindRunningPart(TaskState& task, uint32_t attempt_id);

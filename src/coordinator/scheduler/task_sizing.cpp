@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include "storage/deletion_vector.hpp"
-
 namespace splitplan {
 namespace {
 
@@ -33,14 +31,6 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
     return (dividend / divisor) + (dividend % divisor == 0 ? 0 : 1);
 }
 
-uint64_t CountScannedRows(const ExecutableQuery& query, const proto::Stage& stage) {
-    uint64_t row_count = 0;
-    for (const proto::Segment& segment : query.stage_segments[stage.stage_id()]) {
-        row_count += CountLiveRows(segment);
-    }
-    return row_count;
-}
-
 /// `output_share` is the number of output rows per scanned row.
 uint64_t EstimateRowsPerMillisecond(const ExecutableQuery& query, const proto::StageScan& scan, double output_share) {
     double nanoseconds = kSelectedRowNanoseconds;
@@ -66,7 +56,7 @@ bool CanAggregateByClusterKey(const proto::Stage& stage) {
 std::vector<uint64_t> CountSourceRows(const ExecutableQuery& query) {
     std::vector<uint64_t> source_row_counts;
     for (const proto::Stage& stage : query.plan.stages()) {
-        uint64_t row_count = CountScannedRows(query, stage);
+        uint64_t row_count = query.stage_segments[stage.stage_id()].GetRowCount();
         for (const proto::StageInput& input : stage.inputs()) {
             row_count = std::max(row_count, input.has_upload_digest()
                                                 ? query.uploads_by_digest.at(input.upload_digest()).row_count()
@@ -98,8 +88,10 @@ bool EqualizePartitionCounts(const proto::Stage& consumer, std::vector<uint32_t>
 
 ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::Stage& stage,
                                     uint64_t broadcast_row_count) {
-    const double output_share = std::min(1.0, static_cast<double>(stage.estimated_row_count()) /
-                                                  static_cast<double>(CountScannedRows(query, stage) + 1));
+    const SegmentCover& segments = query.stage_segments[stage.stage_id()];
+    const uint64_t batch_count = 1 + (segments.GetSegmentCount() / query.batch_segment_count);
+    const double output_share = std::min(
+        1.0, static_cast<double>(stage.estimated_row_count()) / static_cast<double>(segments.GetRowCount() + 1));
     // Tasks usually share the index of a broadcast, so the cost of building it limits only the tasks per thread.
     const uint64_t min_milliseconds = kMinWorkPerFixedCost * kTaskStartMilliseconds;
     const uint64_t max_milliseconds = std::max(
@@ -110,7 +102,7 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
     // The output spreads a scan over more threads, but adds no further tasks, which would aggregate less.
     return {.min_weight = min_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), output_share),
             .max_weight = max_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), /*output_share=*/0),
-            .max_tasks_per_thread = is_incremental ? UINT32_MAX : kMaxTasksPerThread,
+            .max_tasks_per_thread = is_incremental ? UINT32_MAX : DivideRoundingUp(kMaxTasksPerThread, batch_count),
             .max_slice_count = query.plan.uses_relays() || stage.has_row_limit() ? 1 : kMaxSliceCount,
             .prefers_slices = output_share <= kMaxAggregatedShare && CanAggregateByClusterKey(stage)};
 }

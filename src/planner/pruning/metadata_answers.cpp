@@ -21,7 +21,10 @@ using duckdb::LogicalTypeId;
 using duckdb::Value;
 using enum duckdb::LogicalOperatorType;
 
-/// One column of one segment. An infinite bound is unknown. The counts and bounds include deleted rows.
+/// kSubtrees takes a bounded time, but lacks the NULL counts of a large scan.
+enum class Granularity : uint8_t { kSubtrees, kSegments };
+
+/// One column of one segment or subtree. An infinite bound is unknown. The counts and bounds include deleted rows.
 struct ColumnSummary {
     uint64_t row_count = 0;
     uint64_t deleted_row_count = 0;
@@ -47,19 +50,33 @@ std::optional<uint32_t> FindColumnId(LogicalOperator& plan, const LogicalRemoteS
 }
 
 std::vector<ColumnSummary> SummarizeColumn(const StagePlannerOptions& options, const LogicalRemoteScan& scan,
-                                           uint32_t column_id) {
+                                           uint32_t column_id, Granularity granularity) {
     std::vector<ColumnSummary> summaries;
-    options.visit_segments(staging::DescribeScan(scan), [&](const proto::Segment& segment) {
-        ColumnSummary& summary = summaries.emplace_back(segment.row_count(), segment.deletion_vector().row_count());
-        const auto range = std::ranges::find(segment.column_ranges(), column_id, &proto::ColumnRange::column_id);
-        if (std::ranges::count(segment.column_ids(), column_id) == 0) {
-            summary.null_count = segment.row_count();
-        } else if (range != segment.column_ranges().end()) {
+    const auto add_summary = [&](uint64_t row_count, uint64_t deleted_row_count, const auto& ranges) {
+        ColumnSummary& summary = summaries.emplace_back(row_count, deleted_row_count);
+        const auto range = std::ranges::find(ranges, column_id, &proto::ColumnRange::column_id);
+        if (range != ranges.end()) {
             summary.null_count = range->has_null_count() ? std::optional(range->null_count()) : std::nullopt;
             summary.minimum = DecodeBound(range->minimum()).value_or(summary.minimum);
             summary.maximum = DecodeBound(range->maximum()).value_or(summary.maximum);
         }
-    });
+    };
+    const auto add_segment = [&](const proto::Segment& segment) {
+        add_summary(segment.row_count(), segment.deletion_vector().row_count(), segment.column_ranges());
+        if (std::ranges::count(segment.column_ids(), column_id) == 0) {
+            summaries.back().null_count = segment.row_count();
+        }
+    };
+    const auto add_subtree = [&](const proto::NodeReference& subtree) {
+        add_summary(subtree.row_count() + subtree.deleted_row_count(), subtree.deleted_row_count(),
+                    subtree.column_ranges());
+        summaries.back().null_count.reset();  // Version 0.1.0 copies that of the first segment.
+    };
+    if (granularity == Granularity::kSubtrees) {
+        options.visit_subtrees(staging::DescribeScan(scan), add_subtree, add_segment);
+    } else {
+        options.visit_segments(staging::DescribeScan(scan), add_segment);
+    }
     return summaries;
 }
 
@@ -79,7 +96,8 @@ std::optional<Value> DecodeExactBound(const Point& point, const duckdb::LogicalT
 }
 
 std::optional<Value> AnswerAggregate(const StagePlannerOptions& options, LogicalOperator& input,
-                                     const LogicalRemoteScan& scan, const duckdb::BoundAggregateExpression& call) {
+                                     const LogicalRemoteScan& scan, const duckdb::BoundAggregateExpression& call,
+                                     Granularity granularity) {
     const std::string& name = call.function.name;
     if (call.filter || call.IsDistinct() || call.children.size() > 1) {
         return std::nullopt;
@@ -91,7 +109,7 @@ std::optional<Value> AnswerAggregate(const StagePlannerOptions& options, Logical
     if (!column_id || (name != "count" && name != "min" && name != "max")) {
         return std::nullopt;
     }
-    auto summaries = SummarizeColumn(options, scan, *column_id);
+    auto summaries = SummarizeColumn(options, scan, *column_id, granularity);
     std::erase_if(summaries, [](const ColumnSummary& summary) { return summary.null_count == summary.row_count; });
     if (name == "count") {
         int64_t value_count = 0;
@@ -162,8 +180,11 @@ void AnswerAggregatesFromMetadata(staging::StageBuilder& builder, OperatorPointe
     }
     ExpressionList answers;
     for (const auto& expression : plan->expressions) {
-        const auto answer = AnswerAggregate(builder.GetOptions(), *plan->children[0], *scan,
-                                            expression->Cast<duckdb::BoundAggregateExpression>());
+        const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+        auto answer = AnswerAggregate(builder.GetOptions(), *plan->children[0], *scan, call, Granularity::kSubtrees);
+        if (!answer) {
+            answer = AnswerAggregate(builder.GetOptions(), *plan->children[0], *scan, call, Granularity::kSegments);
+        }
         if (!answer) {
             return;
         }
@@ -183,8 +204,11 @@ void RestrictTopNScans(staging::StageBuilder& builder, OperatorPointer& plan) {
         }
         const duckdb::BoundOrderByNode& order = top_n->orders[0];
         if (const auto column_id = FindColumnId(*node.children[0], *scan, *order.expression)) {
-            const auto summaries = SummarizeColumn(builder.GetOptions(), *scan, *column_id);
-            RestrictColumn(*scan, *column_id, FindLeadingValues(summaries, order, top_n->limit + top_n->offset));
+            // The second pass reads only the subtrees that the first one leaves.
+            for (const Granularity granularity : {Granularity::kSubtrees, Granularity::kSegments}) {
+                const auto summaries = SummarizeColumn(builder.GetOptions(), *scan, *column_id, granularity);
+                RestrictColumn(*scan, *column_id, FindLeadingValues(summaries, order, top_n->limit + top_n->offset));
+            }
         }
     });
 }

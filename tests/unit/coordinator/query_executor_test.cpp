@@ -68,13 +68,13 @@ public:
         for (int segment_index = 0; segment_index < segment_count; ++segment_index) {
             const auto owner = std::make_shared<proto::Segment>();
             proto::Segment& segment = *owner;
-            query.stage_segments.back().AddSegment(segment, owner);
             segment.set_object_key(std::format("{}/{}", stage.stage_id(), segment_index));
             segment.set_row_count(4ULL * kRowGroupRowCount);
             for (int index = 0; index < 4; ++index) {
                 segment.add_row_group_row_counts(kRowGroupRowCount);
                 expected_rows.insert(std::format("{}:{}", segment.object_key(), index));
             }
+            query.stage_segments.back().AddSegment(segment, owner);
         }
         return stage;
     }

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 class MergedAttemptsTest : public testing::Test {
 public:
     MergedAttemptsTest() {
-        TaskGraph::SetTasks(stage, std::vector<TaskState>(3));
+        TaskGraph::AddTasks(stage, std::vector<TaskState>(3));
         merged_result.add_units()->set_row_count(10);
         for (TaskState& task : stage.tasks) {
             TaskGraph::AddAttempt(stage, task, {.parts = {{.attempt_id = task.task_index}}});
