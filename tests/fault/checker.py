@@ -228,6 +228,7 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
         "batch_count": len(map_commits(history)),
         "retried_read_count": sum(read.response["retry_count"] > 0 for read in reads),
         "cached_read_count": sum(read.response["result_cache_hit_count"] > 0 for read in reads),
+        "view_read_count": sum(bool(read.response.get("materialized_views")) for read in reads),
         "upload_strategies": Counter(read.response["upload_strategy"] or "none" for read in reads),
         "unauthorized_read_errors": Counter(map(get_error_code, operations["unauthorized_read"])),
         "large_upload_count": len(large_uploads),

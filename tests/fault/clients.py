@@ -35,6 +35,7 @@ RECORDED_STATISTICS = (
     "bytes_uploaded",
     "upload_strategy",
     "result_cache_hit_count",
+    "materialized_views",
 )
 
 
@@ -182,6 +183,20 @@ class Maintainer(Client):
         compaction = ["compact", self.generator.choice(self.table_names)]
         arguments = compaction if self.generator.random() < 0.4 else ["gc", "--retention", "0"]
         self.run_command("maintenance", arguments, command=arguments[0])
+
+
+class ViewMaintainer(Client):
+    """Keeps one materialized view per table complete, and sometimes drops one."""
+
+    max_think_seconds = 1
+
+    def run_step(self) -> None:
+        name, query = self.generator.choice(list(workload.VIEWS.items()))
+        name = f"{self.options.table_prefix}_{name}"
+        arguments = ["materialized-view", "create", name, "--query", query.format(name)]
+        operation, _ = self.run_command("maintenance", arguments, command="create_view")
+        if operation.has_succeeded and self.generator.random() < 0.05:
+            self.run_command("maintenance", ["materialized-view", "drop", name], command="drop_view")
 
 
 class Reader(Client):

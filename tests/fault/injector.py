@@ -1,5 +1,6 @@
 """The faults. Each method of FaultInjector injects one, keeps it for its duration, and repairs it."""
 
+import json
 import random
 import shutil
 import signal
@@ -179,6 +180,14 @@ class FaultInjector:
     def delete_segment(self) -> None:
         self._damage_segment(lambda bucket, key, _: bucket.delete_object(key))
 
+    def corrupt_view_segments(self) -> None:
+        self._damage_view_segments(
+            lambda bucket, key: bucket.put_object(key, self._corrupt_bytes(bucket.get_object(key)))
+        )
+
+    def delete_view_segments(self) -> None:
+        self._damage_view_segments(Bucket.delete_object)
+
     def _fill_disks(self, free_bytes_by_host: dict[IsolatedHost, int]) -> None:
         for host, free_bytes in free_bytes_by_host.items():
             wait_until(partial(try_shrink_disk, host, free_bytes))
@@ -209,11 +218,29 @@ class FaultInjector:
         except (RuntimeError, subprocess.CalledProcessError) as error:
             raise FaultNotTriggeredError(f"no live segment could be read: {error}") from error
         damage_object(bucket, key, content)
+        self._delete_all_cache_files()
+        time.sleep(1 + self._duration_seconds)
+        bucket.put_object(key, content)
+
+    def _damage_view_segments(self, damage_object) -> None:
+        """Repairs nothing, and excuses no error: the cluster must scan the tables and rebuild the parts."""
+        coordinator = self._list_hosts("coordinator")[0]
+        bucket = Bucket(coordinator)
+        listing = coordinator.run_command("materialized-view", "list", "--files", check=False).stdout
+        damaged_count = 0
+        for key in (key for view in json.loads(listing or "[]") for key in view["object_keys"]):
+            with suppress(subprocess.CalledProcessError):  # Garbage collection can have deleted it.
+                damage_object(bucket, key)
+                damaged_count += 1
+        if damaged_count == 0:
+            raise FaultNotTriggeredError("no view had a segment")
+        self._delete_all_cache_files()
+        time.sleep(1 + self._duration_seconds)
+
+    def _delete_all_cache_files(self) -> None:
         for worker in self._list_hosts("worker"):
             for path in worker.disk_directory.glob("data/column_cache/*.column"):
                 path.unlink(missing_ok=True)
-        time.sleep(1 + self._duration_seconds)
-        bucket.put_object(key, content)
 
     def _fail_socket_calls(self, setting_name: str, percent: int) -> None:
         shims = [host.shim for host in self._list_hosts(self.host.role)]

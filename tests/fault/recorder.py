@@ -16,7 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import Maintainer, Poller, Reader, RecordingOptions, TemporaryUser, Writer
+from fault.clients import Maintainer, Poller, Reader, RecordingOptions, TemporaryUser, ViewMaintainer, Writer
 from fault.history import record_operation
 
 MAINTAINER_COUNT = 2
@@ -65,6 +65,7 @@ def record_history(options: RecordingOptions) -> Iterator[None]:
     with (
         run_clients(options, Reader, options.reader_count),
         run_clients(options, Maintainer, MAINTAINER_COUNT),
+        run_clients(options, ViewMaintainer, 1),
         run_clients(options, TemporaryUser, 1),
         run_clients(options, Poller, 1),
         run_clients(options, Writer, options.writer_count),

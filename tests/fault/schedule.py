@@ -11,6 +11,7 @@ COMMIT_STEPS = ("manifest", "swap", "record", "acknowledgement")
 COLLECTION_STEPS = ("horizon", "listing", "writer_check", "marking", "deletion", "batch_expiry")
 FAULT_POINTS = (
     *(f"commit.before_{step}" for step in COMMIT_STEPS),
+    *("view.before_tasks", "view.before_commit"),
     *(f"collection.before_{step}" for step in COLLECTION_STEPS),
     *("compaction.before_rewrite", "compaction.before_commit", "replacement.before_commit", "pin.before_advance"),
 )
@@ -29,12 +30,14 @@ FAULT_TYPES = (
     *itertools.product(("erase_disks_in_turn", "restore_old_disks_in_turn"), ["object_store"]),
     *itertools.product(("corrupt_cache_files", "delete_cache_files"), ["worker"]),
     *itertools.product(("corrupt_segment", "delete_segment"), ["object_store"]),
+    *itertools.product(("corrupt_view_segments", "delete_view_segments"), ["object_store"]),
     *itertools.product(["fail_http_requests"], ["object_store"], HTTP_SETTINGS),
     ("interrupt_streams", "load_balancer"),
     # etcd is linked statically, so the shim cannot change its clock.
     *itertools.product(["jump_clock"], ("object_store", "worker", "coordinator"), (-3600, 3600, 30 * 86400)),
 )
 MULTI_ROLE_FAULT_NAMES = ("kill_cluster", "drop_commit_reply", "corrupt_segment", "delete_segment")
+MULTI_ROLE_FAULT_NAMES += ("corrupt_view_segments", "delete_view_segments")
 # The longest outlasts leases and keepalive timeouts.
 DURATION_WEIGHTS = {0.2: 6, 1: 8, 3: 4, LEASE_TTL_SECONDS + 6: 1}
 

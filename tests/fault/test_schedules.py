@@ -19,6 +19,7 @@ def test_mixed_faults_violate_no_promise(tmp_path):
     summary = run_module("fault.runner", tmp_path, "--fault-count", 20)
     assert sum(summary["faults"].values()) + summary["untriggered_fault_count"] == 20
     assert summary["deleted_object_count"] > 0
+    assert summary["view_read_count"] > 0
 
 
 def test_losing_one_worker_causes_no_error(tmp_path):

@@ -113,10 +113,27 @@ QUERIES = {
             SELECT *, row_number() OVER (PARTITION BY bucket) AS rank
             FROM (SELECT label, (random() * 1000)::INTEGER AS bucket, uuid()::TEXT AS noise FROM {events}))
         WHERE CASE WHEN bucket = 1 THEN levenshtein(repeat(noise, 25), repeat(rank::TEXT, 400)) > 0 ELSE true END""",
+    "view_totals": """
+        SELECT region, count(*), sum(batch_number), max(label) FROM {orders} JOIN local_keys ON shard = local_keys.rowid
+        WHERE row_index % 13 != 1 GROUP BY ALL""",
+    "view_months": """
+        SELECT shard, date_trunc('month', created_at), count(*), sum(batch_number) FROM {archive}
+        WHERE row_index % 13 != 1 AND created_at >= TIMESTAMP '2026-01-02' + to_minutes({parameter}) GROUP BY ALL""",
+    "view_rows": """
+        SELECT batch_number, row_index, region FROM {events} JOIN local_keys USING (join_key)
+        WHERE row_index % 50 = 0""",
     "stream": "SELECT batch_number, label FROM {orders}",
     "ordered_stream": "SELECT label, row_index FROM {events} ORDER BY ALL",
     "random_stream": """
         SELECT unnest(labels) FROM (SELECT list(label) AS labels FROM {events} GROUP BY (random() * 1000)::INTEGER)""",
+}
+# By table. Only the queries named "view_*" have these filters, so the others still scan their tables.
+VIEWS = {
+    "orders": "SELECT shard, sum(batch_number), max(label) FROM {} WHERE row_index % 13 != 1 GROUP BY ALL",
+    "archive": """
+        SELECT shard, date_trunc('day', created_at), sum(batch_number) FROM {}
+        WHERE row_index % 13 != 1 GROUP BY ALL""",
+    "events": "SELECT batch_number, row_index, join_key FROM {} WHERE row_index % 50 = 0",
 }
 LEDGER_QUERIES = {"ledger_totals": "SELECT count(*), sum(batch_number) FROM {ledger}"}
 

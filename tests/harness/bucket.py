@@ -25,10 +25,10 @@ class Bucket:
         self.config = json.loads(config_path.read_text())["object_store"]
 
     def list_keys(self, suffix: str = "") -> list[str]:
-        keys = [""]
-        while page := self._list_page(keys[-1]):
-            keys += page
-        return [key for key in keys[1:] if key.endswith(suffix)]
+        return [key for key in self._list_sizes() if key.endswith(suffix)]
+
+    def count_bytes(self) -> int:
+        return sum(self._list_sizes().values())
 
     def get_object(self, key: str) -> bytes:
         return send_s3_request(self.config, "GET", f"/{key}")
@@ -39,6 +39,13 @@ class Bucket:
     def delete_object(self, key: str) -> None:
         send_s3_request(self.config, "DELETE", f"/{key}")
 
-    def _list_page(self, start_after: str) -> list[str]:
+    def _list_sizes(self) -> dict[str, int]:
+        sizes: dict[str, int] = {}
+        while page := self._list_page(next(reversed(sizes), "")):
+            sizes |= page
+        return sizes
+
+    def _list_page(self, start_after: str) -> dict[str, int]:
         page = send_s3_request(self.config, "GET", f"?list-type=2&start-after={quote(start_after, safe='')}")
-        return [str(key.text) for key in ElementTree.fromstring(page).iterfind(".//{*}Key")]
+        objects = ElementTree.fromstring(page).iterfind(".//{*}Contents")
+        return {entry.findtext("{*}Key", ""): int(entry.findtext("{*}Size", "")) for entry in objects}
