@@ -60,5 +60,6 @@ foreach(module base rpc object_store catalog storage dispatch bridge scan planne
     add_subdirectory(src/${module})
 endforeach()
 
+add_subdirectory(bench/compaction)
 add_subdirectory(bench/metadata)
 add_subdirectory(bench/simulator)

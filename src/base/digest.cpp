@@ -50,4 +50,6 @@ std::string GenerateRandomId(size_t byte_count) {
     return EncodeHex(bytes);
 }
 
+uint64_t GenerateRandomInteger() { return ComputeChecksum(GenerateRandomId()); }
+
 }  // namespace splitplan

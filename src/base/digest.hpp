@@ -39,4 +39,6 @@ std::string EncodeHex(std::string_view bytes);
 /// Returns `byte_count` cryptographically random bytes in hexadecimal.
 std::string GenerateRandomId(size_t byte_count = 16);
 
+uint64_t GenerateRandomInteger();
+
 }  // namespace splitplan

@@ -93,7 +93,8 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                              environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
                          }});
     const auto write_service =
-        CreateWriteService(config, tokens, database, *object_store, worker_directory, channels, committer);
+        CreateWriteService(config, tokens, database, *object_store, worker_directory, channels, committer,
+                           std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));
     ViewService view_service(config.maintenance(), tokens, committer, worker_directory, channels);
     ViewAdviceService advice_service(tokens, history_service, database, worker_directory, channels);
 

@@ -86,6 +86,9 @@ RowExpression AnalyzeRowExpression(IngestSession& session, const proto::TableSch
                 throw duckdb::BinderException("its value changes between evaluations; use a constant instead");
             }
         });
+        for (const duckdb::PhysicalIndex& column : bound_columns) {
+            result.column_indexes.insert(column.index);
+        }
         result.ranges = FindColumnRanges(*binder, table, std::move(bound_expression));
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kInvalidArgument, "{}='{}' is not an expression over one row of table '{}': {}",

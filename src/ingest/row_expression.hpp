@@ -2,6 +2,8 @@
 // loads evaluate them, so they must not be able to read anything but one row.
 #pragma once
 
+#include <set>
+
 #include "ingest/ingest_session.hpp"
 #include "proto/table.pb.h"
 
@@ -10,6 +12,7 @@ namespace splitplan {
 struct RowExpression {
     std::string sql;                         ///< Safe to embed in a query.
     std::vector<proto::ColumnRange> ranges;  ///< Every row for which the expression is true lies within all of them.
+    std::set<size_t> column_indexes;         ///< Of the columns that the expression reads.
 };
 
 /// Throws INVALID_ARGUMENT, naming `parameter_name`, unless `expression` is one expression whose value depends only on

@@ -15,8 +15,8 @@ namespace {
 using duckdb::FlatVector;
 using duckdb::PhysicalType;
 
-std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
-                             PartitionCounter& partition_counter) {
+std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+                             const std::string& source_sql, PartitionCounter& partition_counter) {
     std::string partition_expression = "NULL";
     std::vector<std::string> sort_keys;
     if (!table.partition_by().empty()) {
@@ -24,12 +24,12 @@ std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& t
             session, AnalyzeRowExpression(session, table, table.partition_by(), "partition_by").sql);
         sort_keys.push_back(std::to_string(table.columns_size() + 1));
     }
-    for (const uint32_t column_id : table.cluster_column_ids()) {
-        const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
+    for (const size_t column_index : sort_key.GetColumnIndexes()) {
+        const proto::ColumnSchema& column = table.columns(static_cast<int>(column_index));
         // DuckDB restores a column that is itself a sort key from that key, which lacks the sign of zero and of NaN.
-        const bool has_floats = duckdb::TypeVisitor::Contains(ParseTypeName(session, column->type()),
+        const bool has_floats = duckdb::TypeVisitor::Contains(ParseTypeName(session, column.type()),
                                                               std::mem_fn(&duckdb::LogicalType::IsFloating));
-        const auto position = column - table.columns().begin() + 1;
+        const size_t position = column_index + 1;
         sort_keys.push_back(has_floats ? std::format("row(#{})", position) : std::to_string(position));
     }
     return std::format("SELECT *, {} FROM ({}) {} {}", partition_expression, source_sql,
@@ -77,8 +77,17 @@ uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, const duckdb::Value&
 
 }  // namespace
 
-RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
-                               uint64_t max_partition_count, const std::stop_token& stop_token)
+void RowGroupRows::AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk) {
+    row_count += chunk->size();
+    for (auto& vector : chunk->data) {
+        MeasureVector(vector, chunk->size(), *this);
+    }
+    chunks.push_back(std::move(chunk));
+}
+
+RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+                               const std::string& source_sql, uint64_t max_partition_count,
+                               const std::stop_token& stop_token)
     : partition_counter_(table.partition_by(), max_partition_count),
       connection_(session.GetDatabase()),
       stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
@@ -87,7 +96,7 @@ RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema&
     config.print_progress_bar = false;
     // With the default of 1 MB, only one thread at a time can produce rows.
     config.streaming_buffer_size = uint64_t{session.GetResources().thread_count} * (16 << 20);
-    result_ = connection_.SendQuery(BuildLayoutQuery(session, table, source_sql, partition_counter_));
+    result_ = connection_.SendQuery(BuildLayoutQuery(session, table, sort_key, source_sql, partition_counter_));
 }
 
 std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count, uint64_t max_byte_count) {
@@ -100,10 +109,7 @@ std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count,
         if (row_count == 0) {
             break;
         }
-        rows.row_count += row_count;
-        for (auto& vector : rows.chunks.emplace_back(TakeRows(row_count))->data) {
-            MeasureVector(vector, row_count, rows);
-        }
+        rows.AddChunk(TakeRows(row_count));
     }
     return rows;
 }

@@ -7,6 +7,7 @@
 
 #include "ingest/ingest_session.hpp"
 #include "ingest/partition_counter.hpp"
+#include "ingest/sort_key.hpp"
 #include "proto/table.pb.h"
 
 namespace splitplan {
@@ -18,14 +19,16 @@ struct RowGroupRows {
     uint64_t row_count = 0;
     uint64_t byte_count = 0;                ///< Uncompressed.
     bool has_negative_zero_or_nan = false;  ///< Whether a zero or a NaN has its sign bit set.
+
+    void AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk);
 };
 
 /// Throws LIMIT_EXCEEDED for too many partitions, and duckdb::Exception if the query fails. Not thread-safe.
 class RowGroupReader {
 public:
     /// `source_sql` is a query that returns the columns of `table`, with their names and types.
-    RowGroupReader(IngestSession& session, const proto::TableSchema& table, const std::string& source_sql,
-                   uint64_t max_partition_count, const std::stop_token& stop_token);
+    RowGroupReader(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+                   const std::string& source_sql, uint64_t max_partition_count, const std::stop_token& stop_token);
 
     /// Reads until the partition ends or either limit is reached; the last chunk can exceed a limit.
     /// Returns nullopt after the last row.

@@ -9,7 +9,6 @@
 #include "bridge/column_bounds.hpp"
 #include "bridge/distinct_sketch.hpp"
 #include "ingest/parquet_file.hpp"
-#include "ingest/row_group_reader.hpp"
 #include "ingest/table_definition.hpp"
 
 namespace splitplan {
@@ -24,7 +23,17 @@ struct EncodedRowGroup {
     duckdb::Value partition_value;
     uint64_t row_count = 0;
     SketchList sketches;
+    std::string first_key;
+    std::string last_key;
 };
+
+std::string EncodeKeyBound(const SortKey& sort_key, const duckdb::DataChunk& chunk, duckdb::sel_t row_index) {
+    duckdb::DataChunk row;
+    row.InitializeEmpty(chunk.GetTypes());
+    row.Slice(chunk, duckdb::SelectionVector(&row_index), 1);
+    const duckdb::Vector keys = sort_key.EncodeKeys(row);
+    return duckdb::StringValue::Get(keys.GetValue(0)).substr(0, proto::RunMembership::MAX_KEY_BOUND_BYTES);
+}
 
 SketchList SketchColumns(const RowGroupRows& rows, const duckdb::vector<duckdb::LogicalType>& types) {
     SketchList sketches(types.size());
@@ -44,20 +53,13 @@ IngestResources ChooseEncodingResources(IngestResources resources) {
     return resources;
 }
 
-duckdb::vector<duckdb::LogicalType> ParseColumnTypes(IngestSession& session, const proto::TableSchema& table) {
-    duckdb::vector<duckdb::LogicalType> types;
-    for (const auto& column : table.columns()) {
-        types.push_back(ParseTypeName(session, column.type()));
-    }
-    return types;
-}
-
 /// Encodes row groups in parallel, appends them to files in order, and stores finished files in parallel.
 class SegmentPipeline {
 public:
-    SegmentPipeline(IngestSession& sort_session, const proto::TableSchema& table, const StoreSegmentFile& store_file,
-                    const SegmentLimits& limits)
+    SegmentPipeline(IngestSession& sort_session, const proto::TableSchema& table, const SortKey& sort_key,
+                    const StoreSegmentFile& store_file, const SegmentLimits& limits)
         : table_(table),
+          sort_key_(sort_key),
           store_file_(store_file),
           limits_(limits),
           session_(ChooseEncodingResources(sort_session.GetResources())),
@@ -68,9 +70,15 @@ public:
         encodings_.push_back(StartAsyncTask([this, rows = std::move(rows)]() mutable {
             // DuckDB's dictionary would merge -0.0 with 0.0, and -NaN with NaN.
             ParquetEncoder& encoder = rows.has_negative_zero_or_nan ? plain_encoder_ : encoder_;
-            SketchList sketches = SketchColumns(rows, encoder.GetTypes());
-            return EncodedRowGroup{encoder.EncodeRowGroup(std::move(rows.chunks)), rows.partition_value, rows.row_count,
-                                   std::move(sketches)};
+            EncodedRowGroup row_group{.partition_value = rows.partition_value,
+                                      .row_count = rows.row_count,
+                                      .sketches = SketchColumns(rows, encoder.GetTypes())};
+            if (!sort_key_.GetColumnIndexes().empty()) {
+                row_group.first_key = EncodeKeyBound(sort_key_, *rows.chunks.front(), 0);
+                row_group.last_key = EncodeKeyBound(sort_key_, *rows.chunks.back(), rows.chunks.back()->size() - 1);
+            }
+            row_group.pages = encoder.EncodeRowGroup(std::move(rows.chunks));
+            return row_group;
         }));
         DrainEncodings(session_.GetResources().thread_count - 1);
     }
@@ -113,11 +121,26 @@ private:
         for (size_t index = 0; index < sketches_.size(); ++index) {
             sketches_[index].Merge(row_group.sketches[index]);
         }
+        if (!sort_key_.GetColumnIndexes().empty()) {
+            ExtendKeyBounds(row_group);
+        }
         segment_.add_row_group_row_counts(row_group.row_count);
         segment_.set_row_count(segment_.row_count() + row_group.row_count);
         if (segment_.row_count() >= limits_.segment_row_count || file_->IsLargerThan(limits_.segment_bytes)) {
             CloseFile();
         }
+    }
+
+    void ExtendKeyBounds(const EncodedRowGroup& row_group) {
+        proto::RunMembership& run = *segment_.mutable_run();
+        if (run.key_bounds().empty()) {
+            run.set_run_id(run_id_);
+            *run.mutable_cluster_column_ids() = table_.cluster_column_ids();
+        } else {
+            run.mutable_key_bounds()->RemoveLast();
+        }
+        run.add_key_bounds(row_group.first_key);
+        run.add_key_bounds(row_group.last_key);
     }
 
     void CloseFile() {
@@ -163,6 +186,8 @@ private:
     }
 
     const proto::TableSchema& table_;
+    const SortKey& sort_key_;
+    uint64_t run_id_ = GenerateRandomInteger();
     const StoreSegmentFile& store_file_;
     const SegmentLimits& limits_;
     /// Separate from the sort's session, whose memory limit would make encoding fail. The queues bound its memory.
@@ -184,20 +209,32 @@ private:
 
 }  // namespace
 
+std::vector<proto::Segment> WriteRowGroups(IngestSession& session, const proto::TableSchema& table,
+                                           const SortKey& sort_key,
+                                           const std::function<std::optional<RowGroupRows>()>& read_row_group,
+                                           const StoreSegmentFile& store_file, const SegmentLimits& limits) {
+    SegmentPipeline pipeline(session, table, sort_key, store_file, limits);
+    while (auto rows = read_row_group()) {
+        pipeline.AddRowGroup(std::move(*rows));
+    }
+    return pipeline.FinishSegments();
+}
+
 std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
                                           const std::string& source_sql, const StoreSegmentFile& store_file,
                                           const std::stop_token& stop_token, const SegmentLimits& limits) {
     while (true) {
         try {
-            RowGroupReader reader(session, table, source_sql, limits.max_partition_count, stop_token);
-            SegmentPipeline pipeline(session, table, store_file, limits);
-            while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
+            const SortKey sort_key(session, table);
+            RowGroupReader reader(session, table, sort_key, source_sql, limits.max_partition_count, stop_token);
+            const auto read_row_group = [&] {
+                auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes);
                 if (stop_token.stop_requested()) {
                     throw duckdb::InterruptException();
                 }
-                pipeline.AddRowGroup(std::move(*rows));
-            }
-            return pipeline.FinishSegments();
+                return rows;
+            };
+            return WriteRowGroups(session, table, sort_key, read_row_group, store_file, limits);
         } catch (const duckdb::Exception& exception) {
             const duckdb::ErrorData error(exception);
             const uint32_t thread_count = session.GetResources().thread_count;

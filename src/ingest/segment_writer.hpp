@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ingest/ingest_session.hpp"
+#include "ingest/row_group_reader.hpp"
 #include "proto/table.pb.h"
 
 namespace splitplan {
@@ -25,9 +26,16 @@ struct SegmentLimits {
 /// Called from several threads at once.
 using StoreSegmentFile = std::function<proto::Segment(const std::filesystem::path& path)>;
 
+/// Stores the row groups that `read_row_group` returns, up to its first nullopt. Those of a partition must be adjacent
+/// and ascend by `sort_key`; they become one run.
+std::vector<proto::Segment> WriteRowGroups(IngestSession& session, const proto::TableSchema& table,
+                                           const SortKey& sort_key,
+                                           const std::function<std::optional<RowGroupRows>()>& read_row_group,
+                                           const StoreSegmentFile& store_file, const SegmentLimits& limits);
+
 /// Runs `source_sql`, which must return the columns of `table` with their names and types, and stores its rows.
-/// Each segment holds one partition. The segments of a partition are consecutive ranges of its rows in the order of
-/// the cluster columns. Beyond the session's memory limit, it takes about two row groups of memory per thread.
+/// Each segment holds one partition. The segments of a partition form one sorted run.
+/// Beyond the session's memory limit, it takes about two row groups of memory per thread.
 /// If memory runs out, it starts again with fewer threads; the segments stored until then are not returned.
 std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::TableSchema& table,
                                           const std::string& source_sql, const StoreSegmentFile& store_file,

@@ -44,6 +44,14 @@ duckdb::LogicalType ParseTypeName(IngestSession& session, const std::string& typ
     }
 }
 
+duckdb::vector<duckdb::LogicalType> ParseColumnTypes(IngestSession& session, const proto::TableSchema& table) {
+    duckdb::vector<duckdb::LogicalType> types;
+    for (const auto& column : table.columns()) {
+        types.push_back(ParseTypeName(session, column.type()));
+    }
+    return types;
+}
+
 void RequireStorableType(const std::string& column_name, const duckdb::LogicalType& type) {
     if (duckdb::TypeVisitor::Contains(type, std::not_fn(IsStorableType))) {
         throw Error(ErrorCode::kUnsupported,

@@ -11,6 +11,8 @@ namespace splitplan {
 /// Throws INVALID_ARGUMENT unless `type_name` is a DuckDB type.
 duckdb::LogicalType ParseTypeName(IngestSession& session, const std::string& type_name);
 
+duckdb::vector<duckdb::LogicalType> ParseColumnTypes(IngestSession& session, const proto::TableSchema& table);
+
 /// Throws UNSUPPORTED unless a segment can hold every value of `type` exactly.
 void RequireStorableType(const std::string& column_name, const duckdb::LogicalType& type);
 

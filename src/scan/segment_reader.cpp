@@ -88,14 +88,17 @@ std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& 
     return reader;
 }
 
+int64_t GetChunkOffset(const duckdb_parquet::ColumnChunk& chunk) {
+    const auto& metadata = chunk.meta_data;
+    return metadata.__isset.dictionary_page_offset ? metadata.dictionary_page_offset : metadata.data_page_offset;
+}
+
 void FetchColumnChunks(const duckdb::ParquetReader& reader, uint32_t row_group_index, SegmentFile& file) {
     const std::string& column_name = reader.columns[reader.column_indexes[0].GetPrimaryIndex()].name;
     for (const auto& chunk : reader.GetFileMetadata()->row_groups[row_group_index].columns) {
         const auto& metadata = chunk.meta_data;
         if (metadata.path_in_schema[0] == column_name) {
-            const bool has_dictionary = metadata.__isset.dictionary_page_offset;
-            file.FetchRange(has_dictionary ? metadata.dictionary_page_offset : metadata.data_page_offset,
-                            metadata.total_compressed_size);
+            file.FetchRange(GetChunkOffset(chunk), metadata.total_compressed_size);
         }
     }
 }
@@ -181,6 +184,30 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kCorruptObject, "cannot decode column_id={} of object_key={}: {}", chunk_id.column_id,
                     segment.object_key(), duckdb::ErrorData(exception).RawMessage());
+    }
+}
+
+void SegmentReader::ReadRowGroup(SegmentFile& file, uint32_t row_group_index,
+                                 const std::function<void(duckdb::DataChunk&)>& consume_rows) {
+    const duckdb::Connection connection(*database_);
+    duckdb::ClientContext& context = *connection.context;
+    const auto reader = OpenParquetReader(context, file, footers_);
+    duckdb::vector<duckdb::LogicalType> types;
+    for (const auto& column : reader->columns) {
+        reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(types.size()));
+        reader->column_indexes.emplace_back(types.size());
+        types.push_back(column.type);
+    }
+    const auto& chunks = reader->GetFileMetadata()->row_groups[row_group_index].columns;
+    const int64_t offset = GetChunkOffset(chunks.front());
+    file.FetchRange(offset, GetChunkOffset(chunks.back()) + chunks.back().meta_data.total_compressed_size - offset);
+    duckdb::ParquetReaderScanState state;
+    reader->InitializeScan(context, state, {row_group_index});
+    duckdb::DataChunk rows;
+    rows.Initialize(context, types);
+    for (reader->Scan(context, state, rows); rows.size() > 0; reader->Scan(context, state, rows)) {
+        consume_rows(rows);
+        rows.Reset();
     }
 }
 

@@ -30,6 +30,10 @@ public:
 
     /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore.
     ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id);
+    /// Passes the rows of a row group to `consume_rows`, in the columns and types of the file. Also throws
+    /// duckdb::Exception.
+    void ReadRowGroup(SegmentFile& file, uint32_t row_group_index,
+                      const std::function<void(duckdb::DataChunk&)>& consume_rows);
 
 private:
     void AcquireDecoder();

@@ -1,31 +1,41 @@
-// Chooses the segments to merge.
+// Chooses the runs to merge. It does no I/O and reads no clock: its time is the table's last segment_id.
 #pragma once
 
-#include <vector>
+#include <span>
 
-#include "storage/manifest_store.hpp"
+#include "storage/table_layout.hpp"
 
 namespace splitplan {
 
 struct CompactionPolicy {
-    /// A merge's input stays within both limits. A segment above half of either one is final.
-    uint64_t max_row_count = uint64_t{8} << 20;
-    uint64_t max_byte_count = uint64_t{256} << 20;
-    size_t max_input_count = 256;
-    /// A tiered merge needs this many segments of similar size, so each row is rewritten O(log(max_row_count)) times.
-    size_t tier_segment_count = 8;
-    /// A partition that no longer receives rows would keep its incomplete tiers. They are merged if that rewrites at
-    /// most this many rows for each segment that it eliminates.
-    uint64_t idle_row_count_per_segment = uint64_t{256} << 10;
-    /// Merges all of a partition's small segments regardless of their relative sizes.
+    /// The limits of a merge in a table with a cluster key. A run above half of either one is final.
+    uint64_t max_run_row_count = uint64_t{6} << 30;
+    uint64_t max_run_byte_count = uint64_t{256} << 30;
+    /// A tiered merge of runs that are not small has this multiple of the rows of its largest input.
+    uint64_t growth_factor = 10;
+    /// Keeps one run per power of growth_factor. Off because it rewrites each row about four times as often; it leaves
+    /// under half as many runs, so turn it on if commits are rare. See journal/sorted-runs.md.
+    bool is_leveled = false;
+    /// Merges a partition's runs without waiting for more of them.
     bool is_full = false;
 };
 
-using SegmentGroup = std::vector<proto::Segment>;
+/// The facts about a table on which the plan for one of its partitions depends.
+struct CompactionContext {
+    bool has_cluster_key = false;
+    uint64_t last_segment_id = 0;
+    uint64_t fragmented_partition_count = 0;  ///< The partitions with several runs.
+};
 
-/// Returns disjoint groups, each of two or more segments of one partition in commit order. Reads only the subtrees that
-/// hold a segment that is not final.
-std::vector<SegmentGroup> PlanCompaction(ManifestStore& manifests, const proto::NodeReference& root,
+/// Returns disjoint sets of the runs of `partition`, each in order of arrival and to be merged into one run.
+std::vector<PartitionRuns> PlanPartition(const PartitionRuns& partition, const CompactionContext& context,
                                          const CompactionPolicy& policy);
+
+/// Plans every partition. Merges that rewrite fewer bytes per input run come first.
+std::vector<PartitionRuns> PlanCompaction(const proto::TableState& table, std::span<const PartitionRuns> partitions,
+                                          const CompactionPolicy& policy);
+
+/// Returns the sum of `field` over `runs`.
+uint64_t SumRuns(std::span<const RunSummary> runs, uint64_t RunSummary::* field);
 
 }  // namespace splitplan

@@ -89,11 +89,12 @@ void CheckSchemaCompatibility(const proto::TableSchema& table_schema, const prot
                     "table \"{}\" was dropped and created again during the write; repeat the operation",
                     table_schema.name());
     }
-    // Columns added since the write began read as NULL in its segments.
+    // Columns added since the write began read as NULL in its segments, and a new cluster key makes those unsorted.
     const auto& columns = writer_schema.columns();
     if (std::ranges::mismatch(columns, table_schema.columns(), AreColumnsEqual).in1 != columns.end() ||
         writer_schema.partition_by() != table_schema.partition_by() ||
-        !std::ranges::equal(writer_schema.cluster_column_ids(), table_schema.cluster_column_ids())) {
+        (writer_schema.table_id() == 0 &&
+         !std::ranges::equal(writer_schema.cluster_column_ids(), table_schema.cluster_column_ids()))) {
         throw Error(ErrorCode::kSchemaMismatch,
                     "table \"{}\" already exists with different columns, partition_by or cluster_by; "
                     "load without --create or choose another name",

@@ -1,5 +1,7 @@
 #include "storage/table_change.hpp"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <array>
 
@@ -17,9 +19,9 @@ namespace {
 constexpr int kMaxTableCount = 2000;
 
 /// CommitRecord.operation of each TableOperation.
-constexpr std::array kOperationNames{"append",      "replace",     "compact",
-                                     "add_column",  "drop_table",  kRollbackOperationName,
-                                     "create_view", "update_view", "drop_view"};
+constexpr std::array kOperationNames{
+    "append",      "replace",     "compact",   "add_column",     "drop_table", kRollbackOperationName,
+    "create_view", "update_view", "drop_view", "set_cluster_key"};
 
 void CheckTableLimit(const PinnedSnapshot& parent) {
     if (parent.GetManifest().tables_size() >= kMaxTableCount) {
@@ -64,7 +66,8 @@ proto::TableState ResolveTable(const PinnedSnapshot& parent, const TableChange& 
     if (change.operation == TableOperation::kRollback) {
         return RestoreTable(parent, *change.restored_snapshot, schema.name());
     }
-    if (change.operation == TableOperation::kAddColumn || change.operation == TableOperation::kDropTable) {
+    if (change.operation == TableOperation::kAddColumn || change.operation == TableOperation::kDropTable ||
+        change.operation == TableOperation::kSetClusterKey) {
         return parent.GetTable(schema.name());
     }
     if (schema.table_id() == 0 && parent.FindTable(schema.name()) == nullptr) {
@@ -82,6 +85,22 @@ void AddColumn(proto::TableState& table, proto::ColumnSchema column) {
     *schema.add_columns() = std::move(column);
     schema.set_schema_version(schema.schema_version() + 1);
     ValidateSchema(schema);
+}
+
+void SetClusterKey(proto::TableSchema& schema, const std::vector<std::string>& column_names) {
+    schema.clear_cluster_column_ids();
+    for (const std::string& name : column_names) {
+        const auto column = std::ranges::find_if(
+            schema.columns(), [&](const auto& other) { return absl::EqualsIgnoreCase(other.name(), name); });
+        if (column == schema.columns().end() ||
+            std::ranges::count(schema.cluster_column_ids(), column->column_id()) > 0) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "the cluster key names \"{}\", which is repeated or is not a column of table \"{}\"", name,
+                        schema.name());
+        }
+        schema.add_cluster_column_ids(column->column_id());
+    }
+    schema.set_schema_version(schema.schema_version() + 1);
 }
 
 void CheckAllSegmentsExamined(ManifestStore& manifests, const proto::TableState& table, const TableChange& change) {
@@ -158,6 +177,8 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
     proto::TableState table = ResolveTable(parent, change);
     if (change.operation == TableOperation::kAddColumn) {
         AddColumn(table, change.added_column);
+    } else if (change.operation == TableOperation::kSetClusterKey) {
+        SetClusterKey(*table.mutable_schema(), change.cluster_column_names);
     } else if (change.operation == TableOperation::kReplace) {
         CheckAllSegmentsExamined(manifests, table, change);
     }

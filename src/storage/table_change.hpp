@@ -17,7 +17,8 @@ enum class TableOperation : uint8_t {
     kRollback,
     kCreateView,
     kUpdateView,
-    kDropView
+    kDropView,
+    kSetClusterKey
 };
 
 /// CommitRecord.operation of the only kind of commit that can name objects which its parent does not.
@@ -52,6 +53,7 @@ struct TableChange {
     std::vector<proto::Segment> rewritten_segments;  ///< The rows of removed_segments that remain in the table.
     std::vector<SegmentUpdate> updated_segments;
     proto::ColumnSchema added_column;
+    std::vector<std::string> cluster_column_names;  ///< For kSetClusterKey.
     /// kReplace conflicts with any segment that overlaps replace_ranges and has an id above last_examined_segment_id.
     std::vector<proto::ColumnRange> replace_ranges;
     uint64_t last_examined_segment_id = 0;

@@ -23,7 +23,8 @@ COMMIT_POINTS = [
     "commit.before_record",
     "commit.before_acknowledgement",
 ]
-COMPACTION_POINTS = ["compaction.before_rewrite", "compaction.before_commit", *COMMIT_POINTS]
+COMPACTION_STEPS = ["before_rewrite", "after_range", "before_warming", "before_commit"]
+COMPACTION_POINTS = [*(f"compaction.{step}" for step in COMPACTION_STEPS), *COMMIT_POINTS]
 COLLECTION_STEPS = ["horizon", "listing", "writer_check", "marking", "deletion", "batch_expiry"]
 
 

@@ -276,14 +276,14 @@ class FaultInjector:
 
     @contextmanager
     def _stall_thread(self, fault_point: str) -> Iterator[None]:
-        """Enters the body once a thread of a coordinator, which becomes `host`, is blocked at `fault_point`."""
-        coordinators = self._list_hosts("coordinator")
+        """Enters the body once a thread of a node, which becomes `host`, is blocked at `fault_point`."""
+        hosts = self._list_hosts("worker" if fault_point.startswith("merge.") else "coordinator")
         with ExitStack() as stack:
-            overrides = {host: stack.enter_context(ExitStack()) for host in coordinators}
+            overrides = {host: stack.enter_context(ExitStack()) for host in hosts}
             for host, override in overrides.items():
                 override.enter_context(host.shim.override_settings(should_stall=1, fault_point=fault_point.encode()))
-            wait_for_trigger([host.shim for host in coordinators])
-            self.host = max(coordinators, key=lambda host: host.shim.trigger_count)
+            wait_for_trigger([host.shim for host in hosts])
+            self.host = max(hosts, key=lambda host: host.shim.trigger_count)
             for host in overrides.keys() - {self.host}:
                 overrides[host].close()
             yield

@@ -14,7 +14,9 @@ FAULT_POINTS = (
     *("view.before_tasks", "view.before_commit"),
     *(f"collection.before_{step}" for step in COLLECTION_STEPS),
     *("compaction.before_rewrite", "compaction.before_commit", "replacement.before_commit", "pin.before_advance"),
+    *("compaction.after_range", "compaction.before_warming"),
 )
+WORKER_FAULT_POINTS = ("merge.before_store", "merge.before_response")
 HTTP_SETTINGS = ("rejected_request_percent", "rejected_response_percent", "truncated_response_percent")
 DISK_ROLES = ("catalog", "object_store", "worker", "coordinator")
 
@@ -23,6 +25,7 @@ FAULT_TYPES = (
     *itertools.product(("kill_host", "terminate_host", "kill_role", "pause_host"), HOST_COUNTS),
     *itertools.product(["partition_host"], HOST_COUNTS, ("inbound", "outbound", "both")),
     *itertools.product(("crash_at_point", "stall_at_point"), ["coordinator"], FAULT_POINTS),
+    *itertools.product(("crash_at_point", "stall_at_point"), ["worker"], WORKER_FAULT_POINTS),
     *itertools.product(("drop_catalog_reply", "drop_commit_reply", "kill_cluster"), ["coordinator"]),
     *itertools.product(("fill_disk", "erase_disk", "restore_old_disk"), DISK_ROLES),
     *itertools.product(["erase_disk_after_outage"], ("catalog", "object_store")),

@@ -28,7 +28,12 @@ SETTINGS = {
     "catalog": {"lease_ttl_seconds": LEASE_TTL_SECONDS},
     # Small tables get many tasks and real shuffles.
     "coordinator": {"row_cost_factor": 200, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
-    "maintenance": {"retention_seconds": 0, "compaction_interval_seconds": 2, "collection_interval_seconds": 3},
+    "maintenance": {
+        "retention_seconds": 0,
+        "compaction_interval_seconds": 2,
+        "collection_interval_seconds": 3,
+        "row_group_row_count": 300,  # Merges of small tables get several key ranges.
+    },
     # Most reads miss the memory cache and reach the cache files.
     "worker": WORKER_RESOURCES | {"memory_cache_bytes": 1 << 20, "disk_cache_bytes": 64 << 20},
 }

@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/error.hpp"
-#include "coordinator/write/table_compaction.hpp"
-
 namespace splitplan {
 namespace {
 
@@ -34,15 +31,17 @@ std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& confi
     return GetInterval(config.compaction_interval_seconds(), kDefaultCompactionInterval);
 }
 
-Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const NodeDirectory& workers,
-                         ChannelPool& channels)
+Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, TableCompactor& compactor,
+                         const NodeDirectory& workers, ChannelPool& channels)
     : committer_(committer),
+      compactor_(compactor),
       collection_options_(GetCollectionOptions(config)),
       collection_idle_factor_(config.collection_interval_seconds() == 0 ? kCollectionIdleFactor : 0),
       rewrites_(workers, channels, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "maintenance"),
       scrub_(config, committer.GetDatabase()),
-      compaction_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(); }),
+      small_merge_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(MergeClass::kSmall); }),
+      large_merge_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(MergeClass::kLarge); }),
       collection_task_("garbage collection",
                        GetInterval(config.collection_interval_seconds(), kDefaultCollectionInterval),
                        [this] { RunCollection(); }),
@@ -53,38 +52,8 @@ Maintenance::~Maintenance() {
     committer_.GetDatabase().GetCatalog().GetClient().DisableRetries();
 }
 
-void Maintenance::RunCompaction() {
-    if (!election_.TryAcquireLeadership()) {
-        return;
-    }
-    const auto tables = committer_.GetDatabase().PinHead()->GetManifest().tables();
-    auto previous_progress = std::exchange(progress_by_table_id_, {});
-    for (const auto& table : tables) {
-        const uint64_t table_id = table.schema().table_id();
-        CompactChangedTable(table, progress_by_table_id_[table_id] = previous_progress[table_id]);
-    }
-}
-
-void Maintenance::CompactChangedTable(const proto::TableState& table, TableProgress& progress) {
-    if (table.root().digest() == progress.compacted_root_digest || Clock::now() < progress.retry_time ||
-        stop_source_.stop_requested()) {
-        return;
-    }
-    const uint64_t table_id = table.schema().table_id();
-    try {
-        const auto result = CompactTable(committer_, rewrites_, table.schema().name(), {});
-        progress.compacted_root_digest = table.root().digest();
-        if (result.removed_segment_count() > 0) {
-            spdlog::info("compacted table_id={} removed_segment_count={} added_segment_count={} snapshot_id={}",
-                         table_id, result.removed_segment_count(), result.added_segment_count(), result.snapshot_id());
-        }
-    } catch (const Error& error) {
-        if (!error.IsRetryable()) {
-            progress.retry_time = Clock::now() + kFailedCompactionDelay;
-        }
-        // The message can quote the table's values.
-        spdlog::warn("compaction of table_id={} failed with {}; `splitplan compact` prints the cause", table_id,
-                     error.GetCodeName());
+void Maintenance::RunCompaction(MergeClass merge_class) {
+    while (election_.TryAcquireLeadership() && compactor_.RunBackgroundMerges(rewrites_, merge_class)) {
     }
 }
 

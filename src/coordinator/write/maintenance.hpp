@@ -2,13 +2,12 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <stop_token>
 
 #include "base/periodic_task.hpp"
 #include "catalog/leader_election.hpp"
 #include "coordinator/write/background_scrub.hpp"
-#include "coordinator/write/rewrite_client.hpp"
+#include "coordinator/write/table_compaction.hpp"
 #include "storage/committer.hpp"
 #include "storage/garbage_collector.hpp"
 
@@ -23,34 +22,29 @@ std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& confi
 /// when they run on several coordinators at once.
 class Maintenance {
 public:
-    Maintenance(const proto::MaintenanceConfig& config, Committer& committer, const NodeDirectory& workers,
-                ChannelPool& channels);
+    Maintenance(const proto::MaintenanceConfig& config, Committer& committer, TableCompactor& compactor,
+                const NodeDirectory& workers, ChannelPool& channels);
     /// For shutdown: also stops the database from retrying catalog calls.
     ~Maintenance();
 
 private:
     using Clock = std::chrono::steady_clock;
 
-    struct TableProgress {
-        std::string compacted_root_digest;  ///< The root that was last compacted successfully.
-        Clock::time_point retry_time;
-    };
-
-    void RunCompaction();
-    void CompactChangedTable(const proto::TableState& table, TableProgress& progress);
+    void RunCompaction(MergeClass merge_class);
     void RunCollection();
     void RunScrubStep();
 
     Committer& committer_;
+    TableCompactor& compactor_;
     CollectionOptions collection_options_;
     int collection_idle_factor_;
     std::stop_source stop_source_;
     RewriteClient rewrites_;
     LeaderElection election_;
-    std::map<uint64_t, TableProgress> progress_by_table_id_;
     Clock::time_point next_collection_time_;
     BackgroundScrub scrub_;
-    PeriodicTask compaction_task_;
+    PeriodicTask small_merge_task_;
+    PeriodicTask large_merge_task_;
     PeriodicTask collection_task_;
     PeriodicTask scrub_task_;
 };

@@ -39,6 +39,16 @@ std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRe
     return rewrites;
 }
 
+proto::MergeSegmentsResponse RewriteClient::MergeSegments(const proto::MergeSegmentsRequest& request,
+                                                          size_t worker_index) const {
+    proto::MergeSegmentsResponse response;
+    const auto call = [&](const NodeDescription& worker, auto& stub, grpc::ClientContext& context) {
+        CheckStatus(stub.MergeSegments(&context, request, &response), worker.name);
+    };
+    CallWithFailover(call, worker_index);
+    return response;
+}
+
 void RewriteClient::DistributeTasks(size_t task_count,
                                     const std::function<void(size_t task_index, size_t worker_index)>& run_task) const {
     std::atomic<size_t> next_index = 0;
@@ -60,7 +70,19 @@ void RewriteClient::CheckNotCancelled() const {
 void RewriteClient::RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const {
     try {
         request.mutable_segments()->Assign(rewrite.input_segments.begin(), rewrite.input_segments.end());
-        const proto::RewriteSegmentsResponse response = CallWithFailover(request, worker_index);
+        proto::RewriteSegmentsResponse response;
+        const auto call = [&](const NodeDescription& worker, auto& stub, grpc::ClientContext& context) {
+            if (absl::c_any_of(request.segments(), std::mem_fn(&proto::Segment::has_deletion_vector))) {
+                CheckExchangeVersion(worker.name,
+                                     worker.exchange_version);  // An older worker would copy the deleted rows.
+            }
+            CheckStatus(stub.RewriteSegments(&context, request, &response), worker.name);
+            if (!request.key_segments().empty() && response.key_count() == 0) {
+                throw Error(ErrorCode::kVersionMismatch, "worker={} does not support --merge-on; upgrade it",
+                            worker.name);
+            }
+        };
+        CallWithFailover(call, worker_index);
         rewrite.output_segments.assign(response.added_segments().begin(), response.added_segments().end());
         for (const auto& segment : rewrite.input_segments) {
             if (absl::c_contains(response.removed_object_keys(), segment.object_key())) {
@@ -74,11 +96,11 @@ void RewriteClient::RunRewrite(proto::RewriteSegmentsRequest request, size_t wor
     }
 }
 
-proto::RewriteSegmentsResponse RewriteClient::CallWithFailover(const proto::RewriteSegmentsRequest& request,
-                                                               size_t worker_index) const {
+void RewriteClient::CallWithFailover(const WorkerCall& call, size_t worker_index) const {
     for (size_t attempt_index = 0;; ++attempt_index) {
         try {
-            return CallWorker(request, worker_index + attempt_index);
+            CallWorker(call, worker_index + attempt_index);
+            return;
         } catch (const Error& error) {
             if (!error.IsRetryable() || attempt_index + 1 == kMaxAttemptCount) {
                 throw;
@@ -88,27 +110,18 @@ proto::RewriteSegmentsResponse RewriteClient::CallWithFailover(const proto::Rewr
     }
 }
 
-proto::RewriteSegmentsResponse RewriteClient::CallWorker(const proto::RewriteSegmentsRequest& request,
-                                                         size_t worker_index) const {
+void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index) const {
     CheckNotCancelled();
     const auto workers = workers_.ListNodes();
     if (workers->empty()) {
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
     const NodeDescription& worker = (*workers)[worker_index % workers->size()];
-    if (absl::c_any_of(request.segments(), std::mem_fn(&proto::Segment::has_deletion_vector))) {
-        CheckExchangeVersion(worker.name, worker.exchange_version);  // An older worker would copy the deleted rows.
-    }
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();
     const std::stop_callback cancel_call(stop_token_, [&] { context->TryCancel(); });
     proto::CompactionService::Stub stub(channels_.GetChannel(worker.address));
-    proto::RewriteSegmentsResponse response;
-    CheckStatus(stub.RewriteSegments(context.get(), request, &response), worker.name);
-    if (!request.key_segments().empty() && response.key_count() == 0) {
-        throw Error(ErrorCode::kVersionMismatch, "worker={} does not support --merge-on; upgrade it", worker.name);
-    }
-    return response;
+    call(worker, stub, *context);
 }
 
 }  // namespace splitplan

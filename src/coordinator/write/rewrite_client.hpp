@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "catalog/membership.hpp"
-#include "proto/compaction.pb.h"
+#include "proto/compaction.grpc.pb.h"
 #include "rpc/channel.hpp"
-#include "storage/compaction_planner.hpp"
 #include "storage/table_change.hpp"
+#include "storage/table_layout.hpp"
 
 namespace splitplan {
 
@@ -37,17 +37,24 @@ public:
                                                      std::span<const SegmentGroup> groups) const;
     /// Runs `request` on the input segments of `rewrite`, starting with one worker, and sets its other members.
     void RunRewrite(proto::RewriteSegmentsRequest request, size_t worker_index, Rewrite& rewrite) const;
+    /// Calls one worker, and after a retryable failure the next.
+    [[nodiscard]] proto::MergeSegmentsResponse MergeSegments(const proto::MergeSegmentsRequest& request,
+                                                             size_t worker_index) const;
+    /// Calls `run_task` with each index below `task_count`, one at a time per worker index.
     void DistributeTasks(size_t task_count,
                          const std::function<void(size_t task_index, size_t worker_index)>& run_task) const;
+    /// Returns at least 1.
     [[nodiscard]] size_t CountWorkers() const { return std::max<size_t>(workers_.ListNodes()->size(), 1); }
+    [[nodiscard]] const std::stop_token& GetStopToken() const { return stop_token_; }
     /// Throws CANCELLED if the operation must end.
     void CheckNotCancelled() const;
 
 private:
-    [[nodiscard]] proto::RewriteSegmentsResponse CallWithFailover(const proto::RewriteSegmentsRequest& request,
-                                                                  size_t worker_index) const;
-    [[nodiscard]] proto::RewriteSegmentsResponse CallWorker(const proto::RewriteSegmentsRequest& request,
-                                                            size_t worker_index) const;
+    using WorkerCall =
+        std::function<void(const NodeDescription&, proto::CompactionService::Stub&, grpc::ClientContext&)>;
+
+    void CallWithFailover(const WorkerCall& call, size_t worker_index) const;
+    void CallWorker(const WorkerCall& call, size_t worker_index) const;
 
     const NodeDirectory& workers_;
     ChannelPool& channels_;

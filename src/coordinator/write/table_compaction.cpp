@@ -1,93 +1,221 @@
 #include "coordinator/write/table_compaction.hpp"
 
-#include <algorithm>
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
-#include "base/digest.hpp"
-#include "base/error.hpp"
-#include "coordinator/views/view_tasks.hpp"
-#include "storage/fault_point.hpp"
+#include <algorithm>
+#include <thread>
 
 namespace splitplan {
 namespace {
 
-constexpr size_t kMaxMergesPerCommit = 64;
-constexpr int kMaxConflictCount = 8;
+constexpr size_t kMaxMergesPerBatch = 64;
+/// About one key range.
+constexpr uint64_t kBatchBytesPerWorker = uint64_t{1} << 30;
+constexpr uint64_t kMaxSmallMergeBytes = uint64_t{128} << 20;
+constexpr std::chrono::minutes kFailedMergeDelay(10);
+constexpr std::chrono::milliseconds kBusyPollInterval(100);
 
-class TableCompaction {
-public:
-    TableCompaction(Committer& committer, const RewriteClient& rewrites) : committer_(committer), rewrites_(rewrites) {}
+MergeClass ClassifyMerge(const PartitionRuns& plan) {
+    return SumRuns(plan.runs, &RunSummary::byte_count) > kMaxSmallMergeBytes ? MergeClass::kLarge : MergeClass::kSmall;
+}
 
-    /// Returns true if the merged segments can be merged further.
-    bool RunPass(const std::string& table_name, const CompactionPolicy& policy) {
-        Database& database = committer_.GetDatabase();
-        const SnapshotPointer head = database.PinHead();
-        const proto::TableState& table = head->GetTable(table_name);
-        response_.set_snapshot_id(head->GetId());
-        const std::vector<SegmentGroup> groups = PlanCompaction(database.GetManifests(), table.root(), policy);
-        for (size_t index = 0; index < groups.size(); index += kMaxMergesPerCommit) {
-            MergeGroups(table.schema(),
-                        std::span(groups).subspan(index, std::min(kMaxMergesPerCommit, groups.size() - index)), policy);
+std::vector<PartitionRuns> ExcludeRuns(const TableLayout& layout, const std::set<uint64_t>& excluded_segment_ids) {
+    std::vector<PartitionRuns> partitions = layout.GetPartitions();
+    for (PartitionRuns& partition : partitions) {
+        for (RunSummary& run : partition.runs) {
+            run.is_excluded = layout.ContainsAnySegment(run, excluded_segment_ids);
         }
-        if (merge_error_) {
-            std::rethrow_exception(merge_error_);
-        }
-        return std::ranges::any_of(groups, [&](const auto& group) { return group.size() == policy.max_input_count; });
     }
+    return partitions;
+}
 
-    [[nodiscard]] const proto::CompactResponse& GetResponse() const { return response_; }
-
-private:
-    void MergeGroups(const proto::TableSchema& schema, std::span<const SegmentGroup> groups,
-                     const CompactionPolicy& policy) {
-        rewrites_.CheckNotCancelled();
-        const auto lease = committer_.GetDatabase().CreateWriter();
-        proto::RewriteSegmentsRequest request;
-        request.set_lease_id(lease->GetId());
-        *request.mutable_table() = schema;
-        request.set_is_background(!policy.is_full);
-        ReachFaultPoint("compaction.before_rewrite");
-        TableChange change{.operation = TableOperation::kCompact, .table = schema};
-        for (const Rewrite& rewrite : rewrites_.RewriteGroups(request, groups)) {
-            rewrite.AddToChange(change);
-            merge_error_ = merge_error_ ? merge_error_ : rewrite.error;
-        }
-        if (change.removed_segments.empty()) {
-            return;
-        }
-        Database& database = committer_.GetDatabase();
-        if (const auto error = CoverNewSegments(database, *database.PinHead(), rewrites_, lease->GetId(), change)) {
-            throw Error(*error);
-        }
-        ReachFaultPoint("compaction.before_commit");
-        const WriteIdentity write{.lease_id = lease->GetId(), .batch_id = "compact-" + GenerateRandomId()};
-        response_.set_snapshot_id(committer_.CommitChange(write, change).snapshot().snapshot_id());
-        response_.set_removed_segment_count(response_.removed_segment_count() + change.removed_segments.size());
-        response_.set_added_segment_count(response_.added_segment_count() + change.rewritten_segments.size());
-    }
-
-    Committer& committer_;
-    const RewriteClient& rewrites_;
-    proto::CompactResponse response_;
-    std::exception_ptr merge_error_;
-};
+void LogFailure(const proto::TableSchema& table, const Error& error) {
+    // The message can quote the table's values.
+    spdlog::warn("compaction of table_id={} failed with {}; `splitplan compact` prints the cause", table.table_id(),
+                 error.GetCodeName());
+}
 
 }  // namespace
 
-proto::CompactResponse CompactTable(Committer& committer, const RewriteClient& rewrites, const std::string& table_name,
-                                    const CompactionPolicy& policy) {
-    TableCompaction compaction(committer, rewrites);
-    int conflict_count = 0;
+TableCompactor::TableCompactor(const proto::MaintenanceConfig& config, Committer& committer, WarmOutputs warm_outputs)
+    : committer_(committer),
+      warm_outputs_(std::move(warm_outputs)),
+      policy_{.is_leveled = config.uses_leveled_compaction()},
+      row_group_row_count_(config.row_group_row_count()) {
+    if (config.max_run_row_count() > 0) {
+        policy_.max_run_row_count = config.max_run_row_count();
+    }
+}
+
+std::shared_ptr<const TableLayout> TableCompactor::ReadLayout(const PinnedSnapshot& snapshot,
+                                                              const std::string& table_name) {
+    const proto::TableState& table = snapshot.GetTable(table_name);
+    std::unique_lock lock(mutex_);
+    const auto previous = tables_[table.schema().table_id()].layout;
+    lock.unlock();
+    auto layout = std::make_shared<const TableLayout>(committer_.GetDatabase().GetManifests(), table, previous.get());
+    lock.lock();
+    return tables_[table.schema().table_id()].layout = std::move(layout);
+}
+
+proto::CompactResponse TableCompactor::CompactTable(const RewriteClient& rewrites, const std::string& table_name) {
+    CompactionPolicy policy = policy_;
+    policy.is_full = true;
+    const uint64_t last_arrival_id = committer_.GetDatabase().PinHead()->GetTable(table_name).last_segment_id();
+    BatchResult total;
     while (true) {
-        try {
-            if (!compaction.RunPass(table_name, policy)) {
-                return compaction.GetResponse();
-            }
-        } catch (const Error& error) {
-            if (error.GetCode() != ErrorCode::kCommitConflict || ++conflict_count > kMaxConflictCount) {
-                throw;
+        rewrites.CheckNotCancelled();
+        const SnapshotPointer head = committer_.GetDatabase().PinHead();
+        const auto layout = ReadLayout(*head, table_name);
+        std::vector<PartitionRuns> partitions = ExcludeRuns(*layout, total.failed_segment_ids);
+        for (PartitionRuns& partition : partitions) {
+            std::erase_if(partition.runs, [&](const auto& run) { return run.first_arrival_id > last_arrival_id; });
+            for (RunSummary& run : partition.runs) {
+                // Concurrent corrections would otherwise keep the loop from ending.
+                run.deleted_row_count = run.first_segment_id > last_arrival_id ? 0 : run.deleted_row_count;
             }
         }
+        std::vector<PartitionRuns> plans = PlanCompaction(layout->GetTable(), partitions, policy);
+        if (plans.empty()) {
+            if (total.error) {
+                throw Error(*total.error);
+            }
+            total.response.set_snapshot_id(total.response.snapshot_id() > 0 ? total.response.snapshot_id()
+                                                                            : head->GetId());
+            return total.response;
+        }
+        BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/false);
+        if (batch.error && batch.error->IsRetryable()) {
+            throw Error(*batch.error);
+        }
+        if (batch.response.removed_segment_count() == 0) {
+            std::this_thread::sleep_for(kBusyPollInterval);
+        }
+        proto::CompactResponse& response = total.response;
+        response.set_snapshot_id(std::max(response.snapshot_id(), batch.response.snapshot_id()));
+        response.set_removed_segment_count(response.removed_segment_count() + batch.response.removed_segment_count());
+        response.set_added_segment_count(response.added_segment_count() + batch.response.added_segment_count());
+        total.failed_segment_ids.merge(batch.failed_segment_ids);
+        total.error = total.error ? total.error : batch.error;
     }
+}
+
+bool TableCompactor::RunBackgroundMerges(const RewriteClient& rewrites, MergeClass merge_class) {
+    const auto tables = committer_.GetDatabase().PinHead()->GetManifest().tables();
+    std::set<uint64_t> table_ids;
+    bool has_merged = false;
+    for (const proto::TableState& table : tables) {
+        if (rewrites.GetStopToken().stop_requested()) {
+            return false;
+        }
+        table_ids.insert(table.schema().table_id());
+        try {
+            has_merged |= RunBackgroundBatch(rewrites, table, merge_class);
+        } catch (const Error& error) {
+            LogFailure(table.schema(), error);
+        }
+    }
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(tables_, [&](const auto& table) {
+        return !table_ids.contains(table.first) && table.second.busy_segment_ids.empty();
+    });
+    return has_merged;
+}
+
+bool TableCompactor::RunBackgroundBatch(const RewriteClient& rewrites, const proto::TableState& listed_table,
+                                        MergeClass merge_class) {
+    const uint64_t table_id = listed_table.schema().table_id();
+    const std::string version = listed_table.root().digest() + std::to_string(listed_table.schema().schema_version());
+    std::unique_lock lock(mutex_);
+    TableState& state = tables_[table_id];
+    if (state.compacted_versions[merge_class] == version) {
+        return false;
+    }
+    if (Clock::now() >= state.retry_time) {
+        state.failed_segment_ids.clear();
+    }
+    SegmentIds excluded_ids = state.busy_segment_ids;
+    excluded_ids.insert(state.failed_segment_ids.begin(), state.failed_segment_ids.end());
+    lock.unlock();
+
+    const SnapshotPointer head = committer_.GetDatabase().PinHead();
+    const auto layout = ReadLayout(*head, listed_table.schema().name());
+    std::vector<PartitionRuns> plans = PlanCompaction(layout->GetTable(), ExcludeRuns(*layout, excluded_ids), policy_);
+    std::erase_if(plans, [&](const PartitionRuns& plan) { return ClassifyMerge(plan) != merge_class; });
+    if (plans.empty()) {
+        lock.lock();
+        tables_[table_id].compacted_versions[merge_class] = excluded_ids.empty() ? version : "";
+        return false;
+    }
+    BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/true);
+    if (batch.error) {
+        LogFailure(listed_table.schema(), *batch.error);
+        if (!batch.error->IsRetryable()) {
+            lock.lock();
+            tables_[table_id].failed_segment_ids.merge(batch.failed_segment_ids);
+            tables_[table_id].retry_time = Clock::now() + kFailedMergeDelay;
+        }
+    }
+    const proto::CompactResponse& response = batch.response;
+    if (response.removed_segment_count() == 0) {
+        return false;
+    }
+    spdlog::info("compacted table_id={} removed_segment_count={} added_segment_count={} snapshot_id={}", table_id,
+                 response.removed_segment_count(), response.added_segment_count(), response.snapshot_id());
+    return true;
+}
+
+TableCompactor::BatchResult TableCompactor::RunBatch(const RewriteClient& rewrites, const TableLayout& layout,
+                                                     std::vector<PartitionRuns> plans, bool is_background) {
+    const uint64_t table_id = layout.GetTable().schema().table_id();
+    SegmentIds claimed_ids;
+    const absl::Cleanup release_inputs = [&] {
+        const std::scoped_lock lock(mutex_);
+        std::erase_if(tables_[table_id].busy_segment_ids, [&](uint64_t id) { return claimed_ids.contains(id); });
+    };
+    proto::MergeSegmentsRequest request;
+    request.set_is_background(is_background);
+    request.set_row_group_row_count(layout.GetTable().schema().cluster_column_ids().empty() ? 0 : row_group_row_count_);
+    request.set_is_large(ClassifyMerge(plans.front()) == MergeClass::kLarge);
+    std::erase_if(plans, [merge_class = ClassifyMerge(plans.front())](const auto& plan) {
+        return ClassifyMerge(plan) != merge_class;
+    });
+    MergeBatch batch(
+        committer_, rewrites, layout,
+        ClaimMerges(layout, std::move(plans), kBatchBytesPerWorker * rewrites.CountWorkers(), claimed_ids));
+    if (claimed_ids.empty()) {
+        return {};
+    }
+    BatchResult result{.response = batch.CommitMerges(request, warm_outputs_)};
+    for (const auto& [merge, error] : batch.GetFailures()) {
+        result.failed_segment_ids.merge(CollectSegmentIds(merge.GetInputs()));
+        result.error = error;
+    }
+    return result;
+}
+
+std::vector<RunMerge> TableCompactor::ClaimMerges(const TableLayout& layout, std::vector<PartitionRuns> plans,
+                                                  uint64_t max_byte_count, SegmentIds& claimed_ids) {
+    const uint64_t table_id = layout.GetTable().schema().table_id();
+    std::vector<RunMerge> merges;
+    uint64_t byte_count = 0;
+    for (PartitionRuns& plan : plans) {
+        byte_count += SumRuns(plan.runs, &RunSummary::byte_count);
+        if (merges.size() == kMaxMergesPerBatch || (!merges.empty() && byte_count > max_byte_count)) {
+            break;
+        }
+        RunMerge merge(layout, std::move(plan));
+        SegmentIds input_ids = CollectSegmentIds(merge.GetInputs());
+        const std::scoped_lock lock(mutex_);
+        SegmentIds& busy_ids = tables_[table_id].busy_segment_ids;
+        if (std::ranges::none_of(input_ids, [&](uint64_t id) { return busy_ids.contains(id); })) {
+            busy_ids.insert(input_ids.begin(), input_ids.end());
+            claimed_ids.merge(input_ids);
+            merges.push_back(std::move(merge));
+        }
+    }
+    return merges;
 }
 
 }  // namespace splitplan

@@ -7,6 +7,7 @@
 #include "coordinator/write/row_replacement.hpp"
 #include "coordinator/write/segment_receiver.hpp"
 #include "coordinator/write/table_compaction.hpp"
+#include "coordinator/write/table_description.hpp"
 #include "coordinator/write/table_files.hpp"
 #include "ingest/table_definition.hpp"
 #include "proto/write.grpc.pb.h"
@@ -54,7 +55,7 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 class WriteService final : public proto::WriteService::Service {
 public:
     WriteService(proto::NodeConfig config, TokenRegistry& tokens, Database& database, ObjectStore& object_store,
-                 const NodeDirectory& workers, ChannelPool& channels, Committer& committer)
+                 const NodeDirectory& workers, ChannelPool& channels, Committer& committer, WarmOutputs warm_outputs)
         : config_(std::move(config)),
           tokens_(tokens),
           database_(database),
@@ -62,10 +63,11 @@ public:
           object_store_(object_store),
           workers_(workers),
           channels_(channels),
-          committer_(committer) {
+          committer_(committer),
+          compactor_(config_.maintenance(), committer, std::move(warm_outputs)) {
         CreatePrivateDirectory(config_.data_directory());
         if (!config_.maintenance().is_disabled()) {
-            maintenance_.emplace(config_.maintenance(), committer_, workers, channels);
+            maintenance_.emplace(config_.maintenance(), committer_, compactor_, workers, channels);
         }
     }
 
@@ -156,12 +158,31 @@ public:
         });
     }
 
+    Status SetClusterKey(ServerContext* context, const proto::SetClusterKeyRequest* request,
+                         proto::CommitResponse* response) override {
+        return HandleCall([&] {
+            const auto& names = request->column_names();
+            *response = CommitTableChange(
+                *context, *request,
+                {.operation = TableOperation::kSetClusterKey, .cluster_column_names = {names.begin(), names.end()}});
+        });
+    }
+
+    Status DescribeTable(ServerContext* context, const proto::DescribeTableRequest* request,
+                         proto::DescribeTableResponse* response) override {
+        return HandleCall([&] {
+            Authorize(*context, Role::kReader).RequireTableGrant(request->table_name());
+            const SnapshotPointer head = database_.PinHead();
+            *response = DescribeLayout(*compactor_.ReadLayout(*head, request->table_name()), compactor_.GetPolicy());
+            response->set_snapshot_id(head->GetId());
+        });
+    }
+
     Status Compact(ServerContext* context, const proto::CompactRequest* request,
                    proto::CompactResponse* response) override {
         return HandleCall([&] {
             AuthorizeTableWrite(*context, request->table_name());
-            *response = CompactTable(committer_, RewriteClient(workers_, channels_, context), request->table_name(),
-                                     {.is_full = true});
+            *response = compactor_.CompactTable(RewriteClient(workers_, channels_, context), request->table_name());
         });
     }
 
@@ -289,6 +310,7 @@ private:
     const NodeDirectory& workers_;
     ChannelPool& channels_;
     Committer& committer_;
+    TableCompactor compactor_;
     std::optional<Maintenance> maintenance_;
 };
 
@@ -297,8 +319,9 @@ private:
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
                                                   const NodeDirectory& workers, ChannelPool& channels,
-                                                  Committer& committer) {
-    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels, committer);
+                                                  Committer& committer, WarmOutputs warm_outputs) {
+    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels, committer,
+                                          std::move(warm_outputs));
 }
 
 }  // namespace splitplan

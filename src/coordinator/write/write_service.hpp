@@ -7,6 +7,7 @@
 
 #include "catalog/membership.hpp"
 #include "coordinator/admin/token_registry.hpp"
+#include "coordinator/write/merge_batch.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/config.pb.h"
 #include "rpc/channel.hpp"
@@ -19,6 +20,6 @@ namespace splitplan {
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
                                                   const NodeDirectory& workers, ChannelPool& channels,
-                                                  Committer& committer);
+                                                  Committer& committer, WarmOutputs warm_outputs = {});
 
 }  // namespace splitplan

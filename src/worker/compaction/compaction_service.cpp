@@ -4,13 +4,14 @@
 #include <unistd.h>
 
 #include <future>
+#include <numeric>
 
 #include "base/thread.hpp"
 #include "ingest/temporary_directory.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
 #include "worker/compaction/row_deletion.hpp"
-#include "worker/compaction/segment_rewriter.hpp"
+#include "worker/compaction/segment_merge.hpp"
 #include "worker/compaction/view_writer.hpp"
 
 namespace splitplan {
@@ -19,27 +20,18 @@ namespace {
 constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 /// Gives a third of a query thread's CPU share.
 constexpr int kNiceValue = 5;
-/// Gives 1.5% of it. A thread cannot raise its priority again, so such a rewrite stops if a user waits for its memory.
-constexpr int kDeferrableNiceValue = 19;
-constexpr std::chrono::seconds kMaxMemoryWait(2);
-/// Smaller merges are cheap, and each makes the next queries faster.
-constexpr uint64_t kMinDeferrableBytes = 8 << 20;
+constexpr std::chrono::seconds kMaxDelay(2);
+/// Smaller jobs have a queue of their own. They are cheap, and each merge makes the next queries faster.
+constexpr uint64_t kMinQueuedBytes = 8 << 20;
 /// Memory for sorting and encoding, per byte of compressed input.
 constexpr uint64_t kMemoryExpansionFactor = 12;
 constexpr uint64_t kMinSortMemoryBytes = 512 << 20;
+constexpr uint64_t kPageBufferBytes = 96 << 20;
+constexpr uint64_t kFooterCacheBytes = 16 << 20;
 
-uint64_t CountInputBytes(const proto::RewriteSegmentsRequest& request) {
-    uint64_t byte_count = 0;
-    for (const auto* segments : {&request.segments(), &request.key_segments()}) {
-        for (const auto& segment : *segments) {
-            byte_count += segment.byte_count();
-        }
-    }
-    return byte_count;
-}
-
-bool IsDeferrable(const proto::RewriteSegmentsRequest& request) {
-    return request.is_background() && CountInputBytes(request) >= kMinDeferrableBytes;
+uint64_t CountBytes(const google::protobuf::RepeatedPtrField<proto::Segment>& segments) {
+    return std::transform_reduce(segments.begin(), segments.end(), uint64_t{0}, std::plus(),
+                                 std::mem_fn(&proto::Segment::byte_count));
 }
 
 }  // namespace
@@ -55,55 +47,79 @@ CompactionService::CompactionService(const proto::NodeConfig& config, ObjectStor
 grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
                                                 const proto::RewriteSegmentsRequest* request,
                                                 proto::RewriteSegmentsResponse* response) {
+    const auto rewrite = [&](const IngestResources& resources, const JobSignals& signals) {
+        *response = RunRewrite(*request, resources, signals.stop_source.get_token());
+    };
     return HandleCall([&] {
-        AuthenticateNode(*context, config_.security());
-        const std::stop_source stop_source;
-        std::atomic<bool> holds_memory = false;
-        auto result = StartAsyncTask([&] { return RunRewrite(*request, stop_source.get_token(), holds_memory); });
-        std::chrono::milliseconds memory_wait{0};
-        while (result.wait_for(kCancellationPollInterval) != std::future_status::ready) {
-            const bool delays_users =
-                holds_memory && IsDeferrable(*request) && (memory_.HasWaitingTasks() || waiting_foreground_count_ > 0);
-            memory_wait = delays_users ? memory_wait + kCancellationPollInterval : std::chrono::milliseconds(0);
-            if (memory_wait > kMaxMemoryWait) {
-                stop_source.request_stop();
-                ++preemption_count_;
-                throw Error(ErrorCode::kOverloaded, "other work waited {} for the rewrite's memory; repeat it later",
-                            kMaxMemoryWait);
-            }
-            if (context->IsCancelled()) {
-                stop_source.request_stop();
-            }
-        }
-        *response = result.get();
+        RunJob(*context, request->is_background() ? kBackground : kForeground,
+               CountBytes(request->segments()) + CountBytes(request->key_segments()), rewrite);
     });
 }
 
-proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::RewriteSegmentsRequest& request,
-                                                             const std::stop_token& stop_token,
-                                                             std::atomic<bool>& holds_memory) {
-    // Applies to this thread and those that it starts.
-    setpriority(PRIO_PROCESS, gettid(), IsDeferrable(request) ? kDeferrableNiceValue : kNiceValue);
-    const int foreground_count = request.is_background() ? 0 : 1;
-    waiting_foreground_count_ += foreground_count;
-    const std::scoped_lock lock(rewrite_mutex_);
-    waiting_foreground_count_ -= foreground_count;
-    const uint64_t input_byte_count = CountInputBytes(request);
-    OperatorMemory::Reservation reservation(memory_);
-    if (!reservation.UpdateUsage(std::min(input_byte_count * kMemoryExpansionFactor, memory_.GetTaskLimitBytes()))) {
-        reservation.WaitForMemory(stop_token);
+grpc::Status CompactionService::MergeSegments(grpc::ServerContext* context, const proto::MergeSegmentsRequest* request,
+                                              proto::MergeSegmentsResponse* response) {
+    const auto merge = [&](const IngestResources& resources, const JobSignals& signals) {
+        SegmentReader reader(/*decoder_count=*/1, kPageBufferBytes, kFooterCacheBytes);
+        *response =
+            splitplan::MergeSegments(object_store_, reader, *request, resources, signals.stop_source.get_token(),
+                                     [&] { return signals.should_yield.load(); });
+    };
+    const Priority small_merge_priority = request->is_background() ? kBackground : kForeground;
+    return HandleCall([&] {
+        RunJob(*context, request->is_large() ? kLargeMerge : small_merge_priority, CountBytes(request->segments()),
+               merge);
+    });
+}
+
+void CompactionService::RunJob(const grpc::ServerContext& context, Priority priority, uint64_t input_byte_count,
+                               const Job& job) {
+    AuthenticateNode(context, config_.security());
+    JobQueue& queue = input_byte_count < kMinQueuedBytes ? small_job_queue_ : job_queue_;
+    JobSignals signals;
+    std::atomic<bool> holds_memory = false;
+    auto result = StartAsyncTask([&] {
+        // Applies to this thread and those that it starts.
+        setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+        ++queue.waiting_counts[priority];
+        const std::scoped_lock lock(queue.mutex);
+        --queue.waiting_counts[priority];
+        OperatorMemory::Reservation reservation(memory_);
+        if (!reservation.UpdateUsage(
+                std::min(input_byte_count * kMemoryExpansionFactor, memory_.GetTaskLimitBytes()))) {
+            reservation.WaitForMemory(signals.stop_source.get_token());
+        }
+        holds_memory = true;
+        const TemporaryDirectory directory(directory_);
+        job({.directory = directory.GetPath(),
+             .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)},
+            signals);
+    });
+    std::chrono::milliseconds delay{0};
+    while (result.wait_for(kCancellationPollInterval) != std::future_status::ready) {
+        const bool has_waiters =
+            memory_.HasWaitingTasks() || std::ranges::any_of(std::span(queue.waiting_counts).subspan(priority + 1),
+                                                             [](int count) { return count > 0; });
+        delay = holds_memory && has_waiters ? delay + kCancellationPollInterval : std::chrono::milliseconds(0);
+        if (delay > kMaxDelay && !signals.should_yield.exchange(true)) {
+            ++preemption_count_;
+        }
+        if (context.IsCancelled()) {
+            signals.stop_source.request_stop();
+        }
     }
-    holds_memory = true;
-    const TemporaryDirectory directory(directory_);
-    const IngestResources resources{.directory = directory.GetPath(),
-                                    .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)};
+    result.get();
+}
+
+proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::RewriteSegmentsRequest& request,
+                                                             const IngestResources& resources,
+                                                             const std::stop_token& stop_token) {
     if (IsDeletionRequest(request)) {
         return DeleteRows(object_store_, request, resources, stop_token);
     }
     if (!request.view_query().empty()) {
         return WriteViewSegments(object_store_, request, resources, stop_token);
     }
-    return splitplan::RewriteSegments(object_store_, request, resources, stop_token);
+    throw Error(ErrorCode::kVersionMismatch, "a coordinator of an earlier release requested a merge; upgrade it");
 }
 
 }  // namespace splitplan

@@ -5,13 +5,15 @@
 #include <filesystem>
 #include <mutex>
 
+#include "ingest/ingest_session.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/compaction.grpc.pb.h"
 #include "worker/operator_memory.hpp"
 
 namespace splitplan {
 
-/// Runs one rewrite at a time, on one thread of low priority, with the memory of one query task. Thread-safe.
+/// Runs one job and one small job at a time, each on a thread of low priority with the memory of one query task.
+/// Thread-safe.
 class CompactionService final : public proto::CompactionService::Service {
 public:
     /// Deletes the temporary files of an earlier process.
@@ -19,19 +21,35 @@ public:
 
     grpc::Status RewriteSegments(grpc::ServerContext* context, const proto::RewriteSegmentsRequest* request,
                                  proto::RewriteSegmentsResponse* response) override;
+    grpc::Status MergeSegments(grpc::ServerContext* context, const proto::MergeSegmentsRequest* request,
+                               proto::MergeSegmentsResponse* response) override;
 
     [[nodiscard]] uint64_t GetPreemptionCount() const { return preemption_count_; }
 
 private:
+    /// A merge ends early once a job of higher priority, or a query that needs its memory, has waited for 2 s.
+    enum Priority : uint8_t { kLargeMerge, kBackground, kForeground };
+
+    struct JobQueue {
+        std::mutex mutex;
+        std::array<std::atomic<int>, kForeground + 1> waiting_counts{};  ///< By priority.
+    };
+    struct JobSignals {
+        std::stop_source stop_source;
+        std::atomic<bool> should_yield = false;
+    };
+    using Job = std::function<void(const IngestResources&, const JobSignals&)>;
+
+    void RunJob(const grpc::ServerContext& context, Priority priority, uint64_t input_byte_count, const Job& job);
     proto::RewriteSegmentsResponse RunRewrite(const proto::RewriteSegmentsRequest& request,
-                                              const std::stop_token& stop_token, std::atomic<bool>& holds_memory);
+                                              const IngestResources& resources, const std::stop_token& stop_token);
 
     const proto::NodeConfig& config_;
     ObjectStore& object_store_;
     OperatorMemory& memory_;
     std::filesystem::path directory_;
-    std::mutex rewrite_mutex_;
-    std::atomic<int> waiting_foreground_count_ = 0;
+    JobQueue job_queue_;
+    JobQueue small_job_queue_;
     std::atomic<uint64_t> preemption_count_ = 0;
 };
 

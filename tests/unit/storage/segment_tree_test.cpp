@@ -64,15 +64,44 @@ struct SegmentTreeTest : testing::Test {
         ApplyEdits(segments);
     }
 
+    /// Adds a run whose segments have 4 row groups each, and whose keys ascend by 1 per row group.
+    void AddRun(uint64_t first_key, size_t segment_count) {
+        table.mutable_schema()->mutable_cluster_column_ids()->resize(1, 1);
+        const uint64_t run_id = last_segment_id;
+        SegmentGroup segments(segment_count);
+        for (proto::Segment& segment : segments) {
+            segment = MakeSegment(0, 4000);
+            segment.mutable_row_group_row_counts()->resize(4, 1000);
+            segment.mutable_run()->set_run_id(run_id);
+            segment.mutable_run()->add_cluster_column_ids(1);
+            for (uint64_t index = 0; index <= 4; ++index) {
+                segment.mutable_run()->add_key_bounds(std::format("{:06}", first_key + index));
+            }
+            first_key += 4;
+        }
+        ApplyEdits(segments);
+    }
+
+    TableLayout ReadLayout(const TableLayout* previous = nullptr) {
+        *table.mutable_root() = root;
+        table.set_last_segment_id(last_segment_id);
+        return {manifests, table, previous};
+    }
+
     /// Returns the number of rewritten rows. `concurrent_commit_count` segments are added while the merges run.
     uint64_t CompactSegments(const CompactionPolicy& policy, int concurrent_commit_count = 0) {
         uint64_t row_count = 0;
-        const auto groups = PlanCompaction(manifests, root, policy);
+        const TableLayout layout = ReadLayout();
+        const auto plans = PlanCompaction(layout.GetTable(), layout.GetPartitions(), policy);
         AddBatches(concurrent_commit_count);
-        for (const auto& group : groups) {
+        for (const PartitionRuns& plan : plans) {
+            const SegmentGroup group = layout.ListSegments(plan.runs);
             EXPECT_EQ(group.front().partition_value(), group.back().partition_value());
-            EXPECT_LE(SumRowCounts(group), policy.max_row_count);
-            ApplyEdits({MakeSegment(std::stoull(group.front().partition_value()), SumRowCounts(group))}, group);
+            EXPECT_LE(SumRowCounts(group), 8 << 20);
+            proto::Segment output = MakeSegment(std::stoull(plan.partition_value), SumRowCounts(group));
+            output.mutable_run()->set_first_arrival_id(plan.runs.front().first_arrival_id);
+            output.mutable_run()->set_last_arrival_id(plan.runs.back().last_arrival_id);
+            ApplyEdits({output}, group);
             row_count += SumRowCounts(group);
         }
         return row_count;
@@ -80,6 +109,7 @@ struct SegmentTreeTest : testing::Test {
 
     MemoryObjectStore store;
     ManifestStore manifests{store, 0};
+    proto::TableState table;
     proto::NodeReference root;
     uint64_t last_segment_id = 0;
 };
@@ -149,6 +179,37 @@ TEST_F(SegmentTreeTest, DamagedNodeIsAnError) {
     EXPECT_THAT([&] { SearchTree(manifests, root, {}); }, ThrowsErrorCode(ErrorCode::kCorruptObject));
     store.DeleteObjects({root.manifest_key()});
     EXPECT_THAT([&] { SearchTree(manifests, root, {}); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+}
+
+TEST_F(SegmentTreeTest, LayoutReadsOnlyChangedNodes) {
+    AddRun(0, 3000);
+    const TableLayout previous = ReadLayout();
+    AddRun(0, 2);
+    const auto read_count = store.GetReadCount();
+    const TableLayout layout = ReadLayout(&previous);
+    EXPECT_LE(store.GetReadCount() - read_count, 5);
+    const std::vector<RunSummary>& runs = layout.GetPartitions().at(0).runs;
+    ASSERT_EQ(runs.size(), 2);
+    EXPECT_EQ(layout.ListSegments({runs[0]}).size(), 3000);
+    EXPECT_EQ(CollectSegmentIds(layout.ListSegments({runs[1]})), (std::set<uint64_t>{3001, 3002}));
+}
+
+TEST_F(SegmentTreeTest, CommitsWithDisjointKeyRangesFormOneRun) {
+    for (const uint64_t range_index : {7, 2, 11, 0, 5, 1, 9, 3, 10, 4, 8, 6}) {
+        AddRun(range_index * 7, 2);  // Neighbors overlap by one row group.
+    }
+    EXPECT_EQ(ReadLayout().GetPartitions().at(0).runs.size(), 1);
+    EXPECT_EQ(CompactSegments({.is_full = true}), 0);
+    AddRun(0, 2);
+    EXPECT_EQ(ReadLayout().GetPartitions().at(0).runs.size(), 2);
+}
+
+TEST_F(SegmentTreeTest, NewClusterKeyMakesEverySegmentDue) {
+    AddRun(0, 5);
+    const TableLayout previous = ReadLayout();
+    table.mutable_schema()->set_cluster_column_ids(0, 2);
+    EXPECT_EQ(ReadLayout(&previous).GetPartitions().at(0).runs.size(), 5);
+    EXPECT_EQ(CompactSegments({}), 20'000);
 }
 
 TEST_F(SegmentTreeTest, TieredCompactionBoundsSegmentCountAndRewrites) {

@@ -1,0 +1,43 @@
+// Runs merges of one table on the workers, and swaps their inputs for their outputs in one commit.
+#pragma once
+
+#include "base/error.hpp"
+#include "coordinator/write/run_merge.hpp"
+#include "proto/write.pb.h"
+#include "storage/committer.hpp"
+
+namespace splitplan {
+
+/// Returns once the workers have cached the columns that queries will read from `outputs`.
+using WarmOutputs =
+    std::function<void(uint64_t table_id, std::span<const proto::Segment> outputs, const std::stop_token& stop_token)>;
+
+/// Not thread-safe.
+class MergeBatch {
+public:
+    struct Failure {
+        RunMerge merge;
+        Error error;
+    };
+
+    /// `merges` are disjoint and were planned on `layout`, whose snapshot the caller keeps pinned.
+    MergeBatch(Committer& committer, const RewriteClient& rewrites, const TableLayout& layout,
+               std::vector<RunMerge> merges);
+
+    /// Commits the merges that succeed. After a conflict, it repeats the ranges whose inputs have changed. Commits
+    /// nothing if the table's schema has changed. `request` has the options of the workers' calls.
+    proto::CompactResponse CommitMerges(proto::MergeSegmentsRequest request, const WarmOutputs& warm_outputs);
+    [[nodiscard]] const std::vector<Failure>& GetFailures() const { return failures_; }
+
+private:
+    /// Runs the pending ranges, and moves the merges that fail to `failures_`.
+    TableChange RunMerges(const proto::MergeSegmentsRequest& request);
+
+    Committer& committer_;
+    const RewriteClient& rewrites_;
+    const TableLayout& layout_;
+    std::vector<RunMerge> merges_;
+    std::vector<Failure> failures_;
+};
+
+}  // namespace splitplan

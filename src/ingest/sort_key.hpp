@@ -1,0 +1,24 @@
+// The order of the rows in a sorted run.
+#pragma once
+
+#include "ingest/ingest_session.hpp"
+#include "proto/table.pb.h"
+
+namespace splitplan {
+
+/// The cluster columns, then the other columns of the partition expression. Empty without a cluster key. Thread-safe.
+class SortKey {
+public:
+    SortKey(IngestSession& session, const proto::TableSchema& table);
+
+    [[nodiscard]] const std::vector<size_t>& GetColumnIndexes() const { return column_indexes_; }
+
+    /// Returns a flat BLOB vector whose values compare by their bytes as `rows` sort. RunMembership stores them, so the
+    /// encoding, which is that of create_sort_key in DuckDB 1.4, is part of the storage format.
+    [[nodiscard]] duckdb::Vector EncodeKeys(duckdb::DataChunk& rows) const;
+
+private:
+    std::vector<size_t> column_indexes_;
+};
+
+}  // namespace splitplan

@@ -1,0 +1,111 @@
+#include "worker/compaction/run_merger.hpp"
+
+#include <endian.h>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+
+namespace splitplan {
+namespace {
+
+absl::uint128 LoadKeyPrefix(const duckdb::string_t& key) {
+    std::array<uint64_t, 2> words{};
+    std::memcpy(words.data(), key.GetData(), std::min<size_t>(key.GetSize(), sizeof(words)));
+    return absl::MakeUint128(be64toh(words[0]), be64toh(words[1]));
+}
+
+}  // namespace
+
+RunMerger::RunMerger(const MergeSource& source, std::vector<std::deque<InputRowGroup>> runs) : tree_(runs.size()) {
+    staged_rows_.Initialize(duckdb::Allocator::DefaultAllocator(), source.types);
+    for (auto& row_groups : runs) {
+        ReadInputChunk(inputs_.emplace_back(std::make_unique<RunCursor>(source, std::move(row_groups))));
+    }
+    if (!tree_.empty()) {
+        tree_.front() = BuildTree(1);
+    }
+}
+
+void RunMerger::ReadInputChunk(Input& input) {
+    input.next_row_index = 0;
+    input.is_exhausted = !input.cursor->ReadChunk();
+    if (input.is_exhausted) {
+        input.key_prefixes = {absl::Uint128Max()};
+        return;
+    }
+    input.key_prefixes.resize(input.cursor->GetKeys().size());
+    std::ranges::transform(input.cursor->GetKeys(), input.key_prefixes.begin(), LoadKeyPrefix);
+}
+
+bool RunMerger::Precedes(const TreeEntry& left, const TreeEntry& right) const {
+    if (left.key_prefix != right.key_prefix) [[likely]] {
+        return left.key_prefix < right.key_prefix;
+    }
+    const Input& left_input = inputs_[left.input_index];
+    const Input& right_input = inputs_[right.input_index];
+    if (left_input.is_exhausted || right_input.is_exhausted) {
+        return !left_input.is_exhausted;
+    }
+    return left_input.cursor->GetPosition(left_input.next_row_index) <
+           right_input.cursor->GetPosition(right_input.next_row_index);
+}
+
+RunMerger::TreeEntry RunMerger::BuildTree(size_t node_index) {
+    if (node_index >= tree_.size()) {
+        const size_t input_index = node_index - tree_.size();
+        return {.key_prefix = inputs_[input_index].key_prefixes.front(), .input_index = input_index};
+    }
+    TreeEntry winner = BuildTree(2 * node_index);
+    tree_[node_index] = BuildTree((2 * node_index) + 1);
+    if (Precedes(tree_[node_index], winner)) {
+        std::swap(tree_[node_index], winner);
+    }
+    return winner;
+}
+
+SortPosition RunMerger::GetNextPosition() const {
+    const Input& input = inputs_[tree_.front().input_index];
+    return input.cursor->GetPosition(input.next_row_index);
+}
+
+void RunMerger::StageRows(Input& input) {
+    const size_t row_count = input.output_indexes.size();
+    const size_t offset = staged_rows_.size();
+    for (size_t index = 0; row_count > 0 && index < staged_rows_.ColumnCount(); ++index) {
+        duckdb::VectorOperations::Copy(input.cursor->GetRows().data[index], staged_rows_.data[index],
+                                       input.next_row_index, input.next_row_index - row_count, offset);
+    }
+    for (size_t index = 0; index < row_count; ++index) {
+        staged_indexes_.set_index(input.output_indexes[index], offset + index);
+    }
+    staged_rows_.SetCardinality(offset + row_count);
+    input.output_indexes.clear();
+}
+
+duckdb::unique_ptr<duckdb::DataChunk> RunMerger::ReadChunk(size_t max_row_count) {
+    staged_rows_.Reset();
+    max_row_count = std::min<size_t>(max_row_count, STANDARD_VECTOR_SIZE);
+    for (duckdb::sel_t output_index = 0; output_index < max_row_count && HasRows(); ++output_index) {
+        TreeEntry winner = tree_.front();
+        Input& input = inputs_[winner.input_index];
+        input.output_indexes.push_back(output_index);
+        if (++input.next_row_index == input.key_prefixes.size()) {
+            StageRows(input);
+            ReadInputChunk(input);
+        }
+        winner.key_prefix = input.key_prefixes[input.next_row_index];
+        for (size_t node_index = (winner.input_index + tree_.size()) / 2; node_index > 0; node_index /= 2) {
+            if (Precedes(tree_[node_index], winner)) {
+                std::swap(tree_[node_index], winner);
+            }
+        }
+        tree_.front() = winner;
+    }
+    for (Input& input : inputs_) {
+        StageRows(input);
+    }
+    auto rows = duckdb::make_uniq<duckdb::DataChunk>();
+    rows->Initialize(duckdb::Allocator::DefaultAllocator(), staged_rows_.GetTypes());
+    staged_rows_.Copy(*rows, staged_indexes_, staged_rows_.size());
+    return rows;
+}
+
+}  // namespace splitplan

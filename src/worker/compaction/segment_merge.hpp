@@ -1,0 +1,19 @@
+// Merges one key range of several runs into new segments.
+#pragma once
+
+#include <stop_token>
+
+#include "ingest/ingest_session.hpp"
+#include "proto/compaction.pb.h"
+#include "scan/segment_reader.hpp"
+
+namespace splitplan {
+
+/// Ends early, with a resume_position, if `should_yield` returns true after a row group. It takes a third of the
+/// memory limit in `resources`, about three row groups, and 2 MiB per run.
+proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentReader& reader,
+                                           proto::MergeSegmentsRequest request, const IngestResources& resources,
+                                           const std::stop_token& stop_token,
+                                           const std::function<bool()>& should_yield);
+
+}  // namespace splitplan
