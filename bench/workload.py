@@ -64,6 +64,7 @@ class Workload(ABC):
     fact_table_name = ""
     row_id_column = ""
     query_name_pattern = ""
+    parquet_options = "COMPRESSION 'zstd'"
 
     def __init__(self, directory: Path, row_count: int, seed: int, batch_row_count: int = 10_000) -> None:
         self.directory = directory.resolve()
@@ -130,9 +131,9 @@ class Workload(ABC):
         path = self.directory / file_name
         with self._file_locks[file_name]:
             if not path.exists():
-                compression = "zstd" if path.suffix == ".parquet" else "none"
+                format_options = self.parquet_options if path.suffix == ".parquet" else "COMPRESSION 'none'"
                 with self._connection.cursor() as cursor:
-                    options = f"COMPRESSION '{compression}', USE_TMP_FILE true"
+                    options = f"{format_options}, USE_TMP_FILE true"
                     cursor.execute("SET enable_progress_bar = false")
                     cursor.execute(f"COPY (FROM {source}) TO {quote_literal(path)} ({options})")
         return path

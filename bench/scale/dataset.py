@@ -16,6 +16,9 @@ RECENT_DAY_COUNT = 214
 class ScaleDataset(FreightDataset):
     """`select_*` methods return SQL for a FROM clause on a cursor from `create_cursor`."""
 
+    # The files are deleted once they are loaded, and compressing them would take a fifth of a load's CPU time.
+    parquet_options = "COMPRESSION 'uncompressed', DICTIONARY_SIZE_LIMIT 16"
+
     def __init__(self, parent_directory: Path, row_count: int, seed: int) -> None:
         super().__init__(parent_directory, row_count, seed)
         self._connection.execute((Path(__file__).parent / "generate.sql").read_text())
