@@ -9,6 +9,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 namespace splitplan {
@@ -40,13 +41,17 @@ void ReserveIntegers(StateIntegers& buffer, size_t added_count) {
 }
 
 /// Its list has each value once, in no particular order. Values are appended and deduplicated in bulk, so that
-/// consecutive rows of different groups do not each miss the CPU cache.
+/// consecutive rows of different groups do not each miss the CPU cache. Once a bitmap of their range is smaller
+/// than the buffer, it takes the values in that range.
 class ValueSet {
 public:
     void AddValues(Integers values) {
-        constexpr size_t kMinBufferedValueCount = 4096;
-        ReserveIntegers(values_, values.size());
-        values_.insert(values_.end(), values.begin(), values.end());
+        if (bitmap_) {
+            SetBits(values);
+        } else {
+            ReserveIntegers(values_, values.size());
+            values_.insert(values_.end(), values.begin(), values.end());
+        }
         if (values_.size() >= (2 * unique_count_) + kMinBufferedValueCount) {
             RemoveDuplicates();
         }
@@ -55,11 +60,41 @@ public:
     [[nodiscard]] const StateIntegers& GetBuffer() const { return values_; }
     size_t PrepareList() {
         RemoveDuplicates();
-        return values_.size();
+        size_t value_count = values_.size();
+        for (size_t index = 0; bitmap_ && index < bitmap_->words.size(); ++index) {
+            value_count += std::popcount(bitmap_->words[index]);
+        }
+        return value_count;
     }
-    int64_t* WriteList(int64_t* output) const { return std::ranges::copy(values_, output).out; }
+    int64_t* WriteList(int64_t* output) const {
+        for (size_t index = 0; bitmap_ && index < bitmap_->words.size(); ++index) {
+            for (uint64_t word = bitmap_->words[index]; word != 0; word &= word - 1) {
+                *output++ = static_cast<int64_t>(bitmap_->base + (64 * index) + std::countr_zero(word));
+            }
+        }
+        return std::ranges::copy(values_, output).out;
+    }
 
 private:
+    static constexpr size_t kMinBufferedValueCount = 4096;
+
+    struct Bitmap {
+        uint64_t base = 0;
+        std::vector<uint64_t> words;
+    };
+
+    void SetBits(Integers values) {
+        const uint64_t base = bitmap_->base;
+        const std::span words(bitmap_->words);
+        for (const int64_t value : values) {
+            if (const uint64_t bit = static_cast<uint64_t>(value) - base; bit / 64 < words.size()) {
+                words[bit / 64] |= uint64_t{1} << (bit % 64);
+            } else {
+                values_.push_back(value);
+            }
+        }
+    }
+
     void RemoveDuplicates() {
         constexpr uint64_t kBitmapBits = 1 << 22;
         if (values_.size() == unique_count_) {
@@ -72,7 +107,11 @@ private:
             maximum = std::max(maximum, value);
         }
         const uint64_t width = static_cast<uint64_t>(maximum) - minimum;
-        if (width < kBitmapBits) {
+        if (!bitmap_ && values_.size() >= kMinBufferedValueCount && width / 64 < values_.size()) {
+            bitmap_ = std::make_unique<Bitmap>(minimum, std::vector<uint64_t>((width / 64) + 1));
+            unique_count_ = 0;
+            SetBits(std::exchange(values_, {}));
+        } else if (width < kBitmapBits) {
             // It is all zeros between calls, so the cost does not depend on `width`.
             // It outlives the query, so it must not come from operator new, whose blocks an ExecutionGuard can free.
             thread_local const std::unique_ptr<uint64_t, decltype(&free)> kBitmap(
@@ -109,7 +148,8 @@ private:
         unique_count_ = count;
     }
 
-    StateIntegers values_;
+    std::unique_ptr<Bitmap> bitmap_;
+    StateIntegers values_;     ///< Those outside the range of `bitmap_`.
     size_t unique_count_ = 0;  ///< The size after the last deduplication.
 };
 
