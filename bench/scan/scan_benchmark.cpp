@@ -16,8 +16,9 @@ struct Variant {
     std::optional<ScanOptions> options;  ///< Unset for DuckDB.
 };
 
-constexpr std::array<Variant, 12> kVariants = {
+constexpr std::array<Variant, 13> kVariants = {
     {{.name = "default", .options = ScanOptions{}},
+     {.name = "no_chunk", .options = ScanOptions{.use_run_kernels = false}},
      {.name = "no_keys", .options = ScanOptions{.use_key_filters = false}},
      {.name = "no_runs", .options = ScanOptions{.use_run_index = false}},
      {.name = "no_zones", .options = ScanOptions{.use_zone_maps = false}},

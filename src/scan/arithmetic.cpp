@@ -39,7 +39,7 @@ bool IsExact(const Operation& operation, const Operands& operands) {
             return GetMagnitude(left, row_count) * GetMagnitude(right, row_count) <= operation.max_magnitude;
         case Opcode::kFloorDivide:
         case Opcode::kToDouble:
-            return GetMagnitude(left, row_count) <= uint64_t{1} << 52;
+            return GetMagnitude(left, row_count) <= kMaxDividendMagnitude;
         default:
             return true;
     }
@@ -135,12 +135,23 @@ bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left,
     return true;
 }
 
+void EvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
+                       size_t row_count, IntegerVector& output) {
+    ComputeValues(operation, {.left = left, .right = right, .row_count = row_count}, output.values.data());
+}
+
 }  // namespace
 }  // namespace splitplan::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace splitplan {
+
+HWY_EXPORT(EvaluateOperation);
+void EvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
+                       size_t row_count, IntegerVector& output) {
+    HWY_DYNAMIC_DISPATCH(EvaluateOperation)(operation, left, right, row_count, output);
+}
 
 HWY_EXPORT(TryEvaluateOperation);
 bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,

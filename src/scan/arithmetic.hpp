@@ -31,6 +31,13 @@ struct Operation {
     int64_t max_magnitude = INT64_MAX;  ///< Of an integer result.
 };
 
+/// Up to this magnitude, kFloorDivide and kToDouble are exact.
+inline constexpr uint64_t kMaxDividendMagnitude = uint64_t{1} << 52;
+
+/// Like TryEvaluateOperation, but the caller has checked the magnitudes, and NULL flags are neither read nor written.
+void EvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
+                       size_t row_count, IntegerVector& output);
+
 /// A unary operation takes its operand as both `left` and `right`. Returns false, and the caller must use DuckDB,
 /// unless the operands' magnitudes exclude an overflow and a difference in rounding.
 bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,

@@ -58,6 +58,10 @@ class RangeFilter final : public ColumnFilter {
 public:
     RangeFilter(int64_t minimum, int64_t maximum) : minimum_(minimum), maximum_(maximum) {}
 
+    [[nodiscard]] std::optional<CodeRange> FindCodeRange() const override {
+        return {{.minimum = static_cast<uint32_t>(minimum_code_), .maximum = static_cast<uint32_t>(maximum_code_)}};
+    }
+
     [[nodiscard]] FilterOutcome TestBounds(const ColumnBounds& bounds) const override {
         if (maximum_ < bounds.range.minimum || bounds.range.maximum < minimum_) {
             return FilterOutcome::kNoRows;
@@ -108,6 +112,8 @@ class RangeSetFilter final : public ColumnFilter {
 public:
     RangeSetFilter(std::vector<ValueRange> ranges, bool tests_rows)
         : ranges_(std::move(ranges)), tests_rows_(tests_rows) {}
+
+    [[nodiscard]] std::optional<CodeRange> FindCodeRange() const override { return envelope_->FindCodeRange(); }
 
     [[nodiscard]] FilterOutcome TestBounds(const ColumnBounds& bounds) const override {
         const auto ranges = FindOverlappingRanges(bounds.range);
@@ -289,6 +295,11 @@ private:
 /// Evaluates a predicate once per dictionary entry.
 class DictionaryFilter : public ColumnFilter {
 public:
+    [[nodiscard]] std::optional<CodeRange> FindCodeRange() const override {
+        const CodeRange range{.minimum = matches_.front().code, .maximum = matches_.back().code};
+        return range.maximum - range.minimum == matches_.size() - 1 ? std::optional(range) : std::nullopt;
+    }
+
     FilterOutcome BindColumn(const EncodedColumn& column) override {
         matches_.clear();
         const uint64_t code_count = column.GetFrame().null_code + (column.HasNulls() ? 1 : 0);

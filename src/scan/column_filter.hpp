@@ -9,6 +9,7 @@
 
 #include "scan/encoded_column.hpp"
 #include "scan/key_index.hpp"
+#include "scan/mask_kernels.hpp"
 #include "scan/row_group_statistics.hpp"
 
 namespace splitplan {
@@ -42,6 +43,8 @@ public:
     [[nodiscard]] virtual std::vector<uint32_t> ListFingerprints(const EncodedColumn& column, size_t max_count) const {
         return {};
     }
+    /// Returns the codes that pass, if they form one range. Requires narrow codes.
+    [[nodiscard]] virtual std::optional<CodeRange> FindCodeRange() const { return std::nullopt; }
     [[nodiscard]] virtual const KeyIndex* GetKeyIndex() const { return nullptr; }
 };
 

@@ -47,15 +47,35 @@ HWY_INLINE Lanes ExtractWords(const uint8_t* bytes, Lanes bit_offsets) {
     return simd::Or(simd::Shr(low, shifts), simd::Shl(simd::ShiftLeft<1>(high), simd::Sub(maximum_shift, shifts)));
 }
 
-void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, uint32_t* HWY_RESTRICT codes) {
+/// Prefetches as many bytes as it reads, from `prefetch_address`.
+void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, const uint8_t* prefetch_address,
+                           uint32_t* HWY_RESTRICT codes) {
     const auto lane_offsets = simd::Mul(simd::Iota(kLanes, 0), simd::Set(kLanes, array.bit_width));
     const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
-    for (size_t index = 0; index < count; index += simd::Lanes(kLanes)) {
-        const uint64_t first_bit = (first_row + index) * array.bit_width;
-        const uint8_t* bytes = array.bytes + (first_bit / 8);
-        hwy::Prefetch(bytes + kSequentialPrefetchBytes);
-        const auto words = ExtractWords(bytes, simd::Add(lane_offsets, simd::Set(kLanes, first_bit % 8)));
-        simd::StoreU(simd::And(words, mask), kLanes, codes + index);
+    // Eight codes fill whole bytes, so the vectors of one pass have the same bit offsets.
+    const size_t stride = std::max<size_t>(8, simd::Lanes(kLanes));
+    for (size_t first_index = 0; first_index < stride; first_index += simd::Lanes(kLanes)) {
+        const uint8_t* bytes = array.GetAddress(first_row + first_index);
+        const auto offsets =
+            simd::Add(lane_offsets, simd::Set(kLanes, (first_row + first_index) * array.bit_width % 8));
+        size_t byte_offset = 0;
+        for (size_t index = first_index; index < count; index += stride) {
+            hwy::Prefetch(prefetch_address + byte_offset);
+            simd::StoreU(simd::And(ExtractWords(bytes + byte_offset, offsets), mask), kLanes, codes + index);
+            byte_offset += stride * array.bit_width / 8;
+        }
+    }
+}
+
+void UnpackFirstRun(PackedArray array, std::span<const RowRun> runs, uint32_t* codes) {
+    const RowRun& later_run = runs[std::min<size_t>(2, runs.size() - 1)];
+    UnpackContiguousCodes(array, runs[0].begin, runs[0].end - runs[0].begin, array.GetAddress(later_run.begin), codes);
+}
+
+void DecodeValidCodes(std::span<const uint32_t> codes, FrameOfReference frame, int64_t* HWY_RESTRICT values) {
+    const auto max_code = static_cast<uint32_t>(frame.null_code - 1);
+    for (size_t index = 0; index < codes.size(); ++index) {
+        values[index] = frame.DecodeValue(std::min(codes[index], max_code));
     }
 }
 
@@ -167,7 +187,8 @@ void GatherWideCodes(PackedArray array, RowSelection selection, uint64_t* HWY_RE
 
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
     if (selection.is_contiguous) {
-        UnpackContiguousCodes(array, selection.rows[0], selection.count, codes);
+        UnpackContiguousCodes(array, selection.rows[0], selection.count,
+                              array.GetAddress(selection.rows[0]) + kSequentialPrefetchBytes, codes);
     } else if (IsClustered(array, selection)) {
         GatherClusteredCodes(array, selection, codes);
     } else {
@@ -456,6 +477,16 @@ namespace splitplan {
 HWY_EXPORT(UnpackCodes);
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes) {
     HWY_DYNAMIC_DISPATCH(UnpackCodes)(array, selection, codes);
+}
+
+HWY_EXPORT(UnpackFirstRun);
+void UnpackFirstRun(PackedArray array, std::span<const RowRun> runs, uint32_t* codes) {
+    HWY_DYNAMIC_DISPATCH(UnpackFirstRun)(array, runs, codes);
+}
+
+HWY_EXPORT(DecodeValidCodes);
+void DecodeValidCodes(std::span<const uint32_t> codes, FrameOfReference frame, int64_t* values) {
+    HWY_DYNAMIC_DISPATCH(DecodeValidCodes)(codes, frame, values);
 }
 
 HWY_EXPORT(DecodeIntegers);

@@ -66,6 +66,12 @@ inline constexpr uint32_t kNoMatch = UINT32_MAX;
 /// Requires `array.bit_width` <= 32.
 void UnpackCodes(PackedArray array, RowSelection selection, uint32_t* codes);
 
+/// Unpacks the codes of the first of `runs`, and prefetches those of a later one. Requires `array.bit_width` <= 32.
+void UnpackFirstRun(PackedArray array, std::span<const RowRun> runs, uint32_t* codes);
+
+/// Decodes NULL as the largest value of `frame`.
+void DecodeValidCodes(std::span<const uint32_t> codes, FrameOfReference frame, int64_t* values);
+
 /// Sets `output.null_flags` only if the caller has set `output.has_null_flags`.
 void DecodeIntegers(PackedArray array, FrameOfReference frame, RowSelection selection, IntegerVector& output);
 

@@ -51,7 +51,7 @@ bool Accumulator::LoadBatch() {
     }
     const auto magnitude = static_cast<double>(BoundMagnitudes({input_->values.data(), batch_.GetRowCount()}));
     sum_bound_ += (magnitude + 1) * static_cast<double>(batch_.GetRowCount());
-    return fits_state && sum_bound_ < 0x1p62;
+    return fits_state && sum_bound_ < kMaxSumMagnitude;
 }
 
 bool Accumulator::LoadArgument() {
@@ -112,6 +112,22 @@ void Accumulator::UpdateGroups(const GroupAssignment& assignment) {
             return UpdateStates(assignment, states_.data(), [&](int64_t maximum, size_t index) {
                 return input.IsNull(index) ? maximum : std::max(maximum, input.values[index]);
             });
+    }
+}
+
+void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_count) {
+    if (group >= states_.size()) {
+        states_.resize(group + 1, GetInitialState(definition_.kind));
+        ignored_row_counts_.resize(group + 1);
+    }
+    ignored_row_counts_[group] += ignored_row_count;
+    int64_t& total = states_[group];
+    if (definition_.kind == AccumulatorKind::kDoubleSum) {
+        total = std::bit_cast<int64_t>(std::bit_cast<double>(total) + std::bit_cast<double>(state));
+    } else if (definition_.kind == AccumulatorKind::kMinimum) {
+        total = std::min(total, state);
+    } else {
+        total = definition_.kind == AccumulatorKind::kMaximum ? std::max(total, state) : total + state;
     }
 }
 

@@ -27,12 +27,17 @@ struct AccumulatorDefinition {
 /// Keeps one 64-bit state per group. Not thread-safe.
 class Accumulator {
 public:
+    static constexpr double kMaxSumMagnitude = 0x1p62;
+
     Accumulator(ScanBatch& batch, const AccumulatorDefinition& definition) : batch_(batch), definition_(definition) {}
 
+    [[nodiscard]] const AccumulatorDefinition& GetDefinition() const { return definition_; }
     /// Reads the batch's argument. Returns false if UpdateGroups could overflow a state or the memory for lists.
     bool LoadBatch();
     /// Adds each row of the loaded batch to its group.
     void UpdateGroups(const GroupAssignment& assignment);
+    /// Adds the `state` of some rows of `group`. The caller must exclude an overflow.
+    void MergeState(uint32_t group, int64_t state, int64_t ignored_row_count);
     /// Writes one partial result for each row of the loaded batch.
     void WriteRows();
     /// Writes the partial results of the groups from `first_group`, which have `row_counts` rows.

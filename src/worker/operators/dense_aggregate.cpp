@@ -1,5 +1,6 @@
 #include "worker/operators/dense_aggregate.hpp"
 
+#include "worker/operators/chunk_aggregator.hpp"
 #include "worker/operators/group_coder.hpp"
 #include "worker/operators/sparse_cells.hpp"
 
@@ -28,9 +29,13 @@ public:
         : child_(pipeline.GetLastStep()),
           batch_(pipeline.GetBatch()),
           coder_(pipeline, group_slots),
+          chunk_aggregator_(pipeline, coder_, accumulators_),
           first_rows_(batch_.GetSourceCount()) {
         for (const AccumulatorDefinition& definition : aggregates) {
             accumulators_.emplace_back(batch_, definition);
+        }
+        if (pipeline.GetTask().options.use_run_kernels) {
+            pipeline.GetSelector().OfferChunks(std::bind_front(&DenseAggregate::TryAcceptChunks, this));
         }
     }
 
@@ -45,11 +50,16 @@ public:
         std::ranges::for_each(accumulators_, &Accumulator::ClearGroups);
         written_group_count_ = 0;
         has_rows_ = false;
+        reads_chunks_ = false;
         coder_.ClearConstants();
     }
 
     bool ReadBatch() override {
         while (child_.ReadBatch()) {
+            if (reads_chunks_) {
+                chunk_aggregator_.AccumulateBatch(std::bind_front(&DenseAggregate::AssignCellRows, this));
+                continue;
+            }
             if (!std::exchange(has_rows_, true)) {
                 AllocateCells();
             }
@@ -74,6 +84,24 @@ private:
     [[nodiscard]] bool ShouldHashCells() const {
         return group_cells_.size() < GetMaxGroupCount() &&
                (hashed_row_count_ < kHashedSampleRowCount || 8 * hashed_group_count_ <= 7 * hashed_row_count_);
+    }
+
+    bool TryAcceptChunks(const RowSelector::RunStatistics& statistics) {
+        if (child_.IsUniformInRuns()) {
+            has_rows_ = true;
+            AllocateCells();
+            reads_chunks_ = cell_count_ > 0 && chunk_aggregator_.BindRowGroup(statistics);
+        }
+        return reads_chunks_;
+    }
+
+    uint32_t AssignCellRows(const ChunkAggregator::CellRows& rows, size_t batch_index) {
+        if (cell_groups_[rows.cell] == kNoMatch) {
+            AddGroup(rows.cell, batch_index);
+            first_rows_[RowSelector::kRowGroupSource].back() = rows.first_row;
+        }
+        row_counts_[cell_groups_[rows.cell]] += rows.row_count;
+        return cell_groups_[rows.cell];
     }
 
     void AllocateCells() {
@@ -227,6 +255,8 @@ private:
     ScanBatch& batch_;
     GroupCoder coder_;
     std::deque<Accumulator> accumulators_;
+    ChunkAggregator chunk_aggregator_;
+    bool reads_chunks_ = false;
     bool has_rows_ = false;
     uint64_t cell_count_ = 0;
     uint32_t replica_count_ = 1;

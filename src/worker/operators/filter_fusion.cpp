@@ -209,11 +209,15 @@ const FilterOutcome* TryAddEncodedFilter(ScanPipeline& pipeline, const Expressio
 
 void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
     const FilterOutcome* outcome = TryAddEncodedFilter(pipeline, *predicate);
+    const auto is_applied = [outcome] { return outcome != nullptr && *outcome != FilterOutcome::kNotApplicable; };
+    const auto is_uniform_in_runs = [is_applied, &pipeline, slots = ListReferencedSlots(*predicate)] {
+        return is_applied() || pipeline.GetSelector().AreConstantInRuns(slots);
+    };
     const auto select_rows = CreateRowPredicate(pipeline, std::move(predicate));
-    pipeline.AddPredicate([select_rows, outcome, &batch = pipeline.GetBatch()](uint32_t* indexes) {
-        const bool is_applied = outcome != nullptr && *outcome != FilterOutcome::kNotApplicable;
-        return is_applied ? batch.GetRowCount() : select_rows(indexes);
-    });
+    const auto select_unless_applied = [select_rows, is_applied, &batch = pipeline.GetBatch()](uint32_t* indexes) {
+        return is_applied() ? batch.GetRowCount() : select_rows(indexes);
+    };
+    pipeline.AddPredicate(select_unless_applied, is_uniform_in_runs);
 }
 
 }  // namespace

@@ -4,7 +4,9 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include <algorithm>
 #include <optional>
+#include <ranges>
 
 namespace splitplan {
 namespace {
@@ -210,13 +212,32 @@ uint64_t GroupCoder::BindRowGroup(uint64_t max_cell_count) {
     return cell_count;
 }
 
-void GroupCoder::ComputeCells(uint32_t* cells) {
+bool GroupCoder::ListVaryingDigits(std::vector<Digit>& digits) {
+    digits.clear();
+    uint32_t stride = 1;
+    for (const auto& [dimension, frame] : std::views::reverse(frames_)) {
+        const auto value_count = static_cast<uint32_t>(frame.null_code);
+        const uint32_t code_count = value_count + (batch_.GetStorage(dimension.slot).HasNulls() ? 1 : 0);
+        if (code_count > 1 && !pipeline_.GetSelector().IsConstantInRuns(dimension.slot)) {
+            if (dimension.bucket_microseconds > 0) {
+                return false;
+            }
+            digits.push_back({.slot = dimension.slot, .code_count = code_count, .stride = stride});
+        }
+        stride *= value_count + 1;
+    }
+    return true;
+}
+
+void GroupCoder::ComputeCells(uint32_t* cells, std::span<const Digit> omitted_digits) {
     const size_t row_count = batch_.GetRowCount();
     alignas(64) VectorArray<uint32_t> codes;
     for (const auto& [dimension, frame] : frames_) {
         const EncodedColumn& column = batch_.GetStorage(dimension.slot);
         const RowSelection selection = batch_.GetSelection(dimension.slot);
-        if (frame.null_code == 1 && !column.HasNulls() && !selection.has_null_row) {
+        const bool is_omitted =
+            dimension.bucket_microseconds == 0 && std::ranges::count(omitted_digits, dimension.slot, &Digit::slot) > 0;
+        if (is_omitted || (frame.null_code == 1 && !column.HasNulls() && !selection.has_null_row)) {
             std::fill_n(codes.data(), row_count, 0);  // Typically the table's partition expression.
         } else if (dimension.bucket_microseconds > 0) {
             AssignBuckets(batch_.GetIntegers(dimension.slot), row_count, frame, codes.data());

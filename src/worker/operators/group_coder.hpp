@@ -11,6 +11,13 @@ namespace splitplan {
 /// belong to one group; a group can have several cells. Not thread-safe.
 class GroupCoder {
 public:
+    /// A stored column whose code, multiplied by `stride`, is a term of the cell.
+    struct Digit {
+        Slot slot = 0;
+        uint32_t code_count = 0;
+        uint32_t stride = 0;
+    };
+
     GroupCoder(ScanPipeline& pipeline, const std::vector<Slot>& group_slots);
 
     /// Must be called at the start of each row group.
@@ -18,7 +25,9 @@ public:
     /// Returns the cell count of the current row group, or 0 if it exceeds `max_cell_count`.
     uint64_t BindRowGroup(uint64_t max_cell_count);
     /// For each row of the batch, multiplies its element of `cells` by the cell count and adds its cell.
-    void ComputeCells(uint32_t* cells);
+    void ComputeCells(uint32_t* cells, std::span<const Digit> omitted_digits = {});
+    /// Lists the dimensions that are not constant in runs. Returns false if one of them is not a Digit.
+    bool ListVaryingDigits(std::vector<Digit>& digits);
 
 private:
     /// A stored column, or for a positive `bucket_microseconds` the interval that its timestamp lies in.

@@ -177,6 +177,13 @@ bool JoinProbe::TryLookUpCodes(uint32_t* key_ids) const {
     return true;
 }
 
+void JoinProbe::AddProbeStep(ScanPipeline::RowPredicate predicate) const {
+    pipeline_.AddPredicate(std::move(predicate), [probe = *this, &selector = pipeline_.GetSelector()] {
+        return selector.FindKeyIds(probe.key_slots_[0], probe.index_) != nullptr ||
+               selector.AreConstantInRuns(probe.key_slots_);
+    });
+}
+
 size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_rows) const {
     ScanBatch& batch = pipeline_.GetBatch();
     const size_t source_index = batch.AddSource(/*has_null_row=*/keeps_unmatched_rows);
@@ -185,7 +192,7 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
         pipeline_.AddStep(std::make_unique<ExpandingJoin>(pipeline_, *this, *key_rows, unmatched_rows));
         return source_index;
     }
-    pipeline_.AddPredicate([probe = *this, &batch, source_index, keeps_unmatched_rows](uint32_t* indexes) {
+    AddProbeStep([probe = *this, &batch, source_index, keeps_unmatched_rows](uint32_t* indexes) {
         const std::span input_rows(batch.GetRows(source_index), batch.GetRowCount());
         probe.LookUpKeys(input_rows.data());
         if (!keeps_unmatched_rows) {
@@ -201,7 +208,7 @@ size_t JoinProbe::AddMatchingJoin(const KeyRows* key_rows, bool keeps_unmatched_
 }
 
 void JoinProbe::AddFilteringJoin(bool keeps_unmatched_rows) const {
-    pipeline_.AddPredicate([probe = *this, &batch = pipeline_.GetBatch(), keeps_unmatched_rows](uint32_t* indexes) {
+    AddProbeStep([probe = *this, &batch = pipeline_.GetBatch(), keeps_unmatched_rows](uint32_t* indexes) {
         VectorArray<uint32_t> buffer;
         const std::span key_ids(buffer.data(), batch.GetRowCount());
         probe.LookUpKeys(key_ids.data());
@@ -215,7 +222,7 @@ Slot JoinProbe::AddMarkJoin() const {
     const size_t source_index = batch.AddSource(/*has_null_row=*/true);
     const uint32_t unmatched_row = index_.HasNullKeys() ? kNullRow : kFalseRow;
     const uint32_t null_key_row = index_.IsEmpty() ? unmatched_row : kNullRow;
-    pipeline_.AddPredicate([probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
+    AddProbeStep([probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
         uint32_t* marks = batch.GetRows(source_index);
         probe.LookUpKeys(marks);
         duckdb::UnifiedVectorFormat keys;

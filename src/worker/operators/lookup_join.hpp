@@ -32,6 +32,9 @@ private:
     /// Returns false unless the key is one column whose dictionary is smaller than its rows.
     bool TryLookUpCodes(uint32_t* key_ids) const;
 
+    /// `predicate` must depend only on the keys.
+    void AddProbeStep(ScanPipeline::RowPredicate predicate) const;
+
     ScanPipeline& pipeline_;
     const KeyIndex& index_;
     std::vector<Slot> key_slots_;

@@ -9,6 +9,8 @@
 namespace splitplan {
 namespace {
 
+uint32_t GetLength(const RowRun& run) { return run.end - run.begin; }
+
 /// `rows` must ascend.
 bool IsContiguous(const uint32_t* rows, size_t count) { return count > 0 && rows[count - 1] - rows[0] == count - 1; }
 
@@ -58,6 +60,9 @@ void KeepSlice(const proto::RowSlice& slice, uint32_t row_count, std::vector<Row
 
 /// A filter on a dictionary of up to this size is cheap to bind, and can rule out the row group.
 constexpr double kMaxEagerEntryCount = 1024;
+/// From this length, the rows of a run are filtered by themselves, because consecutive codes unpack faster.
+constexpr uint32_t kMinLongRunLength = 128;
+constexpr size_t kMaxBatchChunkCount = 128;
 
 }  // namespace
 
@@ -118,6 +123,7 @@ const uint32_t* RowSelector::FindKeyIds(Slot slot, const KeyIndex& index) const 
 }
 
 void RowSelector::SelectRuns(uint32_t row_count) {
+    reads_chunks_.reset();
     active_filters_.clear();
     run_filter_ = nullptr;
     deferred_filters_.clear();
@@ -239,7 +245,115 @@ void RowSelector::SplitRunsByKey(uint32_t row_count) {
     }
 }
 
+bool RowSelector::IsConstantInRuns(Slot slot) {
+    if (const duckdb::Expression* expression = batch_.GetExpression(slot)) {
+        return AreConstantInRuns(ListReferencedSlots(*expression));
+    }
+    const bool has_key_runs =
+        run_filter_ != nullptr && run_filter_ != &key_id_filter_ && run_filter_->predicate->GetKeyIndex() != nullptr;
+    if (batch_.GetSourceIndex(slot) != kRowGroupSource || (has_key_runs && run_filter_->slot == slot)) {
+        return true;
+    }
+    const EncodedColumn& column = batch_.GetStorage(slot);
+    return column.HasNarrowCodes() && column.GetFrame().null_code == (column.HasNulls() ? 0 : 1);
+}
+
+bool RowSelector::AreConstantInRuns(const std::vector<Slot>& slots) {
+    return std::ranges::all_of(slots, std::bind_front(&RowSelector::IsConstantInRuns, this));
+}
+
+bool RowSelector::TryStartChunks() {
+    const std::span<const RowRun> runs(std::ranges::find_if(position_.remaining_runs, GetLength),
+                                       position_.remaining_runs.end());
+    if (!accepts_chunks_ || runs.empty() || CountRows(runs_) < kMinLongRunLength / 2 * runs_.size() ||
+        FilterChunk(runs).row_count == 0) {
+        return false;
+    }
+    RunStatistics statistics{.run_count = static_cast<double>(runs_.size()),
+                             .row_count = static_cast<double>(CountRows(runs_))};
+    for (const Filter* filter : active_filters_) {
+        statistics.pass_rate *= filter->GetPassRate();
+    }
+    return accepts_chunks_(statistics);
+}
+
+RunChunk RowSelector::FilterChunk(std::span<const RowRun> runs) {
+    const uint32_t length = std::min(GetLength(runs[0]), RowMask::kMaxRowCount);
+    RunChunk chunk{.rows = runs[0], .mask = RowMask::SelectFirstRows(length), .row_count = length};
+    chunk.rows.end = chunk.rows.begin + length;
+    const bool ends_run = chunk.rows.end == runs[0].end && runs.size() > 1;
+    const std::array chunk_and_next{chunk.rows, RowRun{.begin = ends_run ? runs[1].begin : chunk.rows.end}};
+    alignas(64) VectorArray<uint32_t> codes;
+    for (Filter* filter : active_filters_) {
+        if (chunk.row_count == 0) {
+            break;
+        }
+        const EncodedColumn& column = batch_.GetStorage(filter->slot);
+        const auto range = column.HasNarrowCodes() ? filter->predicate->FindCodeRange() : std::nullopt;
+        if (range) {
+            UnpackFirstRun(column.GetCodes(std::span<const RowRun>(&chunk.rows, 1)), chunk_and_next, codes.data());
+        } else {
+            VectorArray<uint32_t> indexes;
+            const RowSelection selection = SelectRange(chunk.rows.begin, length, codes);
+            const size_t count = filter->predicate->SelectRows(column, selection, indexes.data());
+            std::fill_n(codes.data(), length, kNoMatch);
+            std::for_each_n(indexes.data(), count, [&](uint32_t index) { codes[index] = 0; });
+        }
+        filter->tested_row_count += chunk.row_count;
+        chunk.row_count = MaskCodesInRange({codes.data(), length}, range.value_or(CodeRange{}), chunk.mask);
+        filter->passed_row_count += chunk.row_count;
+    }
+    return chunk;
+}
+
+bool RowSelector::ReadChunks() {
+    chunks_.clear();
+    std::span<RowRun>& runs = position_.remaining_runs;
+    for (size_t index = 0; !runs.empty() && chunks_.size() < kMaxBatchChunkCount; ++index) {
+        if (index % kMaxBatchChunkCount == 0) {
+            task_.yield_cpu();
+        }
+        const RunChunk chunk = FilterChunk(runs);
+        task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + GetLength(chunk.rows));
+        position_.visited_row_count += GetLength(chunk.rows);
+        runs[0].begin = chunk.rows.end;
+        runs = runs.subspan(GetLength(runs[0]) == 0 ? 1 : 0);
+        if (chunk.row_count > 0) {
+            batch_.GetRows(kRowGroupSource)[chunks_.size()] = chunk.rows.begin + chunk.mask.FindFirstRow();
+            batch_.GetRows(kKeyIdSource)[chunks_.size()] = chunk.rows.key_id;
+            chunks_.push_back(chunk);
+        }
+    }
+    batch_.SetRowCount(chunks_.size());
+    return !chunks_.empty();
+}
+
+std::span<const RunChunk* const> RowSelector::ListBatchChunks() {
+    batch_chunks_.clear();
+    for (const RunChunk& chunk : chunks_) {
+        const size_t index = batch_chunks_.size();
+        if (index < batch_.GetRowCount() && batch_.GetRows(kRowGroupSource)[index] < chunk.rows.end) {
+            batch_chunks_.push_back(&chunk);
+        }
+    }
+    return batch_chunks_;
+}
+
+uint64_t RowSelector::CountRepresentedRows() {
+    uint64_t row_count = batch_.GetRowCount();
+    for (const RunChunk* chunk : ListBatchChunks()) {
+        row_count += chunk->row_count - 1;
+    }
+    return row_count;
+}
+
 bool RowSelector::ReadBatch() {
+    if (!reads_chunks_) {
+        reads_chunks_ = TryStartChunks();
+    }
+    if (*reads_chunks_) {
+        return ReadChunks();
+    }
     uint32_t* rows = batch_.GetRows(kRowGroupSource);
     size_t row_count = 0;
     if (!position_.remaining_runs.empty() && !BindDeferredFilters(2 * static_cast<double>(passed_row_count_), 0)) {
@@ -247,8 +361,11 @@ bool RowSelector::ReadBatch() {
     }
     while (row_count < kVectorSize / 2 && !position_.remaining_runs.empty()) {
         task_.yield_cpu();
-        const size_t candidate_count = ExpandRuns(position_.remaining_runs, kVectorSize - row_count, rows + row_count,
-                                                  batch_.GetRows(kKeyIdSource) + row_count);
+        const size_t run_length = GetLength(position_.remaining_runs.front());
+        const size_t capacity =
+            std::min(kVectorSize - row_count, run_length < kMinLongRunLength ? SIZE_MAX : run_length);
+        const size_t candidate_count =
+            ExpandRuns(position_.remaining_runs, capacity, rows + row_count, batch_.GetRows(kKeyIdSource) + row_count);
         position_.visited_row_count += candidate_count;
         task_.statistics.set_rows_scanned(task_.statistics.rows_scanned() + candidate_count);
         row_count += FilterCandidates(row_count, candidate_count);

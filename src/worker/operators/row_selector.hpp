@@ -8,6 +8,13 @@
 
 namespace splitplan {
 
+/// Consecutive rows of one run.
+struct RunChunk {
+    RowRun rows;
+    RowMask mask;            ///< The rows that pass the filters.
+    uint32_t row_count = 0;  ///< Of `mask`.
+};
+
 /// The filter that selects the fewest rows through a run index supplies the candidates. The others test them, in
 /// ascending order of their observed pass rates. A filter on a dictionary evaluates every entry, so it is left to the
 /// later steps until the rows that pass the other filters are expected to outnumber the entries. Not thread-safe.
@@ -15,6 +22,13 @@ class RowSelector final : public ScanStep {
 public:
     /// The source of `batch` that holds the row numbers within the row group.
     static constexpr size_t kRowGroupSource = 0;
+
+    struct RunStatistics {
+        double run_count = 0;
+        double row_count = 0;  ///< Of the runs, before the other filters.
+        double pass_rate = 1;
+    };
+    using ChunkPolicy = std::function<bool(const RunStatistics&)>;
 
     /// `batch` must have no sources. The slot of a scanned column must equal its index in `cursor`.
     RowSelector(ScanBatch& batch, RowGroupCursor& cursor, ScanTask& task);
@@ -35,6 +49,17 @@ public:
     /// Takes the place of StartRowGroup.
     void SelectRuns(uint32_t row_count);
     bool ReadBatch() override;
+
+    /// `accepts_chunks` runs before the first batch of some row groups. If it returns true, each row of that row
+    /// group's batches is the first row of a RunChunk that passes, and stands for all that do.
+    void OfferChunks(ChunkPolicy accepts_chunks) { accepts_chunks_ = std::move(accepts_chunks); }
+    /// Returns the chunk of each row that remains in the batch, or nothing if the batch has single rows.
+    std::span<const RunChunk* const> ListBatchChunks();
+    uint64_t CountRepresentedRows();
+    bool IsUniformInRuns() override { return true; }
+    /// Requires that the steps that produce the column are uniform in runs.
+    bool IsConstantInRuns(Slot slot);
+    bool AreConstantInRuns(const std::vector<Slot>& slots);
 
 private:
     static constexpr size_t kKeyIdSource = 1;
@@ -65,6 +90,10 @@ private:
     void SplitRunsByKey(uint32_t row_count);
     /// Removes the failing rows among the `count` rows from `first_index` of the batch. Returns the remaining count.
     size_t FilterCandidates(size_t first_index, size_t count);
+    bool TryStartChunks();
+    bool ReadChunks();
+    /// Filters the first rows of `runs`.
+    RunChunk FilterChunk(std::span<const RowRun> runs);
 
     ScanBatch& batch_;
     RowGroupCursor& cursor_;
@@ -73,6 +102,10 @@ private:
     std::vector<Filter*> active_filters_;
     std::vector<Filter*> deferred_filters_;
     uint64_t passed_row_count_ = 0;  ///< In the current row group.
+    ChunkPolicy accepts_chunks_;
+    std::optional<bool> reads_chunks_;  ///< Unset until the row group's first batch.
+    std::vector<RunChunk> chunks_;
+    std::vector<const RunChunk*> batch_chunks_;
     Filter key_id_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;

@@ -6,6 +6,13 @@
 
 namespace splitplan {
 
+std::vector<Slot> ListReferencedSlots(const duckdb::Expression& expression) {
+    std::vector<Slot> slots;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundReferenceExpression>(
+        expression, [&](const duckdb::BoundReferenceExpression& reference) { slots.push_back(reference.index); });
+    return slots;
+}
+
 size_t ScanBatch::AddSource(bool has_null_row) {
     sources_.emplace_back().has_null_row = has_null_row;
     return sources_.size() - 1;

@@ -14,6 +14,8 @@ namespace splitplan {
 /// Identifies a column of a ScanBatch. Expressions refer to it with a BoundReferenceExpression.
 using Slot = size_t;
 
+std::vector<Slot> ListReferencedSlots(const duckdb::Expression& expression);
+
 /// A row of the batch is one row number in each *source*: the scanned row group and the index of each join. A column is
 /// either stored in a source or computed from other columns. Its values are cached until the rows change.
 /// Not thread-safe.
@@ -44,6 +46,9 @@ public:
     /// Returns nullptr unless the column is computed.
     [[nodiscard]] const duckdb::Expression* GetExpression(Slot slot) const { return columns_[slot].expression.get(); }
     [[nodiscard]] const duckdb::LogicalType& GetType(Slot slot) const { return columns_[slot].type; }
+    [[nodiscard]] const std::optional<Operation>& GetOperation(Slot slot) const { return columns_[slot].operation; }
+    [[nodiscard]] const std::vector<Slot>& GetOperandSlots(Slot slot) const { return columns_[slot].operand_slots; }
+    [[nodiscard]] size_t GetSourceIndex(Slot stored_slot) const { return columns_[stored_slot].source_index; }
     /// Returns the column of which `slot` is a widening integer cast, or `slot`.
     [[nodiscard]] Slot GetUncastSlot(Slot slot) const { return columns_[slot].uncast_slot; }
 

@@ -18,8 +18,14 @@ namespace {
 
 class PredicateStep final : public ScanStep {
 public:
-    PredicateStep(ScanStep& child, ScanBatch& batch, ScanPipeline::RowPredicate predicate)
-        : child_(child), batch_(batch), predicate_(std::move(predicate)) {}
+    PredicateStep(ScanStep& child, ScanBatch& batch, ScanPipeline::RowPredicate predicate,
+                  std::function<bool()> is_uniform_in_runs)
+        : child_(child),
+          batch_(batch),
+          predicate_(std::move(predicate)),
+          is_uniform_in_runs_(std::move(is_uniform_in_runs)) {}
+
+    bool IsUniformInRuns() override { return is_uniform_in_runs_ && child_.IsUniformInRuns() && is_uniform_in_runs_(); }
 
     bool ReadBatch() override {
         VectorArray<uint32_t> indexes;
@@ -36,19 +42,22 @@ private:
     ScanStep& child_;
     ScanBatch& batch_;
     ScanPipeline::RowPredicate predicate_;
+    std::function<bool()> is_uniform_in_runs_;
 };
 
 class ProfilingStep final : public ScanStep {
 public:
-    ProfilingStep(ScanStep& child, const ScanBatch& batch, proto::OperatorProfile& profile)
-        : child_(child), batch_(batch), profile_(profile) {}
+    ProfilingStep(ScanStep& child, const ScanBatch& batch, RowSelector& selector, proto::OperatorProfile& profile)
+        : child_(child), batch_(batch), selector_(selector), profile_(profile) {}
+
+    bool IsUniformInRuns() override { return child_.IsUniformInRuns(); }
 
     bool ReadBatch() override {
         const TaskProfiler::Scope scope(&profile_);
         if (!child_.ReadBatch()) {
             return false;
         }
-        profile_.set_row_count(profile_.row_count() + batch_.GetRowCount());
+        profile_.set_row_count(profile_.row_count() + selector_.CountRepresentedRows());
         // A step passes on row indexes instead of values.
         profile_.set_byte_count(profile_.byte_count() + (batch_.GetRowCount() * source_count_ * sizeof(uint32_t)));
         return true;
@@ -57,6 +66,7 @@ public:
 private:
     ScanStep& child_;
     const ScanBatch& batch_;
+    RowSelector& selector_;
     proto::OperatorProfile& profile_;
     size_t source_count_ = batch_.GetSourceCount();
 };
@@ -131,12 +141,14 @@ Slot ScanPipeline::AddExpression(const duckdb::Expression& expression) {
 
 ScanStep& ScanPipeline::PrepareLastStep() {
     if (!unevaluated_slots_.empty()) {
-        AddPredicate([this, slots = std::exchange(unevaluated_slots_, {})](uint32_t* /*indexes*/) {
+        const std::vector<Slot> slots = std::exchange(unevaluated_slots_, {});
+        const auto evaluate_slots = [this, slots](uint32_t* /*indexes*/) {
             for (const Slot slot : slots) {
                 batch_.GetVector(slot);
             }
             return batch_.GetRowCount();
-        });
+        };
+        AddPredicate(evaluate_slots, [this, slots] { return selector_.AreConstantInRuns(slots); });
     }
     return GetLastStep();
 }
@@ -152,12 +164,13 @@ proto::OperatorProfile* ScanPipeline::ProfileLastStep() {
         return nullptr;
     }
     proto::OperatorProfile& profile = profiler->AddFusedOperator();
-    steps_.push_back(std::make_unique<ProfilingStep>(GetLastStep(), batch_, profile));
+    steps_.push_back(std::make_unique<ProfilingStep>(GetLastStep(), batch_, selector_, profile));
     return &profile;
 }
 
-void ScanPipeline::AddPredicate(RowPredicate predicate) {
-    AddStep(std::make_unique<PredicateStep>(PrepareLastStep(), batch_, std::move(predicate)));
+void ScanPipeline::AddPredicate(RowPredicate predicate, std::function<bool()> is_uniform_in_runs) {
+    AddStep(std::make_unique<PredicateStep>(PrepareLastStep(), batch_, std::move(predicate),
+                                            std::move(is_uniform_in_runs)));
 }
 
 bool ScanPipeline::ReadChunk(const std::vector<Slot>& output_slots, duckdb::DataChunk& chunk) {

@@ -58,7 +58,8 @@ public:
     /// Like GetLastStep, for a step that removes rows. It first appends the evaluations that are required.
     ScanStep& PrepareLastStep();
     void AddStep(std::unique_ptr<ScanStep> step);
-    void AddPredicate(RowPredicate predicate);
+    /// `is_uniform_in_runs`, if set, tells whether `predicate` treats all rows of a run of the row group alike.
+    void AddPredicate(RowPredicate predicate, std::function<bool()> is_uniform_in_runs = {});
 
     [[nodiscard]] bool HasStarted() const { return has_started_; }
     /// Makes `chunk` reference the next rows of `output_slots`. Returns false at the end of the last split.

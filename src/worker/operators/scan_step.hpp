@@ -12,6 +12,8 @@ public:
     virtual void StartRowGroup() {}
     /// Places at least one row in the batch. Returns false at the end of the row group, and on any further call.
     virtual bool ReadBatch() = 0;
+    /// Returns true if, in the current row group, this step and the preceding ones treat all rows of a run alike.
+    virtual bool IsUniformInRuns() { return false; }
 };
 
 }  // namespace splitplan

@@ -21,6 +21,7 @@ struct ScanOptions {
     bool use_lookup_joins = true;
     bool use_vector_arithmetic = true;
     bool use_dense_aggregation = true;
+    bool use_run_kernels = true;
     bool use_top_n_threshold = true;
 };
 

@@ -35,6 +35,20 @@ public:
                       : INT64_MIN;
     }
 
+    /// Removes most rows by their codes. Requires a scanned, integer-ordered column.
+    size_t SelectCandidates(uint32_t* indexes) {
+        const int64_t bound = GetThreshold() ^ inversion_mask_;
+        const auto filter =
+            inversion_mask_ == 0 ? CreateRangeFilter(INT64_MIN, bound) : CreateRangeFilter(bound, INT64_MAX);
+        const EncodedColumn& column = batch_.GetStorage(slot_);
+        const bool passes_nulls = column.HasNulls() && null_rank_ <= GetThreshold();
+        const FilterOutcome outcome = passes_nulls ? FilterOutcome::kNotApplicable : filter->BindColumn(column);
+        if (outcome == FilterOutcome::kSomeRows) {
+            return filter->SelectRows(column, batch_.GetSelection(slot_), indexes);
+        }
+        return outcome == FilterOutcome::kNoRows ? 0 : batch_.GetRowCount();
+    }
+
     size_t SelectRows(uint32_t* indexes) {
         const IntegerVector& keys = batch_.GetIntegers(slot_);
         size_t row_count = 0;
@@ -131,6 +145,9 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
         const Slot slot = pipeline.AddExpression(key);
         const auto predicate = std::make_shared<ThresholdPredicate>(pipeline.GetBatch(), slot, top_n.orders[0],
                                                                     top_n.limit + top_n.offset);
+        if (pipeline.IsScannedColumn(slot) && IsIntegerOrdered(key.return_type)) {
+            pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectCandidates, predicate));
+        }
         pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectRows, predicate));
         pipeline.AddStep(std::make_unique<DeferringStep>(pipeline.GetLastStep(), pipeline.GetBatch(), predicate));
         if (pipeline.IsScannedColumn(slot)) {

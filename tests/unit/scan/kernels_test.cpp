@@ -7,6 +7,7 @@
 #include <random>
 
 #include "scan/integer_key_set.hpp"
+#include "scan/mask_kernels.hpp"
 
 namespace splitplan {
 namespace {
@@ -22,6 +23,44 @@ protected:
     VectorArray<uint32_t> rows{};
     VectorArray<uint32_t> output{};
 };
+
+TEST_P(KernelsTest, ReducesMaskedRows) {
+    for (uint32_t iteration = 0; iteration < 256; ++iteration) {
+        const uint32_t bit_width = 1 + (iteration % 32);
+        const uint32_t count = iteration < 64 ? RowMask::kMaxRowCount : random() % RowMask::kMaxRowCount;
+        const auto draw_code = [&] { return static_cast<uint32_t>(random() >> (64 - bit_width)); };
+        std::ranges::generate(rows, draw_code);
+        IntegerVector integers;
+        VectorArray<int64_t> doubles;
+        std::ranges::generate(integers.values, [&] { return static_cast<int64_t>(random() % 9) - 4; });
+        const CodeRange range{.minimum = draw_code(), .maximum = draw_code()};
+        std::vector<uint32_t> expected_rows;
+        uint64_t code_sum = 0;
+        int64_t integer_sum = 0;
+        std::pair extremes{INT64_MAX, INT64_MIN};
+        doubles.fill(std::bit_cast<int64_t>(std::numeric_limits<double>::quiet_NaN()));
+        for (uint32_t index = 0; index < count; ++index) {
+            const int64_t value = integers.values[index];
+            if (value != 0 && rows[index] - range.minimum <= range.maximum - range.minimum) {
+                expected_rows.push_back(index);
+                code_sum += rows[index];
+                integer_sum += value;
+                extremes = {std::min(extremes.first, value), std::max(extremes.second, value)};
+                doubles[index] = std::bit_cast<int64_t>(static_cast<double>(value));
+            }
+        }
+        RowMask mask = RowMask::SelectFirstRows(count);
+        MaskTrueValues(integers, count, mask);
+        ASSERT_EQ(MaskCodesInRange({rows.data(), count}, range, mask), expected_rows.size());
+        ASSERT_EQ(mask.CountRows(), expected_rows.size());
+        ASSERT_TRUE(expected_rows.empty() || mask.FindFirstRow() == expected_rows[0]);
+        ASSERT_EQ(SumMaskedCodes({rows.data(), count}, bit_width, mask), code_sum);
+        ASSERT_EQ(SumMaskedIntegers({integers.values.data(), count}, mask), integer_sum);
+        ASSERT_EQ(SumMaskedDoubles({doubles.data(), count}, mask), integer_sum);
+        const auto [minimum, maximum] = FindMaskedExtremes({integers.values.data(), count}, mask);
+        ASSERT_EQ(std::pair(minimum, maximum), extremes);
+    }
+}
 
 TEST_P(KernelsTest, DecodesAndFiltersEveryBitWidth) {
     for (int iteration = 0; iteration < 256; ++iteration) {

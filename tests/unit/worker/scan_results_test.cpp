@@ -127,6 +127,80 @@ TEST_P(ScanResultsTest, StatisticsDecideFiltersWithoutLoadingColumns) {
     }
 }
 
+/// Has runs of several chunks, of which one key's fills whole row groups.
+class RunKernelsTest : public ScanResultsTest {
+protected:
+    RunKernelsTest() {
+        RunSql(reference, std::format(R"(
+            CREATE MACRO replace_keys(source, key) AS TABLE
+            SELECT * REPLACE (key AS k, 'key-' || key AS code) FROM query_table(source);
+            CREATE TABLE plans AS FROM replace_keys(duplicates, (id - 3)::INTEGER) WHERE k < 30 AND k % 5 > 0;
+            CREATE TABLE unsorted AS FROM generate_rows(0, 40000);
+            CREATE TABLE runs AS FROM replace_keys(unsorted, if(id % 3 = 0, 7, draw(id, 20, 24))) ORDER BY {})",
+                                      GetParam()));
+        harness = std::make_unique<ScanHarness>(database, "runs", 30000, 6000);
+    }
+};
+
+TEST_P(RunKernelsTest, MatchesDuckDbOnRandomAggregates) {
+    std::mt19937 random(1);
+    const auto choose = [&](std::initializer_list<std::string> items) {
+        return items.begin()[random() % items.size()];
+    };
+    const auto draw_operand = [&] {
+        return choose({"f.v", "f.v", "f.amount", "f.stepped", "f.id", "f.k", "f.ratio", "b.v", "b.v", "b.amount",
+                       "b.long_k", "b.stepped", "b.ratio", "length(b.label)", "6", "(-20)", "79"});
+    };
+    const auto draw_condition = [&] {
+        const std::string comparison =
+            draw_operand() + choose({" < ", " <= ", " = ", " <> ", " >= ", " > "}) + draw_operand();
+        return choose({comparison, comparison, comparison, comparison, "f.flag", "b.flag", "f.label IN ('1', 'x')",
+                       "f.label = '22'", "f.v IN (1, 5, 9, 12, 40, 41)", "f.id < 9000", "f.v < b.extreme",
+                       "f.stepped <> b.extreme", "f.day >= b.day", "b.label <> 'x'"});
+    };
+    const auto draw_aggregate = [&] {
+        std::string argument = draw_operand() + choose({" + ", " - ", " * ", " * "}) + draw_operand();
+        const bool is_inexact =
+            argument.find("ratio") != std::string::npos && argument.find("amount") != std::string::npos;
+        argument = choose({is_inexact ? "f.v * b.ratio" : argument, draw_operand()});
+        return choose({"count(*)", "count(" + argument + ")", "sum(" + argument + ")", "sum(" + argument + ")",
+                       "min(" + argument + ")", "max(" + argument + ")", "count_if(" + draw_condition() + ")"}) +
+               choose({"", " FILTER (" + draw_condition() + ")"}) + " + 0";  // Normalizes -0.0.
+    };
+    const std::string key = GetParam().substr(0, GetParam().find(','));
+    for (int iteration = 0; iteration < 300 && !HasFailure(); ++iteration) {
+        std::string sql = "SELECT " + choose({"", "b.label, ", "f.k, ", "b.v % 3, "});
+        sql += choose({"", "", "f.g, ", "f.label, ", "f.flag, ", "f.flag, f.k // 2, ", "year(f.moment), "});
+        sql += draw_aggregate() + ", ";
+        sql += draw_aggregate();
+        sql += std::format(" FROM runs f {0} JOIN plans b ON f.{1} = b.{1}", choose({"", "", "LEFT"}), key);
+        sql += choose({"", " WHERE " + draw_condition()}) + " GROUP BY ALL";
+        for (const bool use_run_kernels : {false, true}) {
+            SCOPED_TRACE(use_run_kernels);
+            ExpectCorrectResult(sql, {.use_run_kernels = use_run_kernels});
+        }
+    }
+}
+
+TEST_P(RunKernelsTest, RaisesExactlyTheErrorsOfPassingRows) {
+    ExpectQueryFailure("SELECT sum(f.id::INTEGER * (b.k * 10000)) FROM runs f JOIN plans b USING (k)");
+    ExpectCorrectResult(
+        "SELECT sum(f.id::INTEGER * (b.k * 10000)) FROM runs f JOIN plans b USING (k) WHERE f.id < 7000");
+    ExpectCorrectResult("SELECT sum(f.id * 100000000000000) FROM runs f JOIN plans b USING (k)");
+}
+
+/// Single rows are spread over several copies of each group, and chunks are not.
+TEST_P(RunKernelsTest, AppliesToJoinsOnTheSortKey) {
+    const std::string sql = std::format(R"(
+        SELECT b.label, f.flag, count(*) FILTER (f.v > b.long_k), sum(f.amount * b.amount), sum(f.v * b.ratio)
+        FROM runs f JOIN plans b USING ({}) WHERE f.label <> 'x' GROUP BY ALL)",
+                                        GetParam().substr(0, GetParam().find(',')));
+    EXPECT_LT(3 * ExpectCorrectResult(sql).scan_output_row_count,
+              ExpectCorrectResult(sql, {.use_run_kernels = false}).scan_output_row_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(SortOrders, RunKernelsTest, testing::Values("k, id", "code, token"));
+
 TEST_P(ScanResultsTest, StatisticsDecideTimeBuckets) {
     // Each row group has one month, but the third also has a NULL and the fourth a second month.
     RunSql(reference, R"(CREATE TABLE months AS
@@ -225,7 +299,7 @@ TEST_P(ScanResultsTest, ComputesDistinctCountsAndMediansFromSummaries) {
     LimitTaskMemory();
     // The last keys fill the GroupTable several times.
     for (const auto* keys : {"label, g", "k", "id", "ratio", "id % 9000, n"}) {
-        for (const auto* argument : {"v", "sparse", "extreme"}) {
+        for (const auto* argument : {"v", "sparse", "extreme", "id - 5000"}) {
             const auto source =
                 std::format("FROM facts JOIN (SELECT g, id AS n FROM uniques) USING (g) GROUP BY {}", keys);
             auto plan = harness->PlanQuery(std::format(

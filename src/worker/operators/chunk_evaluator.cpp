@@ -1,0 +1,241 @@
+#include "worker/operators/chunk_evaluator.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace splitplan {
+namespace {
+
+constexpr double kUnbounded = std::numeric_limits<double>::infinity();
+/// Covers the rounding errors of a bound.
+constexpr double kRoundingFactor = 1.001;
+
+}  // namespace
+
+void ChunkEvaluator::StartRowGroup() {
+    for (Column* column : stored_columns_) {
+        column->storage = nullptr;
+    }
+    stored_columns_.clear();
+}
+
+ChunkEvaluator::Column& ChunkEvaluator::AddColumn(Slot slot) {
+    const Slot uncast_slot = batch_.GetUncastSlot(slot);
+    columns_.resize(std::max({columns_.size(), slot + 1, uncast_slot + 1}));
+    if (!columns_[uncast_slot]) {
+        columns_[uncast_slot] = std::make_shared<Column>();
+    }
+    columns_[slot] = columns_[uncast_slot];
+    return *columns_[slot];
+}
+
+void ChunkEvaluator::BindCodes(Slot slot) {
+    if (Column& column = AddColumn(slot); column.storage == nullptr) {
+        column.storage = &batch_.GetStorage(slot);
+        stored_columns_.push_back(&column);
+    }
+}
+
+bool ChunkEvaluator::BindColumn(Slot slot) {
+    Column& column = AddColumn(slot);
+    slot = batch_.GetUncastSlot(slot);
+    column.is_constant = selector_.IsConstantInRuns(slot);
+    column.can_be_null = true;
+    if (column.is_constant) {
+        return IsWordType(batch_.GetType(slot)) || BoundMagnitude(slot) < kUnbounded;
+    }
+    if (batch_.GetExpression(slot) == nullptr) {
+        BindCodes(slot);
+        column.can_be_null = column.storage->HasNulls();
+        return column.storage->GetEncoding() == ColumnEncoding::kFrameOfReference && column.storage->HasNarrowCodes();
+    }
+    const auto& operands = batch_.GetOperandSlots(slot);
+    if (!batch_.GetOperation(slot) ||
+        !std::ranges::all_of(operands, [&](Slot operand) { return BindColumn(operand); })) {
+        return false;
+    }
+    column.can_be_null = std::ranges::any_of(operands, [&](Slot operand) { return CanBeNull(operand); });
+    const Opcode opcode = batch_.GetOperation(slot)->opcode;
+    if (opcode == Opcode::kToDouble || opcode == Opcode::kFloorDivide) {
+        return BoundMagnitude(operands[0]) < static_cast<double>(kMaxDividendMagnitude);
+    }
+    return batch_.GetType(slot).id() == duckdb::LogicalTypeId::DOUBLE || BoundMagnitude(slot) < kUnbounded;
+}
+
+double ChunkEvaluator::BoundMagnitude(Slot slot) {
+    slot = batch_.GetUncastSlot(slot);
+    if (batch_.GetExpression(slot) == nullptr) {
+        const EncodedColumn& storage = batch_.GetStorage(slot);
+        const auto [minimum, maximum] = storage.GetFrame().GetRange();
+        return storage.GetEncoding() == ColumnEncoding::kFrameOfReference
+                   ? 1 + std::max(-static_cast<double>(minimum), static_cast<double>(maximum))
+                   : kUnbounded;
+    }
+    const std::optional<Operation>& operation = batch_.GetOperation(slot);
+    if (!operation) {
+        return kUnbounded;
+    }
+    const auto bound_operand = [&](size_t index) { return BoundMagnitude(batch_.GetOperandSlots(slot)[index]); };
+    const double constant = 1 + std::abs(static_cast<double>(operation->constant));
+    double magnitude = kUnbounded;
+    switch (operation->opcode) {
+        case Opcode::kConstant:
+            return constant;
+        case Opcode::kCompare:
+        case Opcode::kCompareDoubles:
+            return 1;
+        case Opcode::kScale:
+            magnitude = bound_operand(0) * constant;
+            break;
+        case Opcode::kAdd:
+        case Opcode::kSubtract:
+            magnitude = bound_operand(0) + bound_operand(1);
+            break;
+        case Opcode::kMultiply:
+            magnitude = bound_operand(0) * bound_operand(1);
+            break;
+        default:
+            break;
+    }
+    return magnitude * kRoundingFactor < static_cast<double>(operation->max_magnitude) ? magnitude : kUnbounded;
+}
+
+void ChunkEvaluator::StartBatch(std::span<const RowRun> chunks) {
+    chunks_ = chunks;
+    for (Column* column : stored_columns_) {
+        column->packed_codes = column->storage->GetCodes(chunks);
+    }
+}
+
+void ChunkEvaluator::StartChunk(size_t batch_index) {
+    batch_index_ = batch_index;
+    row_count_ = chunks_[batch_index].end - chunks_[batch_index].begin;
+    ++version_;
+}
+
+std::span<const uint32_t> ChunkEvaluator::GetCodes(Slot stored_slot) {
+    Column& column = GetColumn(stored_slot);
+    if (std::exchange(column.codes_version, version_) != version_) {
+        UnpackFirstRun(column.packed_codes, chunks_.subspan(batch_index_), column.codes.data());
+    }
+    return {column.codes.data(), row_count_};
+}
+
+const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
+    Column& column = GetColumn(slot);
+    if (std::exchange(column.integers_version, version_) == version_) {
+        return *column.integers;
+    }
+    if (!column.integers) {
+        column.integers = std::make_unique<IntegerVector>();
+    }
+    // MaskValidRows accounts for NULLs, so their values only need to be within the bounds.
+    if (column.is_constant) {
+        EvaluateOperation({.constant = GetConstant(slot)}, *column.integers, *column.integers, row_count_,
+                          *column.integers);
+    } else if (column.storage != nullptr) {
+        DecodeValidCodes(GetCodes(slot), column.storage->GetFrame(), column.integers->values.data());
+    } else {
+        slot = batch_.GetUncastSlot(slot);
+        const auto& operands = batch_.GetOperandSlots(slot);
+        EvaluateOperation(*batch_.GetOperation(slot), ComputeIntegers(operands.front()),
+                          ComputeIntegers(operands.back()), row_count_, *column.integers);
+    }
+    return *column.integers;
+}
+
+void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
+    const Column& column = GetColumn(slot);
+    if (!column.can_be_null) {
+        return;
+    }
+    if (column.is_constant) {
+        if (batch_.GetIntegers(slot).IsNull(batch_index_)) {
+            mask = {};
+        }
+    } else if (column.storage != nullptr) {
+        const auto null_code = static_cast<uint32_t>(column.storage->GetFrame().null_code);
+        MaskCodesInRange(GetCodes(slot), {.minimum = null_code + 1, .maximum = null_code - 1}, mask);
+    } else {
+        for (const Slot operand : batch_.GetOperandSlots(batch_.GetUncastSlot(slot))) {
+            MaskValidRows(operand, mask);
+        }
+    }
+}
+
+void ChunkEvaluator::MaskTrueRows(Slot slot, RowMask& mask) {
+    if (const auto& operation = batch_.GetOperation(slot);
+        !GetColumn(slot).is_constant && operation && operation->opcode == Opcode::kCompare) {
+        Slot left = batch_.GetOperandSlots(slot)[0];
+        Slot right = batch_.GetOperandSlots(slot)[1];
+        int64_t outcomes = operation->constant;
+        if (GetColumn(left).is_constant) {
+            std::swap(left, right);
+            outcomes = (outcomes & kEqualOutcome) | ((outcomes & kLessOutcome) != 0 ? kGreaterOutcome : 0) |
+                       ((outcomes & kGreaterOutcome) != 0 ? kLessOutcome : 0);
+        }
+        if (GetColumn(left).storage != nullptr && GetColumn(right).is_constant) {
+            MaskValidRows(right, mask);
+            return MaskComparison(left, outcomes, GetConstant(right), mask);
+        }
+    }
+    MaskValidRows(slot, mask);
+    MaskTrueValues(ComputeIntegers(slot), row_count_, mask);
+}
+
+void ChunkEvaluator::MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask) {
+    const FrameOfReference& frame = GetColumn(stored_slot).storage->GetFrame();
+    const uint64_t distance = static_cast<uint64_t>(constant) - static_cast<uint64_t>(frame.base);
+    const auto count_codes_through = [&](uint64_t max_distance) {
+        return std::min(std::min(max_distance / frame.step, frame.null_code) + 1, frame.null_code);
+    };
+    const uint64_t equal_begin = constant <= frame.base ? 0 : count_codes_through(distance - 1);
+    const uint64_t equal_end = constant < frame.base ? 0 : count_codes_through(distance);
+    const bool passes_equal = (true_outcomes & kEqualOutcome) != 0;
+    const uint64_t inner_begin = passes_equal ? equal_begin : equal_end;
+    const uint64_t inner_end = passes_equal ? equal_end : equal_begin;
+    const uint64_t begin = (true_outcomes & kLessOutcome) != 0 ? 0 : inner_begin;
+    const uint64_t end = (true_outcomes & kGreaterOutcome) != 0 ? frame.null_code : inner_end;
+    const auto keep_codes = [&](uint64_t first_code, uint64_t end_code) {
+        MaskCodesInRange(GetCodes(stored_slot),
+                         {.minimum = static_cast<uint32_t>(first_code), .maximum = static_cast<uint32_t>(end_code - 1)},
+                         mask);
+    };
+    if (begin >= end) {
+        mask = {};
+        return;
+    }
+    keep_codes(begin, end);
+    if (true_outcomes == kLessOutcome + kGreaterOutcome && equal_begin < equal_end) {
+        keep_codes(equal_end, equal_begin);
+    }
+}
+
+int64_t ChunkEvaluator::SumIntegers(Slot slot, const RowMask& mask, uint32_t row_count) {
+    // Intermediate results can wrap around, but the sum fits.
+    const auto multiply = [](uint64_t left, uint64_t right) { return static_cast<int64_t>(left * right); };
+    const Column& column = GetColumn(slot);
+    if (column.is_constant) {
+        return multiply(GetConstant(slot), row_count);
+    }
+    if (column.storage != nullptr) {
+        FrameOfReference frame = column.storage->GetFrame();
+        frame.base = multiply(frame.base, row_count);
+        return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.packed_codes.bit_width, mask));
+    }
+    slot = batch_.GetUncastSlot(slot);
+    const Operation& operation = *batch_.GetOperation(slot);
+    const auto& operands = batch_.GetOperandSlots(slot);
+    if (operation.opcode == Opcode::kScale) {
+        return multiply(SumIntegers(operands[0], mask, row_count), operation.constant);
+    }
+    for (size_t index = 0; operation.opcode == Opcode::kMultiply && index < 2; ++index) {
+        if (GetColumn(operands[index]).is_constant) {
+            return multiply(SumIntegers(operands[1 - index], mask, row_count), GetConstant(operands[index]));
+        }
+    }
+    return SumMaskedIntegers(GetValues(slot), mask);
+}
+
+}  // namespace splitplan

@@ -1,0 +1,68 @@
+// Evaluates the columns of a ScanBatch on all rows of one RunChunk.
+#pragma once
+
+#include "scan/mask_kernels.hpp"
+#include "worker/operators/row_selector.hpp"
+
+namespace splitplan {
+
+/// A column is *constant* if it has one value per chunk, which the batch computes. Any other column must be stored, or
+/// be an Operation that cannot fail on any row of the row group. Not thread-safe.
+class ChunkEvaluator {
+public:
+    ChunkEvaluator(ScanBatch& batch, RowSelector& selector) : batch_(batch), selector_(selector) {}
+
+    void StartRowGroup();
+    /// Returns false if `slot` cannot be evaluated in the current row group. The other methods require that it can.
+    bool BindColumn(Slot slot);
+    /// Binds a stored column with narrow codes, for GetCodes only.
+    void BindCodes(Slot slot);
+    /// Returns a bound on the absolute value of an integer column, which can be infinite.
+    double BoundMagnitude(Slot slot);
+
+    /// Loads the values of the batch's `chunks`, which must outlive the calls of StartChunk.
+    void StartBatch(std::span<const RowRun> chunks);
+    /// Selects the chunk that row `batch_index` of the batch stands for.
+    void StartChunk(size_t batch_index);
+
+    std::span<const uint32_t> GetCodes(Slot stored_slot);
+    std::span<const int64_t> GetValues(Slot slot) { return {ComputeIntegers(slot).values.data(), row_count_}; }
+    /// Returns false if no row is NULL in the row group.
+    bool CanBeNull(Slot slot) { return GetColumn(slot).can_be_null; }
+    /// Clears the bits of the rows in which `slot` is NULL.
+    void MaskValidRows(Slot slot, RowMask& mask);
+    /// Clears the bits of the rows in which the BOOLEAN `slot` is false or NULL.
+    void MaskTrueRows(Slot slot, RowMask& mask);
+    /// `mask` has `row_count` rows, none of which is NULL. The sum must not overflow.
+    int64_t SumIntegers(Slot slot, const RowMask& mask, uint32_t row_count);
+
+private:
+    struct Column {
+        bool is_constant = false;
+        bool can_be_null = true;
+        const EncodedColumn* storage = nullptr;  ///< Set if the column is stored and not constant.
+        PackedArray packed_codes;
+        uint64_t codes_version = 0;
+        uint64_t integers_version = 0;
+        alignas(64) std::array<uint32_t, RowMask::kMaxRowCount> codes{};
+        std::unique_ptr<IntegerVector> integers;
+    };
+
+    Column& GetColumn(Slot slot) { return *columns_[slot]; }
+    Column& AddColumn(Slot slot);
+    const IntegerVector& ComputeIntegers(Slot slot);
+    int64_t GetConstant(Slot slot) { return batch_.GetIntegers(slot).values[batch_index_]; }
+    /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`.
+    void MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask);
+
+    ScanBatch& batch_;
+    RowSelector& selector_;
+    std::vector<std::shared_ptr<Column>> columns_;  ///< By slot. A widening cast shares its operand's column.
+    std::vector<Column*> stored_columns_;
+    std::span<const RowRun> chunks_;
+    size_t batch_index_ = 0;
+    size_t row_count_ = 0;
+    uint64_t version_ = 0;  ///< Incremented for each chunk.
+};
+
+}  // namespace splitplan
