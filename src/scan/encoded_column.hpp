@@ -119,6 +119,11 @@ private:
     uint64_t memory_bytes_ = sizeof(EncodedColumn);
 };
 
+/// Returns a range that holds the values of an integer-ordered column. The frame of a dictionary describes only codes.
+inline ValueRange GetColumnRange(const EncodedColumn& column) {
+    return column.GetEncoding() == ColumnEncoding::kFrameOfReference ? column.GetFrame().GetRange() : ValueRange();
+}
+
 using ColumnList = std::vector<std::shared_ptr<const EncodedColumn>>;
 
 /// Resets the initialized `chunk` and fills it with `row_count` consecutive rows.

@@ -82,10 +82,6 @@ HugePageVector<Entry> SortKeys(const Function& visit_keys, uint64_t max_key_offs
     return entries;
 }
 
-ValueRange GetColumnRange(const EncodedColumn& column) {
-    return column.GetEncoding() == ColumnEncoding::kFrameOfReference ? column.GetFrame().GetRange() : ValueRange();
-}
-
 void VisitRows(size_t row_count, const BuildScheduler& scheduler, const std::function<void(RowSelection)>& visit) {
     VectorArray<uint32_t> rows;
     for (size_t first_row = 0; first_row < row_count; first_row += kVectorSize) {

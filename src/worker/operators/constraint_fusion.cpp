@@ -34,11 +34,11 @@ std::optional<pruning::KnownValues> FindBounds(const ScanTask& task, const Logic
         input.column_types[column_index].id() == duckdb::LogicalTypeId::ENUM) {
         return std::nullopt;
     }
-    const FrameOfReference& frame = relation->GetColumn(column_index)->GetFrame();
-    if (frame.null_code == 0) {
+    const EncodedColumn& column = *relation->GetColumn(column_index);
+    if (column.GetFrame().null_code == 0) {
         return pruning::KnownValues();
     }
-    return pruning::KnownValues{.minimum = frame.GetRange().minimum, .maximum = frame.GetRange().maximum};
+    return pruning::KnownValues{.minimum = GetColumnRange(column).minimum, .maximum = GetColumnRange(column).maximum};
 }
 
 /// Returns a filter that passes at least the timestamps on `dates`.
@@ -107,8 +107,7 @@ void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input
             pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(pipeline.AddConstantInput(*keys), {0}));
         }
     } else if (column_type.id() == duckdb::LogicalTypeId::TIMESTAMP && key_type.id() == duckdb::LogicalTypeId::DATE) {
-        pipeline.GetSelector().AddFilter(slot,
-                                         CreateTimestampFilter(input.GetColumn(key_column)->GetFrame().GetRange()));
+        pipeline.GetSelector().AddFilter(slot, CreateTimestampFilter(GetColumnRange(*input.GetColumn(key_column))));
     }
 }
 

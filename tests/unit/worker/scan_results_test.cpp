@@ -127,6 +127,10 @@ TEST_P(ScanResultsTest, StatisticsDecideFiltersWithoutLoadingColumns) {
     }
 }
 
+TEST_P(ScanResultsTest, DerivesNoRangeFromDictionaryCodes) {
+    ExpectCorrectResult("SELECT count(*) FROM facts f JOIN uniques b ON f.k = b.k AND f.v < b.extreme");
+}
+
 /// Has runs of several chunks, of which one key's fills whole row groups.
 class RunKernelsTest : public ScanResultsTest {
 protected:
