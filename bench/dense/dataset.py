@@ -23,7 +23,7 @@ SORTED_RUN_LAYOUT = TableLayout("date_trunc('day', shipped_at)", "route_id")
 # The arrival times, in days before the end of the table, at which one sorted run ends and the next begins. They give
 # each partition the number of runs that compaction leaves beside the full-rate writer.
 LAST_DAY_RUN_AGES = (*(0.62**index for index in range(14)), 0)
-LATE_RUN_AGES = (*range(RECENT_DAY_COUNT, 30, -30), *(16 * 0.45**index for index in range(14)), 0)
+LATE_RUN_AGES = (*range(RECENT_DAY_COUNT, 30, -15), *(16 * 0.45**index for index in range(14)), 0)
 
 
 class DenseDataset(ScaleDataset):
