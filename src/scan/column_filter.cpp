@@ -30,14 +30,14 @@ bool IsRunIndexCheaper(const EncodedColumn& column, size_t key_count) {
     return key_count * (column.HasExactRunIndex() ? kRowsPerExactLookup : kRowsPerBucketSearch) <= column.GetRowCount();
 }
 
-struct CodeRange {
+struct CodeInterval {
     uint64_t begin = 0;
     uint64_t end = 0;
     uint32_t key_id = 0;
 };
 
 /// Appends the rows of each of `ranges` that has any. Requires a run index.
-void AppendRuns(const EncodedColumn& column, std::span<const CodeRange> ranges, std::vector<RowRun>& runs) {
+void AppendRuns(const EncodedColumn& column, std::span<const CodeInterval> ranges, std::vector<RowRun>& runs) {
     std::vector<uint64_t> bounds(2 * ranges.size());
     for (size_t index = 0; index < ranges.size(); ++index) {
         bounds[2 * index] = ranges[index].begin;
@@ -99,7 +99,7 @@ public:
         return {ComputeIntegerFingerprint(minimum_)};
     }
 
-    [[nodiscard]] CodeRange GetCodeRange() const { return {.begin = minimum_code_, .end = maximum_code_ + 1}; }
+    [[nodiscard]] CodeInterval GetCodeRange() const { return {.begin = minimum_code_, .end = maximum_code_ + 1}; }
 
 private:
     int64_t minimum_;
@@ -144,7 +144,7 @@ public:
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        std::vector<CodeRange> code_ranges;
+        std::vector<CodeInterval> code_ranges;
         for (const ValueRange range : bound_ranges_) {
             if (RangeFilter filter(range.minimum, range.maximum); filter.BindColumn(column) != FilterOutcome::kNoRows) {
                 code_ranges.push_back(filter.GetCodeRange());
@@ -222,7 +222,7 @@ public:
             AppendExactRuns(column, keys, runs);
             return true;
         }
-        std::vector<CodeRange> code_ranges;
+        std::vector<CodeInterval> code_ranges;
         for (size_t index = 0; index < keys.size(); ++index) {
             const uint64_t distance = GetDistance(frame, keys[index]);
             if (const uint64_t code = distance / frame.step; code * frame.step == distance) {
@@ -330,7 +330,7 @@ public:
         if (!IsRunIndexCheaper(column, matches_.size())) {
             return false;
         }
-        std::vector<CodeRange> code_ranges;
+        std::vector<CodeInterval> code_ranges;
         code_ranges.reserve(matches_.size());
         for (const auto [code, result] : matches_) {
             code_ranges.push_back({.begin = code, .end = code + 1, .key_id = result});
