@@ -11,6 +11,7 @@ from bench.scale.dataset import RECENT_DAY_COUNT
 from harness.cluster import BUILD_DIRECTORY, quote_literal
 
 DAY_COUNT = 7
+SEGMENT_ROW_COUNT = 1_000_000
 
 
 def create_database(dataset: DenseDataset, path: Path) -> None:
@@ -25,7 +26,8 @@ def create_database(dataset: DenseDataset, path: Path) -> None:
             DELETE FROM route_slots
                 WHERE route_id NOT IN (SELECT route_id FROM wh.route_plan) AND hash(route_id) % 50 > 0;
             CREATE TABLE wh.shipments AS FROM {rows} WHERE NOT is_late(shipment_id, {dataset.seed})
-                ORDER BY shipped_at::DATE, route_id, shipped_at""")
+                ORDER BY (row_number() OVER (ORDER BY shipped_at::DATE, route_id) - 1) // {SEGMENT_ROW_COUNT},
+                         route_id, shipped_at""")
 
 
 def main() -> None:
@@ -50,6 +52,7 @@ def main() -> None:
             sql = re.sub(r"'(\w+)\.csv'", r"\1", query.template.replace("wh.", ""))
             query_paths.append(dataset.directory / f"{query.name}.sql")
             query_paths[-1].write_text(re.sub(r"avg(\([^)]*\))", r"sum\1 / count\1", sql))
+    arguments.append(f"--segment-rows={SEGMENT_ROW_COUNT}")
     binary_path = BUILD_DIRECTORY / "bin" / "scan_benchmark"
     subprocess.run([binary_path, database_path, "shipments", *query_paths, *arguments], check=True)
 
