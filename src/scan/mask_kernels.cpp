@@ -17,6 +17,7 @@ namespace simd = hwy::HWY_NAMESPACE;
 constexpr simd::CappedTag<uint32_t, 16> kCodeLanes;
 constexpr simd::CappedTag<int64_t, 8> kIntegerLanes;
 constexpr simd::CappedTag<double, 8> kDoubleLanes;
+constexpr simd::CappedTag<uint64_t, 8> kWordLanes;
 
 template <typename Tag>
 HWY_INLINE simd::Mask<Tag> LoadMask(Tag lanes, const RowMask& mask, size_t index) {
@@ -30,7 +31,7 @@ HWY_INLINE simd::Mask<Tag> LoadMask(Tag lanes, const RowMask& mask, size_t index
 
 /// Clears the bits of the lanes for which `test(index)` is false. Returns the number of remaining bits.
 template <typename Tag, typename Test>
-HWY_INLINE uint32_t IntersectMask(Tag lanes, size_t count, RowMask& mask, const Test& test) {
+HWY_INLINE uint32_t MaskLanes(Tag lanes, size_t count, RowMask& mask, const Test& test) {
     uint32_t row_count = 0;
     for (size_t first_index = 0; first_index < count; first_index += 64) {
         uint64_t word = 0;
@@ -62,24 +63,27 @@ HWY_INLINE simd::TFromD<Tag> SumMaskedLanes(Tag lanes, size_t count, const RowMa
     return simd::ReduceSum(lanes, simd::Add(simd::Add(first, second), simd::Add(third, fourth)));
 }
 
-uint32_t CountMaskRows(const RowMask& mask) {
-    uint32_t row_count = 0;
-    for (const uint64_t word : mask.words) {
-        row_count += std::popcount(word);
+uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& intersection) {
+    auto counts = simd::Zero(kWordLanes);
+    for (size_t index = 0; index < first.words.size(); index += simd::Lanes(kWordLanes)) {
+        const auto words =
+            simd::And(simd::LoadU(kWordLanes, &first.words[index]), simd::LoadU(kWordLanes, &second.words[index]));
+        simd::StoreU(words, kWordLanes, &intersection.words[index]);
+        counts = simd::Add(counts, simd::PopulationCount(words));
     }
-    return row_count;
+    return simd::ReduceSum(kWordLanes, counts);
 }
 
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {
     const auto minimum = simd::Set(kCodeLanes, range.minimum);
     const auto width = simd::Set(kCodeLanes, range.maximum - range.minimum);
-    return IntersectMask(kCodeLanes, codes.size(), mask, [&](size_t index) HWY_ATTR {
+    return MaskLanes(kCodeLanes, codes.size(), mask, [&](size_t index) HWY_ATTR {
         return simd::Le(simd::Sub(simd::LoadU(kCodeLanes, codes.data() + index), minimum), width);
     });
 }
 
 void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask) {
-    IntersectMask(kIntegerLanes, count, mask, [&](size_t index) HWY_ATTR {
+    MaskLanes(kIntegerLanes, count, mask, [&](size_t index) HWY_ATTR {
         return simd::Ne(simd::LoadU(kIntegerLanes, values.values.data() + index), simd::Zero(kIntegerLanes));
     });
 }
@@ -142,8 +146,10 @@ uint32_t RowMask::FindFirstRow() const {
     return (64 * (word - words.data())) + std::countr_zero(*word);
 }
 
-HWY_EXPORT(CountMaskRows);
-uint32_t RowMask::CountRows() const { return HWY_DYNAMIC_DISPATCH(CountMaskRows)(*this); }
+HWY_EXPORT(IntersectMasks);
+uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& intersection) {
+    return HWY_DYNAMIC_DISPATCH(IntersectMasks)(first, second, intersection);
+}
 
 HWY_EXPORT(MaskCodesInRange);
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {

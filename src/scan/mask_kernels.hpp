@@ -18,7 +18,6 @@ struct RowMask {
     std::array<uint64_t, kMaxRowCount / 64> words;
 
     static RowMask SelectFirstRows(uint32_t row_count);
-    [[nodiscard]] uint32_t CountRows() const;
     /// Requires a set bit.
     [[nodiscard]] uint32_t FindFirstRow() const;
 };
@@ -28,6 +27,9 @@ struct CodeRange {
     uint32_t minimum = 0;
     uint32_t maximum = 0;
 };
+
+/// Returns the number of bits in `intersection`.
+uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& intersection);
 
 /// Clears the bits of the `codes` outside `range`. Returns the number of remaining bits.
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask);

@@ -101,25 +101,19 @@ std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk
 void ChunkAggregator::UpdateAccumulator(Accumulator& accumulator, const RunChunk& chunk,
                                         std::span<const CellRows> cell_rows) {
     const AccumulatorDefinition& definition = accumulator.GetDefinition();
-    const bool can_be_null = definition.argument_slot && evaluator_.CanBeNull(*definition.argument_slot);
-    if (!can_be_null && !definition.filter_slot) {
-        for (const CellRows& rows : cell_rows) {
-            accumulator.MergeState(rows.group, ReduceRows(definition, rows.mask, rows.row_count), 0);
-        }
-        return;
-    }
     RowMask included_rows = chunk.mask;
-    if (can_be_null) {
+    if (definition.argument_slot) {
         evaluator_.MaskValidRows(*definition.argument_slot, included_rows);
     }
     if (definition.filter_slot) {
         evaluator_.MaskTrueRows(*definition.filter_slot, included_rows);
     }
+    const bool includes_all_rows = included_rows.words == chunk.mask.words;
     for (const CellRows& rows : cell_rows) {
         RowMask mask;
-        std::ranges::transform(rows.mask.words, included_rows.words, mask.words.begin(), std::bit_and());
-        const uint32_t row_count = mask.CountRows();
-        accumulator.MergeState(rows.group, ReduceRows(definition, mask, row_count), rows.row_count - row_count);
+        const uint32_t row_count = includes_all_rows ? rows.row_count : IntersectMasks(rows.mask, included_rows, mask);
+        accumulator.MergeState(rows.group, ReduceRows(definition, includes_all_rows ? rows.mask : mask, row_count),
+                               rows.row_count - row_count);
     }
 }
 

@@ -52,7 +52,7 @@ TEST_P(KernelsTest, ReducesMaskedRows) {
         RowMask mask = RowMask::SelectFirstRows(count);
         MaskTrueValues(integers, count, mask);
         ASSERT_EQ(MaskCodesInRange({rows.data(), count}, range, mask), expected_rows.size());
-        ASSERT_EQ(mask.CountRows(), expected_rows.size());
+        ASSERT_EQ(IntersectMasks(mask, RowMask::SelectFirstRows(RowMask::kMaxRowCount), mask), expected_rows.size());
         ASSERT_TRUE(expected_rows.empty() || mask.FindFirstRow() == expected_rows[0]);
         ASSERT_EQ(SumMaskedCodes({rows.data(), count}, bit_width, mask), code_sum);
         ASSERT_EQ(SumMaskedIntegers({integers.values.data(), count}, mask), integer_sum);
