@@ -172,3 +172,4 @@ def test_suggested_views_answer_the_history_with_other_literals(cluster, client,
     assert select_views("suggest") == []
     for template in templates:
         assert check_query(client, reference, template.format(27)) != ""
+        assert get_last_query(client)["rows_scanned"] < ROW_COUNT / 50

@@ -9,7 +9,13 @@ TIME_COLUMNS = {"f.sold_at": "TIMESTAMP", "f.paid_at": "TIMESTAMPTZ", "f.due_on"
 GRAINS = ["hour", "day", "week", "month", "quarter", "year"]
 PREDICATES = {
     "f.store": ["{} < 7", "{} IN (1, 2, 3)", "{} IS NULL", "{} % 2 = 0", "{} IN (1, 2, 3, 4, 5, 6, 8, 9)"],
-    "f.status": ["{} = 'sold'", "{} <> 'lost'", "{} IN ('sold', 'Sold')", "{} LIKE 's%'", "{} COLLATE NOCASE = 'SOLD'"],
+    "f.status": [
+        *("{} = 'sold'", "{} <> 'lost'", "{} IN ('sold', 'Sold')", "{} LIKE 's%'"),
+        *(
+            f"{{}} COLLATE NOCASE {test}"
+            for test in ("= 'SOLD'", "IN ('SOLD', '')", "LIKE 'S_l%'", "BETWEEN 'M' AND 'T'")
+        ),
+    ],
     "f.hours": ["{} > 2", "{} >= 3", "{} = 4", "{} BETWEEN 1 AND 4", "{} IS NOT NULL", "{} > 1.5"],
     "f.is_paid": ["{}", "{} = true", "NOT {}", "{} IS DISTINCT FROM false"],
     "lower(f.status)": ["{} = 'sold'"],
@@ -22,7 +28,7 @@ ORDERS = ["f.amount DESC, f.id", "f.amount, f.id", "f.amount DESC NULLS FIRST, f
 
 
 def render_fact_rows(seed, ids_sql, first_day, day_count):
-    """A few times are infinite or before 1970, and many lie on the bounds of days."""
+    """A few times are infinite or before 1970, and many are bounds of days. Sums of `large` are exact as floats."""
 
     def draw(salt, count, null_period=13):
         value = f"(hash(concat(id, ':{seed}:{salt}')) % {count})::BIGINT"
@@ -37,7 +43,7 @@ def render_fact_rows(seed, ids_sql, first_day, day_count):
     return f"""SELECT id, {draw(1, 12)}::INTEGER AS store, ['sold', 'Sold', 'lost', ''][1 + {draw(2, 4)}] AS status,
         {draw(3, 6)}::SMALLINT AS hours, {draw(4, 2)} = 1 AS is_paid, ({draw(5, 200)} - 40)::INTEGER AS quantity,
         ({draw(6, 30000)} / 100 - 20)::DECIMAL(9, 2) AS amount, {draw(7, 4000)} / 8 - 50 AS ratio,
-        {draw(8, 1000)} * 9000000000000000 AS large, ({draw(9, 1000)} / 8)::DECIMAL(30, 4) AS wide,
+        {draw(8, 1000)} * {2**53} AS large, ({draw(9, 1000)} / 8)::DECIMAL(30, 4) AS wide,
         {draw_time(10)} AS sold_at, timezone('UTC', {draw_time(20)}) AS paid_at, ({draw_time(30)})::DATE AS due_on
         FROM ({ids_sql}) ids(id)"""
 
@@ -148,7 +154,7 @@ class ViewGenerator:
             return "f.hours > p.max_hours" if "f.hours" in view.keys else "p.units > 0"
         if view.time_column and self.draw_flag(0.1):
             return self.generate_time_predicate(view.time_column)
-        return self.generate_predicate(self.choose_key(view)) if self.draw_flag(0.95) else "f.quantity > 50"
+        return self.generate_predicate(self.choose_key(view)) if self.draw_flag(0.8) else "f.quantity > 50"
 
     def generate_call(self, view, has_local):
         numbers = [value for value in view.values if value in MEASURES]
@@ -160,6 +166,8 @@ class ViewGenerator:
         rare += [f"sum(CASE WHEN {condition} THEN {value} ELSE 0 END)", f"count_if({condition})", f"max({key})"]
         rare += [f"sum({value}::DOUBLE)", f"sum({value}::DECIMAL(12, 1))", f"count({key})", "median(f.store)"]
         rare += [f"max({view.time_column or 'f.status'})", "sum(DISTINCT f.store)", "bit_xor(f.store)"]
+        if "f.status" in view.keys:
+            rare += ["count(DISTINCT f.status COLLATE NOCASE)", "count(nullif(f.status COLLATE NOCASE, 'SOLD'))"]
         common = ["count(*)", f"{self.choose(['sum', 'avg', 'count', 'min', 'max'])}({value})"]
         call = self.choose(
             [*common * 2, f"sum({value} * {factor})", f"count(DISTINCT {key})", *self.draw_subset(rare, 4)]
@@ -232,7 +240,10 @@ class ViewGenerator:
             return f"SELECT DISTINCT {render_outputs(keys)} FROM {source}"
         calls = [self.generate_call(view, has_local) for _ in range(self.random.randint(1, 3))]
         calls += ["sum(d.fee)"] * ("wh.stores" in source)
+        if "f.status" in view.keys and self.draw_flag(0.2):
+            calls.append("lower(min(f.status COLLATE NOCASE) FILTER (f.status <> ''))")
         groups = ", ".join(keys) or "()"
+        groups += ", f.status COLLATE NOCASE" * ("f.status" in view.keys and self.draw_flag(0.1))
         if keys and self.draw_flag(0.1):
             groups = f"ROLLUP ({groups})"
             calls.append(f"grouping({keys[0]})")

@@ -221,7 +221,13 @@ ExpressionPointer AggregateRollup::ComputeSum(const Expression& argument) {
     const LogicalType& type = argument.return_type;
     ExpressionPointer sum;
     if (auto value = group_.read_value(argument)) {
-        sum = CombineNumbers("*", std::move(value), ReadRowCount());
+        auto row_count = ReadRowCount();
+        if (row_count && state_filter_ != nullptr) {  // The filter can leave no row of the group.
+            auto has_rows = MakeComparison(duckdb::ExpressionType::COMPARE_GREATERTHAN, row_count->Copy(),
+                                           MakeConstant(Value::BIGINT(0)));
+            row_count = MakeValueOrNull(std::move(has_rows), std::move(row_count));
+        }
+        sum = CombineNumbers("*", std::move(value), std::move(row_count));
         if (duckdb::GetTypeIdSize(type.InternalType()) <= sizeof(int64_t)) {
             return sum;
         }

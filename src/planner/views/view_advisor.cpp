@@ -212,7 +212,7 @@ private:
             row_cost = std::min(row_cost, row_fraction);
             cost += (std::exchange(remaining_fraction, edge_fraction) - edge_fraction) * row_cost;
         }
-        return group.base_cost * (cost + (remaining_fraction * row_cost));
+        return group.base_cost * (cost + remaining_fraction);
     }
 
     const TableWorkload& workload_;

@@ -94,10 +94,14 @@ private:
             return group_keys_.FindMissingColumn(*order.expression, /*is_padded=*/false).has_value();
         };
         for (const duckdb::BoundOrderByNode& order : use_.orders) {
+            if (!orders_group(order)) {
+                continue;
+            }
             next_order = std::find_if(next_order, view_.orders.end(), orders_group);
-            if (orders_group(order) && (next_order == view_.orders.end() || !order.Equals(*next_order++))) {
+            if (next_order == view_.orders.end() || !order.Equals(*next_order)) {
                 return Reject("the query orders rows differently");
             }
+            ++next_order;
         }
         return std::ranges::all_of(use_.partitions,
                                    [&](const auto& key) { return RequireKeys(group_keys_, *key, use_.is_padded); });
