@@ -165,8 +165,13 @@ Measurements MeasureTable(Database& database) {
 
 Measurements MeasureMaintenance(Database& database) {
     const proto::TableState table = database.PinHead()->GetTable(kTableName);
-    Measurements result{{"compaction_planning_ms",
-                         MeasureMilliseconds([&] { PlanCompaction(database.GetManifests(), table.root(), {}); })},
+    std::unique_ptr<TableLayout> layout;
+    const auto plan_compaction = [&] {
+        layout = std::make_unique<TableLayout>(database.GetManifests(), table, layout.get());
+        PlanCompaction(table, layout->GetPartitions(), {});
+    };
+    Measurements result{{"first_compaction_planning_ms", MeasureMilliseconds(plan_compaction)},
+                        {"compaction_planning_ms", MeasureMilliseconds(plan_compaction)},
                         {"collection_ms", MeasureMilliseconds([&] { CollectGarbage(database, {}); })},
                         {"collection_memory_mib", GetPeakMemoryMebibytes()}};
     uint64_t byte_count = 0;
