@@ -1,6 +1,7 @@
 #include "extension/client/remote_query.hpp"
 
 #include <algorithm>
+#include <random>
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
@@ -14,6 +15,8 @@ constexpr uint64_t kMessageHeaderBytes = 5;
 /// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
 constexpr uint32_t kMaxSentPlanCount = 8;
 constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
+constexpr std::chrono::seconds kShortQueryDuration{2};
+constexpr std::chrono::seconds kMaxRestartDelay{10};
 
 }  // namespace
 
@@ -82,6 +85,9 @@ void RemoteQuery::ReceiveWithFailover() {
         CheckInterrupt(IsInterrupted());
         try {
             if (!stream_) {
+                if (has_lost_connection && !start_.has_resume_position()) {
+                    WaitBeforeRestart();
+                }
                 StartCall(channel, endpoint);
             }
             while (next_batch_index_ == chunk_.batches_size() && !result_row_count_) {
@@ -103,6 +109,18 @@ void RemoteQuery::ReceiveWithFailover() {
     }
 }
 
+void RemoteQuery::WaitBeforeRestart() const {
+    const auto now = std::chrono::steady_clock::now();
+    const auto max_delay =
+        std::min<std::chrono::duration<double>>(now - call_start_time_ - kShortQueryDuration, kMaxRestartDelay);
+    std::random_device random;
+    const auto restart_time = now + (max_delay * std::uniform_real_distribution()(random));
+    while (std::chrono::steady_clock::now() < restart_time) {
+        std::this_thread::sleep_for(kInterruptPollInterval);
+        CheckInterrupt(IsInterrupted());
+    }
+}
+
 void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
                             UploadQueue::Digests included_digests) {
     proto::ExecuteRequest request;
@@ -121,6 +139,7 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
     }
     start.mutable_included_digests()->Assign(included_digests.begin(), included_digests.end());
 
+    call_start_time_ = std::chrono::steady_clock::now();
     stream_ = std::make_unique<ExecuteStream>(channel, endpoint, [this] { return IsInterrupted(); });
     if (SendRequest(request)) {
         ++statistics_.round_trip_count;

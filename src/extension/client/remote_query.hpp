@@ -54,6 +54,9 @@ public:
 
 private:
     [[nodiscard]] bool IsInterrupted() const { return is_interrupted_() || is_cancelled_; }
+    /// A restarted query has the priority of a new one, so the long queries of a failed coordinator would together
+    /// delay all short ones. Waits for a random part of the time for which the last call outlasted a short query.
+    void WaitBeforeRestart() const;
     void StartCall(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
                    UploadQueue::Digests included_digests = {});
     bool SendRequest(const proto::ExecuteRequest& request);
@@ -76,6 +79,7 @@ private:
     /// While it is pending, the receiving thread owns every other member.
     std::future<void> reception_;
     std::unique_ptr<ExecuteStream> stream_;
+    std::chrono::steady_clock::time_point call_start_time_;
     uint32_t sent_plan_count_ = 0;
     proto::Pin pin_;
     std::optional<PinLease> pin_lease_;  ///< For a pin that the coordinator retained for this query alone.
