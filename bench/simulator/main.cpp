@@ -10,7 +10,8 @@ int main(int argc, char** argv) try {
     const std::map<std::string, SimulatedFault> faults{{"none", SimulatedFault::kNone},
                                                        {"pause", SimulatedFault::kPause},
                                                        {"kill", SimulatedFault::kKill},
-                                                       {"storage", SimulatedFault::kSlowStorage}};
+                                                       {"storage", SimulatedFault::kSlowStorage},
+                                                       {"starve", SimulatedFault::kStarvation}};
     splitplan::SimulationOptions options;
     CLI::App app("Simulates freight traffic on a cluster; bench/simulator/simulation.hpp describes the options");
     app.option_defaults()->always_capture_default();

@@ -12,6 +12,7 @@ constexpr int kRowGroupsPerSegment = 4;
 constexpr uint32_t kRowGroupRowCount = 1'000'000;
 constexpr double kSlowHostPeriodSeconds = 10;
 constexpr double kSlowHostSlowdown = 3;
+constexpr double kStarvationSlowdown = 10;
 constexpr double kMeanStealSeconds = 0.05;
 constexpr double kMembershipLeaseSeconds = 5;
 constexpr double kDelayMeasurementSeconds = 0.05;
@@ -127,6 +128,9 @@ void SimulatedCluster::InjectFault() {
 }
 
 double SimulatedCluster::GetSlowdown(size_t host_index) const {
+    if (hosts_[host_index].fault == SimulatedFault::kStarvation) {
+        return kStarvationSlowdown;
+    }
     const auto period_index = static_cast<uint64_t>(events_.GetElapsedSeconds() / kSlowHostPeriodSeconds);
     const uint64_t hash =
         ComputeRendezvousScore(ComputeRendezvousScore(period_index, options_.seed << 32U), host_index);

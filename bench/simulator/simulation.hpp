@@ -20,8 +20,9 @@ struct SimulatedQueryType {
 std::vector<SimulatedQueryType> ListFreightQueryTypes();
 
 /// A pause stops a whole worker. After a kill, its calls fail, and it leaves the membership some seconds later. With
-/// slow storage, it answers probes but each of its tasks waits until the fault ends.
-enum class SimulatedFault : uint8_t { kNone, kPause, kKill, kSlowStorage };
+/// slow storage, it answers probes but each of its tasks waits until the fault ends. A starved worker is ten times
+/// slower.
+enum class SimulatedFault : uint8_t { kNone, kPause, kKill, kSlowStorage, kStarvation };
 
 struct SimulationOptions {
     uint64_t seed = 1;

@@ -17,6 +17,8 @@ constexpr int kChecksPerTimeout = 6;
 constexpr SchedulerDuration kMaxCheckInterval = std::chrono::milliseconds(250);
 /// With a longer average, the same workers answer last in most queries. See journal/split-placement.md.
 constexpr std::chrono::duration<double> kBacklogSmoothingTime{0.25};
+/// The weight of one task in the moving average of late tasks.
+constexpr double kLateTaskWeight = 0.0625;
 
 }  // namespace
 
@@ -100,12 +102,21 @@ SchedulerDuration WorkerStatus::GetProbeAge(SchedulerTime now) const {
     return has_failed_call_ ? SchedulerDuration() : now - std::min(now, probe_start_time_.load());
 }
 
-void WorkerStatus::RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now) {
+void WorkerStatus::RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now, bool is_late) {
     const MutexLock lock(mutex_);
     const auto interval = now - std::min(now, last_task_time_.exchange(now));
     backlog_ = std::lerp(backlog, backlog_.load(), std::exp(-interval / kBacklogSmoothingTime));
     is_cache_thrashing_ = is_cache_thrashing;
+    late_task_share_ *= is_late ? 1 : 1 - kLateTaskWeight;
 }
+
+bool WorkerStatus::RecordLateTask() {
+    const MutexLock lock(mutex_);
+    late_task_share_ = std::lerp(late_task_share_, 1.0, kLateTaskWeight);
+    return late_task_share_ > 0.5;
+}
+
+void WorkerStatus::EjectUntil(SchedulerTime time) { ejection_end_time_ = time; }
 
 double WorkerStatus::EstimateBacklog(SchedulerTime now) const {
     return backlog_ / std::max(1.0, std::chrono::duration<double>(now - last_task_time_.load()) / kMaxLatency);

@@ -91,9 +91,15 @@ public:
     [[nodiscard]] SchedulerDuration GetProbeAge(SchedulerTime now) const;
 
     /// Records the load that a task's result reports, whether the worker was called directly or by a relay.
-    void RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now);
+    void RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now, bool is_late = false);
     /// Returns a moving average of the reported backlog. It decays while the worker finishes no task.
     [[nodiscard]] double EstimateBacklog(SchedulerTime now) const;
+    /// Records a task that takes far longer than its stage's others. Returns true if most recent tasks did.
+    bool RecordLateTask();
+    /// An ejected worker gets no new tasks and its running ones are hedged, but its outputs are still read.
+    void EjectUntil(SchedulerTime time);
+    [[nodiscard]] bool IsEjected(SchedulerTime now) const { return now < ejection_end_time_.load(); }
+    [[nodiscard]] bool IsUsable(SchedulerTime now) const { return IsResponsive(now) && !IsEjected(now); }
     [[nodiscard]] SchedulerTime GetLastTaskTime() const { return last_task_time_; }
     [[nodiscard]] bool IsCacheThrashing() const { return is_cache_thrashing_; }
     /// Returns when the worker registered or last refused a probe. Its memory cache may have been empty then.
@@ -123,6 +129,8 @@ private:
     std::atomic<SchedulerDuration> typical_latency_{};
     std::atomic<SchedulerTime> join_time_;
     std::atomic<SchedulerTime> last_task_time_;
+    double late_task_share_ ABSL_GUARDED_BY(mutex_) = 0;
+    std::atomic<SchedulerTime> ejection_end_time_ = SchedulerTime::min();
     std::atomic<double> backlog_ = 0;
     std::atomic<bool> is_cache_thrashing_ = false;
 };

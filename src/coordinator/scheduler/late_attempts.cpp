@@ -9,15 +9,29 @@ constexpr size_t kMaxConcurrentAttempts = 3;
 constexpr std::chrono::seconds kMinProgressTimeout{1};
 constexpr std::string_view kStragglerCause = "STRAGGLER";
 
+/// The tasks of a scan have similar sizes, whereas a slow partition is usually just large.
+bool HasExpectedDuration(const StageState& stage, const TaskState& task) {
+    return !task.row_groups.empty() && stage.CountExecutedTasks() >= stage.running_task_indexes.size();
+}
+
+void RecordLateParts(const StageState& stage, Attempt& attempt, WorkerPool& worker_pool, SchedulerTime now) {
+    if (now - attempt.start_time < kDefaultProbeTimeout + (2 * stage.max_task_duration)) {
+        return;
+    }
+    for (AttemptPart& part : attempt.parts) {
+        if (!part.is_finished && !std::exchange(part.is_late, true) && part.worker->RecordLateTask()) {
+            worker_pool.EjectWorker(*part.worker, now);
+        }
+    }
+}
+
 /// Returns the time since which a worker must have finished some task for `attempt` not to be late. A worker that
 /// finishes other tasks has only queued this one, and a hedge would add load where the cluster is already saturated.
 SchedulerTime GetMinProgressTime(const StageState& stage, const TaskState& task, const Attempt& attempt,
                                  SchedulerTime now) {
-    // The tasks of a scan have similar sizes, whereas a slow partition is usually just large.
-    const bool has_expected_duration =
-        !task.row_groups.empty() && stage.CountExecutedTasks() >= stage.running_task_indexes.size();
     const SchedulerTime progress_time = now - kMinProgressTimeout - (kTimeoutPerDelay * stage.max_task_duration);
-    return has_expected_duration && attempt.start_time < progress_time ? progress_time : SchedulerTime::min();
+    return HasExpectedDuration(stage, task) && attempt.start_time < progress_time ? progress_time
+                                                                                  : SchedulerTime::min();
 }
 
 std::optional<RetryCause> FindSilentWorker(const Attempt& attempt, SchedulerTime min_progress_time,
@@ -37,6 +51,9 @@ std::optional<RetryCause> FindSilentWorker(const Attempt& attempt, SchedulerTime
         if (!part.worker->IsResponsive(now)) {
             return RetryCause{.name = "WORKER_STALLED", .worker = part.worker};
         }
+        if (part.worker->IsEjected(now)) {
+            return RetryCause{.name = "WORKER_SLOW", .worker = part.worker};
+        }
         if (part.worker->GetLastTaskTime() < min_progress_time) {
             straggler = {.name = kStragglerCause, .worker = part.worker};
         }
@@ -46,10 +63,15 @@ std::optional<RetryCause> FindSilentWorker(const Attempt& attempt, SchedulerTime
 
 }  // namespace
 
-std::optional<RetryCause> FindHedgeCause(const StageState& stage, const TaskState& task, WorkerPool& worker_pool,
+std::optional<RetryCause> FindHedgeCause(const StageState& stage, TaskState& task, WorkerPool& worker_pool,
                                          const ProbeFunction& probe_worker, SchedulerTime now) {
     if (task.running_attempts.size() >= kMaxConcurrentAttempts) {
         return std::nullopt;
+    }
+    // A repeated task is late because its columns are not in memory.
+    if (HasExpectedDuration(stage, task) &&
+        task.running_attempts.front().parts.front().worker == task.preferred_worker) {
+        RecordLateParts(stage, task.running_attempts.front(), worker_pool, now);
     }
     std::optional<RetryCause> cause;
     for (const Attempt& attempt : task.running_attempts) {

@@ -175,7 +175,7 @@ void QueryScheduler::HandleOutcome(TaskOutcome outcome, SchedulerTime now) {
     StageState& stage = graph_.GetStages()[outcome.stage_id];
     const auto record_load = [&](const auto& report) {
         if (const auto* part = TaskGraph::FindRunningPart(stage.tasks.at(report.task_index()), report.attempt_id())) {
-            part->worker->RecordFinishedTask(report.backlog(), report.is_cache_thrashing(), now);
+            part->worker->RecordFinishedTask(report.backlog(), report.is_cache_thrashing(), now, part->is_late);
         }
     };
     std::shared_ptr<WorkerStatus> last_worker = outcome.callee;

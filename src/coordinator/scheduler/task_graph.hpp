@@ -17,6 +17,7 @@ struct AttemptPart {
     bool is_finished = false;
     google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< As in TaskResult. Empty if merged into another part.
     bool has_retained_units = false;
+    bool is_late = false;  ///< It has been counted in its worker's share of late tasks.
 };
 
 /// One execution of a task. A repeated scan has one part on the next choice of each of its row groups; any other

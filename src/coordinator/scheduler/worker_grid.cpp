@@ -65,7 +65,7 @@ const std::shared_ptr<WorkerStatus>& WorkerGrid::SelectWorker(uint64_t group_ind
         group[column_index]->EstimateBacklog(now) >
         kOverloadFactor * (group[(column_index + 1) % group.size()]->EstimateBacklog(now) + kBacklogOffset);
     for (size_t offset = is_overloaded ? 1 : 0; offset < group.size(); ++offset) {
-        if (const auto& worker = group[(column_index + offset) % group.size()]; worker->IsResponsive(now)) {
+        if (const auto& worker = group[(column_index + offset) % group.size()]; worker->IsUsable(now)) {
             return worker;
         }
     }
@@ -106,7 +106,7 @@ std::shared_ptr<WorkerStatus> QueryRoutes::SelectRelay(const std::shared_ptr<Wor
 std::shared_ptr<WorkerStatus> QueryRoutes::SelectWorker(uint64_t group_index, uint32_t column_offset,
                                                         SchedulerTime now) const {
     auto& worker = selected_workers_[{group_index % grid_->GetGroupCount(), column_offset % grid_->GetColumnCount()}];
-    if (!worker || !worker->IsResponsive(now)) {
+    if (!worker || !worker->IsUsable(now)) {
         worker = grid_->SelectWorker(group_index, relay_column_index_ + column_offset, now);
     }
     return worker;

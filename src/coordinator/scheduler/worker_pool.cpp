@@ -9,6 +9,9 @@ namespace {
 // Hedges of responsive workers are meant for rare events. The burst covers the tasks of one worker and stage.
 constexpr std::chrono::seconds kHedgeInterval{1};
 constexpr int kHedgeBurstCount = 16;
+/// Each return of a worker that is still slow delays some queries.
+constexpr std::chrono::seconds kEjectionDuration{5};
+constexpr size_t kWorkersPerEjection = 10;
 /// This many workers can be slow together by chance.
 constexpr size_t kMaxIndependentDelayCount = 8;
 /// Short enough that the tasks of paused workers are still hedged before their keepalive fails them.
@@ -47,16 +50,16 @@ WorkerPool::WorkerPool(Options options, SchedulerTime now)
       update_time_(now) {}
 
 WorkerList SelectUsableWorkers(const WorkerList& workers, const ProbeFunction& probe_worker, SchedulerTime now) {
-    WorkerList responsive_workers;
+    WorkerList usable_workers;
     for (const auto& worker : workers) {
-        if (worker->IsResponsive(now)) {
-            responsive_workers.push_back(worker);
+        if (worker->IsUsable(now)) {
+            usable_workers.push_back(worker);
         }
         if (worker->IsSuspected(now)) {
             probe_worker(worker);
         }
     }
-    return responsive_workers.empty() ? workers : responsive_workers;
+    return usable_workers.empty() ? workers : usable_workers;
 }
 
 std::shared_ptr<const WorkerList> WorkerPool::ListRegisteredWorkers() {
@@ -116,6 +119,15 @@ SchedulerDuration WorkerPool::UpdateQueueDelay(SchedulerDuration event_delay, Sc
     timeouts_->extension =
         std::clamp((kTimeoutPerDelay * queue_delay_) - timeouts_->min_timeout.load(), {}, kMaxTimeoutExtension);
     return queue_delay_;
+}
+
+void WorkerPool::EjectWorker(WorkerStatus& worker, SchedulerTime now) {
+    const MutexLock lock(mutex_);
+    const size_t unusable_count =
+        std::ranges::count_if(*workers_, [&](const auto& item) { return !item->IsUsable(now); });
+    if (workers_->size() > 2 && unusable_count * kWorkersPerEjection < workers_->size() && !worker.IsEjected(now)) {
+        worker.EjectUntil(now + kEjectionDuration);
+    }
 }
 
 bool WorkerPool::TryReserveHedge(SchedulerTime now) {

@@ -7,7 +7,7 @@ namespace splitplan {
 
 uint32_t CountThreads(const WorkerList& workers);
 std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
-/// Returns the responsive workers, or all of them if none is responsive. Probes those that failed or are overdue.
+/// Returns the usable workers, or all of them if none is usable. Probes those that failed or are overdue.
 WorkerList SelectUsableWorkers(const WorkerList& workers, const ProbeFunction& probe_worker, SchedulerTime now);
 
 /// Maintains one WorkerStatus per registered worker. Performs no I/O and reads no clock. Thread-safe.
@@ -41,6 +41,8 @@ public:
     SchedulerDuration UpdateQueueDelay(SchedulerDuration event_delay, SchedulerTime now);
     /// Limits the rate at which all queries together hedge tasks of responsive workers.
     bool TryReserveHedge(SchedulerTime now);
+    /// Ejects `worker` for a few seconds, unless that would leave too few workers.
+    void EjectWorker(WorkerStatus& worker, SchedulerTime now);
 
 private:
     const Options options_;

@@ -42,6 +42,16 @@ TEST(SimulationTest, OverloadedCoordinatorKeepsItsThroughput) {
     EXPECT_EQ(window.retry_count, 0);
 }
 
+TEST(SimulationTest, StarvedWorkerAtMostTriplesTheShortP99) {
+    const auto windows = RunSimulation({.window_seconds = 10,
+                                        .window_count = 3,
+                                        .worker_count = 10,
+                                        .thread_count = 2,
+                                        .fault = SimulatedFault::kStarvation});
+    EXPECT_EQ(windows[1].retry_count, 0);
+    EXPECT_LT(windows[2].short_p99_seconds, 3 * windows[1].short_p99_seconds);
+}
+
 /// The parameters are the fault, the worker count and the seed.
 class SimulatedFaultTest : public testing::TestWithParam<std::tuple<SimulatedFault, uint32_t, uint64_t>> {};
 
