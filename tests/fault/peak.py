@@ -51,6 +51,7 @@ WHOLE_HOST_SCHEDULE = (
     ("restart_hosts_in_turn", "worker", 1, 0),
     ("terminate_role", "worker", 1, 0),
 )
+ALL_HOST_FAULT_SECONDS = 45
 ALL_HOST_FAULT_NAMES = ("restart_hosts_in_turn", "terminate_role")
 
 
@@ -136,6 +137,7 @@ def main() -> int:
     subprocess.run(make_command("client", directory, 0, "--mode", "each-query", *WARMUP_OPTIONS), check=True)
     options = RecordingOptions(directory / "history.jsonl", "fault", arguments.seed)
     duration_seconds = (len(schedule) + 1) * FAULT_INTERVAL_SECONDS
+    duration_seconds += ALL_HOST_FAULT_SECONDS * sum(name in ALL_HOST_FAULT_NAMES for name, *_ in schedule)
     traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--cycle-requests")
     with record_history(options):
         writer = subprocess.Popen(make_command("write", directory))

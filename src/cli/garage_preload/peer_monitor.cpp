@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <sstream>
 #include <string>
@@ -29,6 +30,7 @@ constexpr auto kMinDisconnectInterval = 2s;
 /// Shorter than TCP's first retransmission, so that a new probe follows the end of a partition promptly.
 constexpr timeval kProbeTimeout{.tv_sec = 1, .tv_usec = 0};
 constexpr auto kReconnectInterval = 250ms;
+constexpr auto kConnectTimeout = 5s;
 constexpr std::string_view kProbeRequest = "GET /health HTTP/1.0\r\n\r\n";
 
 /// The sockets of such a thread are not Garage's.
@@ -134,7 +136,9 @@ public:
 
     void RemoveConnection(int descriptor) {
         const std::scoped_lock lock(connection_mutex_);
-        connections_.erase(descriptor);
+        if (const auto entry = connections_.extract(descriptor)) {
+            entry.mapped().peer->StartReconnection();
+        }
     }
 
     bool IsConnected(const GaragePeer& peer) {
@@ -201,13 +205,21 @@ void GaragePeer::ReconnectAfterAnswer() {
     do {
         std::this_thread::sleep_for(kReconnectInterval);
     } while (!SendProbe({}));
+    static std::mutex spawn_mutex;
+    const std::scoped_lock lock(spawn_mutex);
     std::istringstream peer_names(std::getenv(kGaragePeersVariable));  // NOLINT(concurrency-mt-unsafe)
     for (std::string peer_name; !monitor_.IsConnected(*this) && peer_names >> peer_name;) {
         std::array<std::string, 3> words{"garage", "node", "connect"};
         const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(), peer_name.data()};
         if (pid_t pid = 0; HasAddress(peer_name, address_) &&
                            posix_spawn(&pid, "/proc/self/exe", nullptr, nullptr, arguments.data(), environ) == 0) {
-            waitpid(pid, nullptr, 0);
+            // The command waits forever if the peer becomes silent again.
+            for (const auto deadline = Clock::now() + kConnectTimeout; waitpid(pid, nullptr, WNOHANG) == 0;) {
+                if (Clock::now() > deadline) {
+                    kill(pid, SIGKILL);
+                }
+                std::this_thread::sleep_for(kPollInterval);
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ namespace splitplan {
 /// The space-separated ID@HOST:PORT of each other node. Its admin API must listen on the next port.
 inline constexpr const char* kGaragePeersVariable = "SPLITPLAN_GARAGE_PEERS";
 
-/// Shuts `descriptor` down if the node at `address` becomes silent, and makes Garage reconnect once that node answers.
-/// Does nothing without kGaragePeersVariable. Thread-safe.
+/// Shuts `descriptor` down if the node at `address` becomes silent. However the connection ends, makes Garage reconnect
+/// once that node answers. Does nothing without kGaragePeersVariable. Thread-safe.
 void MonitorPeerConnection(int descriptor, const sockaddr* address, socklen_t address_size);
 /// Must precede the closing of `descriptor`. Thread-safe.
 void RemovePeerConnection(int descriptor);
