@@ -209,8 +209,12 @@ public:
     }
 
     bool TryFindRuns(const EncodedColumn& column, std::vector<RowRun>& runs) override {
-        if (column.GetListedRunCount() > 0 && column.GetListedRunCount() <= key_count_ * kRowsPerBucketSearch) {
-            AppendListedRuns(column, runs);
+        // With a step, an exact index can have far fewer entries than there are keys in its range.
+        const bool skips_values = column.HasExactRunIndex() && column.GetFrame().step > 1;
+        const uint64_t run_count = skips_values ? column.GetFrame().null_code : column.GetListedRunCount();
+        if (run_count > 0 &&
+            run_count <= std::min(key_count_ * kRowsPerBucketSearch, column.GetRowCount() / kRowsPerExactLookup)) {
+            AppendMatchingRuns(column, run_count, runs);
             return true;
         }
         if (!IsRunIndexCheaper(column, key_count_)) {
@@ -255,22 +259,31 @@ private:
     }
 
     /// Looks up the value of each run among the keys.
-    void AppendListedRuns(const EncodedColumn& column, std::vector<RowRun>& runs) const {
+    void AppendMatchingRuns(const EncodedColumn& column, uint64_t run_count, std::vector<RowRun>& runs) const {
         const PackedArray run_codes = column.GetRunCodes();
         const PackedArray run_starts = column.GetRunIndex();
         IntegerVector values;
-        values.has_null_flags = column.HasNulls();
+        values.has_null_flags = column.HasNulls() && column.GetListedRunCount() > 0;
         VectorArray<uint32_t> key_ids;
         VectorArray<uint32_t> indexes;
-        for (size_t first_run = 0; first_run < column.GetListedRunCount(); first_run += kVectorSize) {
-            const size_t count = std::min(kVectorSize, column.GetListedRunCount() - first_run);
-            DecodeIntegers(run_codes, column.GetFrame(), SelectRange(first_run, count, indexes), values);
+        for (size_t first_run = 0; first_run < run_count; first_run += kVectorSize) {
+            const size_t count = std::min(kVectorSize, run_count - first_run);
+            const RowSelection selection = SelectRange(first_run, count, indexes);
+            if (column.GetListedRunCount() > 0) {
+                DecodeIntegers(run_codes, column.GetFrame(), selection, values);
+            } else {
+                std::transform(indexes.data(), indexes.data() + count, values.values.data(),
+                               std::bind_front(&FrameOfReference::DecodeValue, column.GetFrame()));
+            }
             index_.LookUpIntegers(values, count, key_ids.data());
             const size_t match_count = SelectMatches({key_ids.data(), count}, indexes.data());
             for (const uint32_t index : std::span(indexes).first(match_count)) {
-                runs.push_back({.begin = static_cast<uint32_t>(run_starts.GetValue(first_run + index)),
-                                .end = static_cast<uint32_t>(run_starts.GetValue(first_run + index + 1)),
-                                .key_id = key_ids[index]});
+                const RowRun run{.begin = static_cast<uint32_t>(run_starts.GetValue(first_run + index)),
+                                 .end = static_cast<uint32_t>(run_starts.GetValue(first_run + index + 1)),
+                                 .key_id = key_ids[index]};
+                if (run.begin < run.end) {
+                    runs.push_back(run);
+                }
             }
         }
     }

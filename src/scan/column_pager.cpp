@@ -12,6 +12,9 @@ constexpr uint64_t kPageBits = 8 * kImagePageBytes;
 constexpr uint64_t kMinReadAheadRowsPerPage = 3;
 /// Fewer rows do not show their density.
 constexpr uint64_t kMinReadAheadRowCount = 8;
+/// In candidate rows. The window grows gradually, because a filter without an index can pass only the first of them.
+constexpr uint64_t kMinReadAheadWindow = 1 << 16;
+constexpr uint64_t kReadAheadWindowGrowth = 4;
 
 /// Estimates the bytes of the pages that hold the values at `indexes`, from a sample of the gaps between neighbors.
 uint64_t EstimatePageBytes(std::span<const uint32_t> indexes, uint64_t bits_per_value) {
@@ -70,8 +73,11 @@ void ColumnPager::FinishCodeLoad(uint64_t row_count) {
     const uint64_t visited_page_count = position_->visited_row_count * header_.codes.bit_width / kPageBits;
     if (pages_->HasRequests() &&
         read_row_count_ >= std::max(kMinReadAheadRowCount, visited_page_count * kMinReadAheadRowsPerPage)) {
+        uint64_t limit = std::max(kMinReadAheadWindow, position_->visited_row_count * kReadAheadWindowGrowth);
         for (const RowRun& run : position_->remaining_runs) {
-            RequestValues(header_.codes, run.begin, run.end);
+            const uint64_t length = std::min<uint64_t>(limit, run.end - run.begin);
+            RequestValues(header_.codes, run.begin, run.begin + length);
+            limit -= length;
         }
     }
     FillPages(header_.codes);

@@ -23,7 +23,7 @@ public:
     ColumnPager(const ImageHeader& header, const char* head, PageBuffer::PageReader read_pages,
                 const ScanPosition& position);
 
-    /// Loads the codes of the rows. If the scan needs most pages of its candidates, a miss loads them all.
+    /// Loads the codes of the rows. If the scan needs most pages of its candidates, a miss reads ahead.
     void LoadCodes(RowSelection selection);
     void LoadCodes(std::span<const RowRun> runs);
     /// Loads the offsets of the dictionary entries, and counts the entries as used.

@@ -18,7 +18,7 @@ constexpr auto kCreateTable = R"(
     SET threads = 1;
     CREATE TABLE facts AS
     SELECT (i // 20000 * 7919 + i // 20000 % 3)::INTEGER AS k, 'key-' || k AS name, (i % 20000) * 20 + i // 20000 AS id,
-           i * 1000 + (hash(i) % 1000)::BIGINT AS sequence_number,
+           i * 1000 + (hash(i) % 1000)::BIGINT AS sequence_number, i // 20000 * 6000 AS stepped,
            TIMESTAMP '2026-01-01' + to_seconds(id) AS moment, if(i % 20000 < 17000, nullif(id, 777), NULL) AS optional,
            (hash(i) % 1000000)::INTEGER AS amount, md5(i::VARCHAR) AS token
     FROM range(400000) numbers(i))";
@@ -80,6 +80,13 @@ TEST_F(PagedScanTest, ReadsOnlyThePagesOfSelectedRows) {
     }
     EXPECT_THAT(MeasurePageBytes("SELECT amount, token FROM facts WHERE sequence_number BETWEEN 5000000 AND 5003000"),
                 IsBetween(1, 48 * kKibibyte));
+    // The range of `stepped` holds many keys, of which 2 are among its values.
+    RunSql(reference, "CREATE TABLE keys AS FROM range(120000) WHERE range % 6000 > 0 OR range IN (0, 12000)");
+    EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM facts WHERE stepped IN (FROM keys)"),
+                IsBetween(2 * kRunBytes, 2 * (kRunBytes + (2 * kImagePageBytes))));
+    // No index finds these rows, so read-ahead must not assume that they continue.
+    EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM facts WHERE k % 100000 = 0"),
+                IsBetween(kRunBytes, 4 * kRunBytes));
     // About 20 of the run's 640 KB of strings.
     EXPECT_THAT(MeasurePageBytes("SELECT token FROM facts WHERE k = 7920 AND amount < 1000"),
                 IsBetween(kRunBytes, 300 * kKibibyte));
