@@ -31,12 +31,17 @@ def client(tmp_path_factory):
         yield connection
 
 
-def draw_call(generator):
+def draw_keys(generator):
     partitions = ", ".join(generator.sample(KEYS, generator.randint(0, 2)))
     orders = [
         f"{key} {generator.choice(['ASC', 'DESC'])} NULLS {generator.choice(['FIRST', 'LAST'])}"
         for key in generator.sample(KEYS, generator.randint(1, 3))
     ]
+    return partitions, orders
+
+
+def draw_call(generator):
+    partitions, orders = draw_keys(generator)
     call, frame = generator.choice(PEER_CALLS), ""
     if generator.random() < 0.6:
         orders.append("id")
@@ -51,6 +56,17 @@ def test_result_equals_duckdb(client, seed):
     generator = random.Random(seed)
     for _ in range(40):
         sql = f"SELECT sum(hash(id, name, value)) FROM (SELECT id, name, {draw_call(generator)} AS value FROM {{}})"
+        expected = client.execute(sql.format("memory.events")).fetchall()
+        assert client.execute(sql.format("wh.events")).fetchall() == expected, sql
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_rank_filter_keeps_the_first_rows(client, seed):
+    generator = random.Random(seed)
+    for _ in range(60):
+        partitions, orders = draw_keys(generator)
+        window = f"{partitions and 'PARTITION BY'} {partitions} ORDER BY {', '.join(orders)}"
+        sql = f"SELECT count(*), sum(hash(id)) FROM (FROM {{}} QUALIFY rank() OVER ({window}) <= 3)"
         expected = client.execute(sql.format("memory.events")).fetchall()
         assert client.execute(sql.format("wh.events")).fetchall() == expected, sql
 

@@ -13,6 +13,7 @@ public:
     explicit GroupKeyCodec(const duckdb::vector<duckdb::LogicalType>& types);
 
     [[nodiscard]] size_t GetWordCount() const { return used_bit_counts_.size(); }
+    [[nodiscard]] uint64_t GetMemoryBytes() const { return strings_.GetMemoryBytes(); }
 
     /// Adds a column to the consecutive, initially zero `keys`. Unless `adds_strings` is set, all new long strings get
     /// one number that no earlier string has.

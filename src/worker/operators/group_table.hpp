@@ -3,14 +3,13 @@
 
 #include <duckdb/execution/operator/aggregate/physical_hash_aggregate.hpp>
 
-#include "worker/operators/group_key_codec.hpp"
+#include "worker/operators/group_index.hpp"
 #include "worker/operators/grouping_sets.hpp"
 
 namespace splitplan {
 
-/// Unlike DuckDB's table, it prefetches, compares packed keys and grows without reading its rows. It cannot spill, so
-/// it stops adding groups at a memory limit, and throws OutOfMemoryException if the arguments of DISTINCT aggregates do
-/// not fit. Groups are numbered in order of first occurrence. Not thread-safe.
+/// It cannot spill, so it stops adding groups at a memory limit, and throws OutOfMemoryException if the arguments of
+/// DISTINCT aggregates do not fit. Groups are numbered in order of first occurrence. Not thread-safe.
 class GroupTable {
 public:
     /// Returns true if a GroupTable can compute `aggregate`, from the chunks of ExpandGroupingSets.
@@ -46,15 +45,6 @@ public:
     bool ReadGroups(duckdb::DataChunk& output);
 
 private:
-    /// Makes a table without aggregate functions.
-    GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate,
-               const duckdb::vector<duckdb::LogicalType>& key_types);
-
-    struct HashSlot {
-        uint32_t hash = 0;
-        uint32_t group = kNoMatch;
-    };
-
     struct Call {
         /// A copy, because DuckDB destroys the replaced operator before the table.
         duckdb::unique_ptr<duckdb::BoundAggregateExpression> expression;
@@ -62,21 +52,11 @@ private:
         size_t state_offset = 0;  ///< In words from the start of a row.
         size_t state_end = 0;
         /// For a DISTINCT aggregate: the combinations of a group's address and the arguments that have occurred.
-        std::unique_ptr<GroupTable> seen_arguments;
+        std::unique_ptr<GroupIndex> seen_arguments;
     };
 
-    /// A row consists of a key and the states.
-    [[nodiscard]] uint64_t* GetRow(uint32_t group) const {
-        return blocks_[group / kVectorSize] + (group % kVectorSize * row_word_count_);
-    }
-    void ReserveSlots(size_t group_count);
-    /// Requires that at most kVectorSize of the groups are new.
-    void ReserveRows(size_t group_count);
     /// Writes the row of each key, or nullptr if the table is full and lacks the key.
     void FindRows(duckdb::DataChunk& input, uint64_t** rows);
-    /// Does that for the `indexes` into `keys_` and `rows`. It does not initialize the states of new groups.
-    template <typename WordCount>
-    void LookUpKeys(std::span<const uint32_t> indexes, WordCount word_count, uint64_t** rows);
     void InitializeStates(const Call& call, std::span<uint64_t* const> rows) const;
     /// Keeps those of the first `count` `indexes` and `states_` whose arguments are new. Returns their count.
     size_t KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* indexes, size_t count);
@@ -87,24 +67,17 @@ private:
 
     const duckdb::PhysicalHashAggregate& aggregate_;
     duckdb::vector<duckdb::idx_t> key_columns_;
-    GroupKeyCodec codec_;
+    GroupIndex groups_;  ///< The values of a row are the states.
     std::vector<Call> calls_;
-    size_t row_word_count_;
-    int64_t memory_limit_bytes_;
-    int64_t allocated_bytes_ = 0;  ///< Excludes `state_memory_` and `slots_`.
+    uint64_t task_limit_bytes_;
+    int64_t state_heap_bytes_ = 0;
     bool is_full_ = false;
     bool has_low_hit_rate_ = false;
     bool has_key_runs_ = false;
     std::vector<uint64_t> initial_row_;  ///< Holds the initial states that have no destructor.
     duckdb::ArenaAllocator state_memory_;
-    std::vector<duckdb::AllocatedData> block_memory_;
-    std::vector<uint64_t*> blocks_;  ///< Each has kVectorSize rows.
-    duckdb::AllocatedData slot_memory_;
-    std::span<HashSlot> slots_;  ///< Linear probing. The size is a power of 2.
-    uint32_t group_count_ = 0;
-    uint32_t initialized_group_count_ = 0;  ///< Lower than `group_count_` only after an exception.
+    uint32_t group_count_ = 0;  ///< Of the groups whose states are initialized.
     uint32_t read_group_count_ = 0;
-    std::vector<uint64_t> keys_;
     std::vector<uint64_t> temporary_rows_;  ///< For ConvertRows.
     duckdb::Vector states_{duckdb::LogicalTypeId::POINTER};
 };

@@ -63,7 +63,7 @@ std::optional<WindowDefinition> MatchWindow(duckdb::ClientContext& context, cons
         !definition.keys.empty() && definition.keys.size() <= kMaxSortKeyCount && !window.is_order_dependent &&
         std::ranges::none_of(definition.columns, [](const auto& column) { return column->return_type.IsNested(); }) &&
         std::ranges::all_of(definition.keys, [&](const auto& key) {
-            return IsSortableType(definition.columns[key.first]->return_type);
+            return IsSortableType(context, definition.columns[key.first]->return_type);
         });
     return is_supported ? std::optional(std::move(definition)) : std::nullopt;
 }
@@ -204,9 +204,7 @@ PhysicalOperator& ReplaceInSubtree(duckdb::ClientContext& context, duckdb::Physi
 
 void ReplaceWindows(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan,
                     const std::function<void()>& yield_cpu) {
-    duckdb::Value collation;
-    context.TryGetCurrentSetting("default_collation", collation);
-    if (!context.config.force_external && (collation.IsNull() || collation.ToString().empty())) {
+    if (!context.config.force_external) {
         plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), yield_cpu));
     }
 }

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <hwy/base.h>
 #include <hwy/cache_control.h>
+#include <duckdb/common/radix.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
@@ -12,7 +13,9 @@
 
 #include "planner/staging/range_partitioning.hpp"
 #include "planner/staging/rank_limit.hpp"
-#include "scan/string_table.hpp"
+#include "planner/value_summaries.hpp"
+#include "worker/operators/group_index.hpp"
+#include "worker/operators/row_sorter.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,41 +23,85 @@ namespace {
 using duckdb::DataChunk;
 using duckdb::LogicalOperatorType;
 
-/// The first 16 bytes of a sort key. A row with a greater prefix sorts later.
+/// Two words for the leading sort keys. A row with a greater prefix sorts later.
 using KeyPrefix = hwy::uint128_t;
 
 /// Applies to the buffered rows, and again to the partitions.
 constexpr uint64_t kMaxMemoryBytes = 16 << 20;
 constexpr size_t kPrefetchRowCount = 32;
 
-/// A sort key of up to 8 bytes is a BIGINT, and any other a BLOB.
-std::string_view GetKeyBytes(duckdb::Vector& keys, size_t index) {
-    if (keys.GetType().InternalType() == duckdb::PhysicalType::INT64) {
-        return {duckdb::const_char_ptr_cast(keys.GetData()) + (index * sizeof(int64_t)), sizeof(int64_t)};
+struct RankDefinition {
+    ExpressionList keys;          ///< Those of `orders`, and then those of the partition.
+    std::vector<SortKey> orders;  ///< One or two, without values.
+    size_t max_rank = 0;
+};
+
+/// Writes one word per row, of which a greater one implies a later row. For a string, it holds 8 bytes from `offset`.
+void EncodeWords(duckdb::Vector& values, const SortKey& order, size_t offset, std::span<uint64_t> words) {
+    constexpr uint64_t kSignBit = uint64_t{1} << 63;
+    const auto& validity = duckdb::FlatVector::Validity(values);
+    const uint64_t null_word = order.has_nulls_first ? 0 : UINT64_MAX;
+    const uint64_t inverted_bits = order.is_descending ? UINT64_MAX : 0;
+    const auto encode_rows = [&](const auto* data, const auto& encode) {
+        for (size_t index = 0; index < words.size(); ++index) {
+            words[index] = validity.RowIsValid(index) ? encode(data[index]) ^ inverted_bits : null_word;
+        }
+    };
+    switch (values.GetType().InternalType()) {
+        case duckdb::PhysicalType::VARCHAR:
+            return encode_rows(
+                duckdb::FlatVector::GetData<duckdb::string_t>(values), [&](const duckdb::string_t& text) {
+                    uint64_t word = 0;
+                    if (text.GetSize() > offset) {
+                        std::memcpy(&word, text.GetData() + offset, std::min(text.GetSize() - offset, sizeof(word)));
+                    }
+                    return __builtin_bswap64(word);
+                });
+        case duckdb::PhysicalType::DOUBLE:
+            return encode_rows(duckdb::FlatVector::GetData<double>(values), duckdb::Radix::EncodeDouble);
+        case duckdb::PhysicalType::INT128:
+            return encode_rows(duckdb::FlatVector::GetData<duckdb::hugeint_t>(values), [](duckdb::hugeint_t number) {
+                return static_cast<uint64_t>(
+                           std::clamp<__int128_t>(std::bit_cast<__int128_t>(number), INT64_MIN, INT64_MAX)) ^
+                       kSignBit;
+            });
+        default:
+            IntegerVector integers;
+            TryWidenVector(values, words.size(), integers);
+            return encode_rows(integers.values.data(), [](uint64_t value) { return value ^ kSignBit; });
     }
-    const duckdb::string_t& key = duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(keys)[index];
-    return {key.GetData(), key.GetSize()};
 }
 
-KeyPrefix GetPrefix(duckdb::Vector& keys, size_t index) {
-    const std::string_view bytes = GetKeyBytes(keys, index);
-    std::array<uint64_t, 2> words{};
-    std::memcpy(words.data(), bytes.data(), std::min(bytes.size(), sizeof(words)));
-    if (keys.GetType().InternalType() == duckdb::PhysicalType::INT64) {
-        return {.lo = 0, .hi = words[0] ^ (uint64_t{1} << 63)};
+void ComputePrefixes(DataChunk& keys, const std::vector<SortKey>& orders, KeyPrefix* prefixes) {
+    VectorArray<uint64_t> high_words;
+    VectorArray<uint64_t> low_words{};
+    EncodeWords(keys.data[0], orders[0], /*offset=*/0, {high_words.data(), keys.size()});
+    if (keys.data[0].GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
+        EncodeWords(keys.data[0], orders[0], sizeof(uint64_t), {low_words.data(), keys.size()});
+    } else if (orders.size() > 1) {
+        EncodeWords(keys.data[1], orders[1], /*offset=*/0, {low_words.data(), keys.size()});
     }
-    return {.lo = __builtin_bswap64(words[1]), .hi = __builtin_bswap64(words[0])};
+    for (size_t index = 0; index < keys.size(); ++index) {
+        // An extreme word can stand for several values, so the next key says nothing about the order.
+        const bool is_extreme = high_words[index] == 0 || high_words[index] == UINT64_MAX;
+        prefixes[index] = {.lo = is_extreme ? 0 : low_words[index], .hi = high_words[index]};
+    }
 }
 
 /// Keeps a heap of the `max_rank` smallest prefixes of each partition. It buffers the rows that pass on arrival, and
 /// tests them again on output, so that few remain even if the input is sorted the other way.
 class RankFilterState final : public duckdb::OperatorState {
 public:
-    /// `keys` are the sort keys of the partition and of the order.
-    RankFilterState(duckdb::ClientContext& context, const ExpressionList& keys, size_t max_rank,
+    RankFilterState(duckdb::ClientContext& context, const RankDefinition& definition,
                     const duckdb::vector<duckdb::LogicalType>& types)
-        : executor_(context, keys), max_rank_(max_rank), rows_(context, types) {
-        keys_.Initialize(context, {keys[0]->return_type, keys[1]->return_type});
+        : context_(context),
+          executor_(context, definition.keys),
+          orders_(definition.orders),
+          max_rank_(definition.max_rank),
+          rows_(context, types) {
+        duckdb::vector<duckdb::LogicalType> key_types;
+        std::ranges::transform(definition.keys, std::back_inserter(key_types), &duckdb::Expression::return_type);
+        keys_.Initialize(context, key_types);
     }
 
     [[nodiscard]] bool IsFull() const {
@@ -68,11 +115,13 @@ public:
         keys_.Flatten();
         VectorArray<uint32_t> partitions;
         FindPartitions({partitions.data(), input.size()});
+        VectorArray<KeyPrefix> prefixes;
+        ComputePrefixes(keys_, orders_, prefixes.data());
         duckdb::SelectionVector selection(input.size());
         size_t count = 0;
         for (size_t index = 0; index < input.size(); ++index) {
             hwy::Prefetch(&heaps_[partitions[std::min(index + kPrefetchRowCount, input.size() - 1)]]);
-            const Candidate candidate{.prefix = GetPrefix(keys_.data[1], index), .partition = partitions[index]};
+            const Candidate candidate{.prefix = prefixes[index], .partition = partitions[index]};
             if (CanQualify(candidate)) {
                 InsertPrefix(candidate);
                 candidates_.push_back(candidate);
@@ -108,7 +157,7 @@ public:
         rows_.Reset();
         candidates_.clear();
         if (HasFullHeaps()) {
-            partitions_ = {};
+            partitions_.reset();
             heaps_.clear();
             prefix_count_ = 0;
         }
@@ -122,22 +171,30 @@ private:
     };
 
     void FindPartitions(std::span<uint32_t> partitions) {
-        for (size_t index = 0; index < partitions.size(); ++index) {
-            partitions[index] = StringTable::HashBytes(GetKeyBytes(keys_.data[0], index));
+        DataChunk keys;
+        for (duckdb::Vector& key : std::span(keys_.data).subspan(orders_.size())) {
+            keys.data.emplace_back(key);
+        }
+        keys.SetCardinality(partitions.size());
+        if (!partitions_) {
+            partitions_ = std::make_unique<GroupIndex>(context_, keys.GetTypes(), /*value_word_count=*/1);
+        }
+        VectorArray<uint64_t*> rows;
+        partitions_->FindRows(keys, /*adds_groups=*/true, rows.data());
+        const size_t number_offset = partitions_->GetKeyWordCount();
+        for (size_t group = heaps_.size(); group < partitions_->GetGroupCount(); ++group) {
+            partitions_->GetRow(group)[number_offset] = group;
         }
         for (size_t index = 0; index < partitions.size(); ++index) {
-            if (index % kPrefetchRowCount == 0) {
-                partitions_.PrefetchEntries(
-                    partitions.subspan(index, std::min(kPrefetchRowCount, partitions.size() - index)));
-            }
-            partitions[index] = partitions_.InsertEntry(GetKeyBytes(keys_.data[0], index), partitions[index]);
+            partitions[index] = rows[index][number_offset];
         }
-        heaps_.resize(partitions_.GetEntryCount());
+        heaps_.resize(partitions_->GetGroupCount());
     }
 
     [[nodiscard]] bool HasFullHeaps() const {
-        return partitions_.GetMemoryBytes() + std::span(heaps_).size_bytes() + (prefix_count_ * sizeof(KeyPrefix)) >
-               kMaxMemoryBytes;
+        return partitions_ &&
+               partitions_->GetMemoryBytes() + std::span(heaps_).size_bytes() + (prefix_count_ * sizeof(KeyPrefix)) >
+                   kMaxMemoryBytes;
     }
 
     [[nodiscard]] bool CanQualify(const Candidate& candidate) const {
@@ -160,10 +217,12 @@ private:
         std::ranges::push_heap(heap, std::less<>());
     }
 
+    duckdb::ClientContext& context_;
     duckdb::ExpressionExecutor executor_;
+    std::vector<SortKey> orders_;
     size_t max_rank_;
     DataChunk keys_;
-    StringTable partitions_;
+    std::unique_ptr<GroupIndex> partitions_;                ///< A row's value is its number.
     std::vector<absl::InlinedVector<KeyPrefix, 1>> heaps_;  ///< By partition.
     size_t prefix_count_ = 0;
     duckdb::ColumnDataCollection rows_;
@@ -175,11 +234,9 @@ private:
 
 class PhysicalRankFilter final : public duckdb::PhysicalOperator {
 public:
-    PhysicalRankFilter(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, ExpressionList keys,
-                       size_t max_rank)
+    PhysicalRankFilter(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, RankDefinition definition)
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
-          keys_(std::move(keys)),
-          max_rank_(max_rank) {
+          definition_(std::move(definition)) {
         children.push_back(child);
     }
 
@@ -187,7 +244,7 @@ public:
     [[nodiscard]] bool RequiresFinalExecute() const override { return true; }
 
     duckdb::unique_ptr<duckdb::OperatorState> GetOperatorState(duckdb::ExecutionContext& context) const override {
-        return duckdb::make_uniq<RankFilterState>(context.client, keys_, max_rank_, types);
+        return duckdb::make_uniq<RankFilterState>(context.client, definition_, types);
     }
 
     duckdb::OperatorResultType Execute(duckdb::ExecutionContext& context, DataChunk& input, DataChunk& chunk,
@@ -209,35 +266,60 @@ public:
     }
 
 private:
-    ExpressionList keys_;
-    size_t max_rank_;
+    RankDefinition definition_;
 };
 
 class LogicalRankFilter final : public duckdb::LogicalExtensionOperator {
 public:
     LogicalRankFilter(duckdb::ClientContext& context, const duckdb::BoundWindowExpression& call, size_t max_rank)
         : max_rank_(max_rank) {
-        staging::OrderList partitions;
+        AddOrderKeys(context, call.orders);
         for (const auto& key : call.partitions) {
-            partitions.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, key->Copy());
+            staging::OrderList order;
+            order.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, key->Copy());
+            expressions.push_back(HasBitwiseEquality(key->return_type) ? key->Copy()
+                                                                       : staging::MakeSortKey(context, order));
         }
-        expressions = MakeExpressionList(
-            partitions.empty() ? MakeConstant(duckdb::Value::BLOB("")) : staging::MakeSortKey(context, partitions),
-            staging::MakeSortKey(context, call.orders));
+        if (call.partitions.empty()) {
+            expressions.push_back(MakeConstant(duckdb::Value::BOOLEAN(true)));
+        }
     }
 
     BindingList GetColumnBindings() override { return children[0]->GetColumnBindings(); }
 
     duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& context,
                                          duckdb::PhysicalPlanGenerator& planner) override {
-        return planner.Make<PhysicalRankFilter>(planner.CreatePlan(*children[0]), std::move(expressions), max_rank_);
+        return planner.Make<PhysicalRankFilter>(
+            planner.CreatePlan(*children[0]),
+            RankDefinition{.keys = std::move(expressions), .orders = orders_, .max_rank = max_rank_});
     }
 
 protected:
     void ResolveTypes() override { types = children[0]->types; }
 
 private:
+    void AddOrderKeys(duckdb::ClientContext& context, const staging::OrderList& orders) {
+        const auto leading_orders = std::span(orders).first(std::min<size_t>(2, orders.size()));
+        // A sort key is slower to compute, but holds more than two narrow keys in a prefix, and all bits of a UUID.
+        const bool needs_sort_key = std::ranges::any_of(leading_orders, [&](const duckdb::BoundOrderByNode& order) {
+            const duckdb::LogicalType& type = order.expression->return_type;
+            return !IsSortableType(context, type) || type.id() == duckdb::LogicalTypeId::UUID ||
+                   (orders.size() > 2 && duckdb::GetTypeIdSize(type.InternalType()) < sizeof(int64_t));
+        });
+        if (needs_sort_key) {
+            expressions.push_back(staging::MakeSortKey(context, orders));
+            orders_.emplace_back();
+            return;
+        }
+        for (const duckdb::BoundOrderByNode& order : leading_orders) {
+            expressions.push_back(order.expression->Copy());
+            orders_.push_back({.is_descending = order.type == duckdb::OrderType::DESCENDING,
+                               .has_nulls_first = order.null_order == duckdb::OrderByNullType::NULLS_FIRST});
+        }
+    }
+
     size_t max_rank_;
+    std::vector<SortKey> orders_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <duckdb/common/radix.hpp>
 #include <duckdb/common/types/data_chunk.hpp>
+#include <duckdb/main/client_context.hpp>
 
 #include <algorithm>
 #include <bit>
@@ -223,10 +224,14 @@ private:
 
 }  // namespace
 
-bool IsSortableType(const duckdb::LogicalType& type) {
-    return IsIntegerOrdered(type) || type.InternalType() == PhysicalType::INT128 ||
-           type.id() == duckdb::LogicalTypeId::DOUBLE ||
-           (type.id() == duckdb::LogicalTypeId::VARCHAR && duckdb::StringType::GetCollation(type).empty());
+bool IsSortableType(duckdb::ClientContext& context, const duckdb::LogicalType& type) {
+    if (type.id() != duckdb::LogicalTypeId::VARCHAR) {
+        return IsIntegerOrdered(type) || type.InternalType() == PhysicalType::INT128 ||
+               type.id() == duckdb::LogicalTypeId::DOUBLE;
+    }
+    duckdb::Value collation;
+    context.TryGetCurrentSetting("default_collation", collation);
+    return duckdb::StringType::GetCollation(type).empty() && (collation.IsNull() || collation.ToString().empty());
 }
 
 SortedRows SortRows(std::span<const SortKey> keys, const BuildScheduler& scheduler) {

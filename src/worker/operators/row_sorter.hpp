@@ -22,7 +22,7 @@ struct SortedRows {
 inline constexpr size_t kMaxSortKeyCount = 64;
 
 /// Returns true if SortRows orders values of `type` as DuckDB does.
-bool IsSortableType(const duckdb::LogicalType& type);
+bool IsSortableType(duckdb::ClientContext& context, const duckdb::LogicalType& type);
 
 /// The sort is stable. Requires from 1 to kMaxSortKeyCount `keys`.
 SortedRows SortRows(std::span<const SortKey> keys, const BuildScheduler& scheduler);
