@@ -146,6 +146,7 @@ private:
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         profiler_.StartPlan(context);
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
+        ChooseBuildSides(plan, CountPartitionedRows(task_));
         if (spilling_error_) {
             auto row_counts = CountPartitionedRows(task_);
             for (const proto::TaskInput& input : stage_.request.complete_inputs()) {

@@ -58,6 +58,28 @@ void ListHashJoins(OperatorPointer& plan, std::vector<OperatorPointer*>& joins) 
 
 }  // namespace
 
+void ChooseBuildSides(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts) {
+    constexpr uint64_t kMinSizeRatio = 2;
+    for (OperatorPointer& child : plan->children) {
+        ChooseBuildSides(child, row_counts);
+    }
+    const auto is_counted_input = [&](const OperatorPointer& child) {
+        const auto* input = dynamic_cast<LogicalInput*>(child.get());
+        return input != nullptr && row_counts.contains(input->input_id);
+    };
+    if (!staging::IsEquiJoin(*plan) || !std::ranges::all_of(plan->children, is_counted_input)) {
+        return;
+    }
+    using enum duckdb::JoinType;
+    const duckdb::JoinType type = staging::GetJoinType(*plan);
+    if ((type == INNER || type == LEFT || type == RIGHT || type == OUTER) &&
+        CountInputRows(*plan->children[kBuildSide], row_counts) >
+            kMinSizeRatio * CountInputRows(*plan->children[1 - kBuildSide], row_counts)) {
+        SwapSidesKeepingColumnOrder(plan);
+        plan->ResolveOperatorTypes();
+    }
+}
+
 bool RewriteSkewedJoin(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts) {
     std::vector<OperatorPointer*> joins;
     ListHashJoins(plan, joins);

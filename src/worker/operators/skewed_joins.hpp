@@ -1,4 +1,5 @@
-// A hash join spills by partitioning on its key, so it fails if the build rows of a single key exceed its memory.
+// Corrects the build side of a hash join at run time. A hash join spills by partitioning on its key, so it fails if the
+// build rows of a single key exceed its memory.
 #pragma once
 
 #include <map>
@@ -6,6 +7,10 @@
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
+
+/// Makes each equi-join of two inputs build on the smaller one, if the sizes differ clearly. `row_counts` is by
+/// input_id.
+void ChooseBuildSides(OperatorPointer& plan, const std::map<uint32_t, uint64_t>& row_counts);
 
 /// Rewrites the hash join with the largest build side, so that it does not hold all rows of that side's frequent keys:
 /// a join that only tests for matches removes duplicates first, and any other builds on its other side. The result's
