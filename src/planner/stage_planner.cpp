@@ -35,31 +35,42 @@ void CountLeafRows(StageBuilder& builder, OperatorPointer& plan) { builder.SetLe
 
 void DeriveScanKeyFilters(StageBuilder& /*builder*/, OperatorPointer& plan) { staging::DeriveKeyFilters(*plan); }
 
+struct Pass {
+    const char* name;
+    void (*run)(StageBuilder& builder, OperatorPointer& plan);
+};
+
 /// The passes that precede the distribution of operators, in order.
-constexpr auto kPasses = std::to_array<void (*)(StageBuilder&, OperatorPointer&)>({
-    staging::NormalizePlan,
-    pruning::AnswerAggregatesFromMetadata,
-    pruning::RestrictTopNScans,
-    DeriveScanRanges,
-    CountLeafRows,
-    DeriveScanKeyFilters,
-    views::RecordScanShapes,
-    views::UseMaterializedViews,
+constexpr auto kPasses = std::to_array<Pass>({
+    {.name = "correlated_exists", .run = staging::DecorrelateExists},
+    {.name = "join_predicates", .run = staging::NormalizeJoinPredicates},
+    {.name = "operators", .run = staging::NormalizeOperators},
+    {.name = "distinct_key_joins", .run = staging::JoinDistinctKeys},
+    {.name = "metadata_answers", .run = pruning::AnswerAggregatesFromMetadata},
+    {.name = "top_n_scans", .run = pruning::RestrictTopNScans},
+    {.name = "scan_ranges", .run = DeriveScanRanges},
+    {.name = "row_counts", .run = CountLeafRows},
+    {.name = "key_filters", .run = DeriveScanKeyFilters},
+    {.name = "scan_shapes", .run = views::RecordScanShapes},
+    {.name = "materialized_views", .run = views::UseMaterializedViews},
 });
 
 }  // namespace
 
 proto::StagePlan PlanStages(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::LogicalOperator> plan,
                             const StagePlannerOptions& options) {
+    const char* pass_name = "inputs";
     try {
         StageBuilder builder(context, options, *plan);
-        for (const auto run_pass : kPasses) {
-            run_pass(builder, plan);
+        for (const Pass& pass : kPasses) {
+            pass_name = pass.name;
+            pass.run(builder, plan);
         }
+        pass_name = "distribution";
         const auto result_columns = plan->GetColumnBindings();
         return builder.FinishPlan(staging::DistributeResult(builder, std::move(plan), result_columns));
     } catch (const duckdb::Exception& exception) {
-        throw Error(ErrorCode::kInvalidPlan, "cannot divide the plan into stages: {}",
+        throw Error(ErrorCode::kInvalidPlan, "cannot divide the plan into stages in pass={}: {}", pass_name,
                     duckdb::ErrorData(exception).RawMessage());
     }
 }

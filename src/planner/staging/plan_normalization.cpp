@@ -153,11 +153,20 @@ private:
 
 }  // namespace
 
-void NormalizePlan(StageBuilder& builder, OperatorPointer& plan) {
+void DecorrelateExists(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, std::bind_front(RewriteCorrelatedExists, std::cref(builder)));
+}
+
+void NormalizeJoinPredicates(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, NormalizeJoinPredicate);
     RewriteBottomUp(plan, std::bind_front(AddDifferenceBounds, std::ref(builder.GetContext())));
+}
+
+void NormalizeOperators(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, std::bind_front(&Normalizer::NormalizeOperator, Normalizer(builder)));
+}
+
+void JoinDistinctKeys(StageBuilder& builder, OperatorPointer& plan) {
     RewriteBottomUp(plan, std::bind_front(RewriteJoinToDistinctKeys, std::ref(builder)));
 }
 
