@@ -3,6 +3,7 @@
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_join.hpp>
 #include <duckdb/planner/operator/logical_top_n.hpp>
@@ -119,12 +120,27 @@ bool IsOrderIndependentOperator(duckdb::LogicalOperator& node) {
            (join == nullptr || join->join_type != duckdb::JoinType::SINGLE);
 }
 
+/// Returns true if `node` aggregates the one row of an ungrouped aggregate, as DuckDB does for a scalar subquery.
+bool AggregatesOneRow(const duckdb::LogicalOperator& node) {
+    if (node.type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+        return false;
+    }
+    const duckdb::LogicalOperator* input = &node;
+    do {
+        input = input->children.empty() ? nullptr : input->children[0].get();
+    } while (input != nullptr && input->type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION);
+    const auto* aggregate = dynamic_cast<const duckdb::LogicalAggregate*>(input);
+    return aggregate != nullptr && aggregate->groups.empty() && aggregate->grouping_sets.size() <= 1;
+}
+
 }  // namespace
 
 bool IsDeterministicOperator(duckdb::LogicalOperator& node) {
     bool is_deterministic = IsOrderIndependentOperator(node) && !HasVolatileExpression(node);
     ForEachSubexpression(node, [&](duckdb::Expression& expression) {
-        is_deterministic = is_deterministic && IsDeterministicExpression(expression);
+        const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&expression);
+        const bool selects_only_row = call != nullptr && call->function.name == "first" && AggregatesOneRow(node);
+        is_deterministic = is_deterministic && (selects_only_row || IsDeterministicExpression(expression));
     });
     return is_deterministic;
 }

@@ -44,6 +44,13 @@ def test_slices_of_one_row_group_are_cached_together(client):
     assert get_last_query(client)["result_cache_hit_count"] == 1
 
 
+def test_scan_after_a_scalar_subquery_is_cached(client):
+    sql = "SELECT count(*) FROM {0} WHERE amount > (SELECT avg(amount) FROM {0})"
+    check_query(client, sql)
+    check_query(client, sql)
+    assert get_last_query(client)["result_cache_hit_count"] == 2
+
+
 @pytest.mark.parametrize(
     "sql",
     [
