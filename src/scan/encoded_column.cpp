@@ -30,6 +30,23 @@ uint32_t FindLowerBound(PackedArray values, uint32_t begin, uint32_t end, uint64
     return begin + (std::ranges::partition_point(indexes, is_smaller) - indexes.begin());
 }
 
+/// Decodes each entry of a dictionary that is smaller than `codes` once.
+void ReadRepeatedStrings(const EncodedColumn& column, std::span<const uint32_t> codes, duckdb::Vector& output) {
+    const size_t null_code = column.GetFrame().null_code;
+    VectorArray<uint32_t> all_codes;
+    FillSequence(0, null_code, all_codes.data());
+    column.ReadDictionary({all_codes.data(), null_code}, output);
+    auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(output);
+    std::vector<duckdb::string_t> entries(strings, strings + null_code);
+    entries.emplace_back("", 0);
+    std::ranges::transform(codes, strings, [&](uint32_t code) { return entries[code]; });
+    if (std::ranges::count(codes, null_code) > 0) {
+        for (size_t index = 0; index < codes.size(); ++index) {
+            duckdb::FlatVector::Validity(output).Set(index, codes[index] != null_code);
+        }
+    }
+}
+
 }  // namespace
 
 EncodedColumn::EncodedColumn(const duckdb::LogicalType& type, ColumnImage image)
@@ -100,6 +117,11 @@ void EncodedColumn::ReadIntegers(RowSelection selection, IntegerVector& output) 
 
 void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vector& output) const {
     constexpr size_t kPrefetchEntryCount = 16;
+    constexpr size_t kMinRowsPerEntry = 4;
+    const bool is_string = output.GetType().InternalType() == duckdb::PhysicalType::VARCHAR;
+    if (is_string && (header_.frame.null_code + 1) * kMinRowsPerEntry <= codes.size()) {
+        return ReadRepeatedStrings(*this, codes, output);
+    }
     LoadHeapEntries(codes);
     const PackedArray heap_offsets = GetSection(header_.heap_offsets);
     IntegerVector offsets;
@@ -107,7 +129,6 @@ void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vect
     std::fill_n(offsets.values.data() + codes.size(), kPrefetchEntryCount, 0);
 
     const char* heap = GetHeap();
-    const bool is_string = output.GetType().InternalType() == duckdb::PhysicalType::VARCHAR;
     for (size_t index = 0; index < codes.size(); ++index) {
         hwy::Prefetch(heap + offsets.values[index + kPrefetchEntryCount]);
         const char* bytes = heap + offsets.values[index];

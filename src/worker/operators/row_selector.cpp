@@ -63,6 +63,7 @@ constexpr double kMaxEagerEntryCount = 1024;
 /// From this length, the rows of a run are filtered by themselves, because consecutive codes unpack faster.
 constexpr uint32_t kMinLongRunLength = 128;
 constexpr size_t kMaxBatchChunkCount = 128;
+constexpr double kMaxUsefulPassRate = 0.9;
 
 }  // namespace
 
@@ -133,7 +134,11 @@ void RowSelector::SelectRuns(uint32_t row_count) {
             filter.outcome = FilterOutcome::kAllRows;
         } else if (batch_.GetStorage(filter.slot).GetEncoding() == ColumnEncoding::kDictionary) {
             filter.outcome = FilterOutcome::kNotApplicable;
-            deferred_filters_.push_back(&filter);
+            // The join looks up the dictionary again, so a key filter must remove rows to pay for its own lookups.
+            if (filter.predicate->GetKeyIndex() == nullptr || filter.GetPassRate() <= kMaxUsefulPassRate ||
+                static_cast<double>(batch_.GetStorage(filter.slot).GetFrame().null_code) <= kMaxEagerEntryCount) {
+                deferred_filters_.push_back(&filter);
+            }
         } else if (!BindFilter(filter)) {
             return;
         }
@@ -177,6 +182,9 @@ bool RowSelector::BindFilter(Filter& filter) {
     filter.outcome = filter.predicate->BindColumn(batch_.GetStorage(filter.slot));
     if (filter.outcome == FilterOutcome::kSomeRows) {
         active_filters_.push_back(&filter);
+    } else if (filter.outcome == FilterOutcome::kAllRows && filter.predicate->GetKeyIndex() != nullptr) {
+        filter.tested_row_count += batch_.GetStorage(filter.slot).GetRowCount();
+        filter.passed_row_count += batch_.GetStorage(filter.slot).GetRowCount();
     }
     return filter.outcome != FilterOutcome::kNoRows;
 }
