@@ -106,6 +106,9 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
         if (auto record = AdvanceHead(commit)) {
             if (observer_.observe_segments) {
                 observer_.observe_segments(record->table_id(), commit.change.added_segments);
+                for (const ViewEdit& edit : commit.change.view_edits) {
+                    observer_.observe_segments(edit.view_id, edit.outputs);
+                }
             }
             ReachFaultPoint("commit.before_record");
             database_.GetCommitLog().WriteRecord(*record);

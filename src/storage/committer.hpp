@@ -22,7 +22,7 @@ struct WriteIdentity {
 struct CommitObserver {
     /// Receives each manifest before it is stored. Its commit can still fail.
     std::function<void(const std::string& manifest_key, const std::string& content)> observe_manifest;
-    /// Receives the segments with a commit's new rows, once the head includes them.
+    /// Receives the segments with a commit's new rows, and those of its views, once the head includes them.
     std::function<void(uint64_t table_id, std::span<const proto::Segment> added_segments)> observe_segments;
 };
 

@@ -34,15 +34,22 @@ constexpr uint64_t kMaxLinkedBaseRowCount = uint64_t{2} << 30;
 class LinkedParts {
 public:
     explicit LinkedParts(const SegmentList& parts) {
-        std::map<std::string_view, size_t> part_by_partition;
         for (const proto::Segment& entry : parts) {
-            const size_t part_index = parents_.size();
-            parents_.push_back(part_index);
-            base_row_counts_.push_back(entry.view_part().base_row_count());
+            const size_t part_index = AddPart(entry.view_part().base_row_count());
             for (const auto& range : entry.view_part().base_segments()) {
-                LinkParts(part_by_partition.emplace(range.partition_value(), part_index).first->second, part_index);
+                AddPartition(part_index, range.partition_value());
             }
         }
+    }
+
+    /// Returns the index of the new part.
+    size_t AddPart(uint64_t base_row_count) {
+        base_row_counts_.push_back(base_row_count);
+        return parents_.emplace_back(parents_.size());
+    }
+
+    void AddPartition(size_t part_index, std::string_view partition_value) {
+        LinkParts(part_by_partition_.emplace(partition_value, part_index).first->second, part_index);
     }
 
     bool CanLinkParts(size_t left, size_t right) {
@@ -65,6 +72,7 @@ private:
         return index;
     }
 
+    std::map<std::string_view, size_t> part_by_partition_;
     std::vector<size_t> parents_;
     std::vector<uint64_t> base_row_counts_;  ///< At a root, the sum over its set.
 };
@@ -207,6 +215,9 @@ private:
     /// The groups respect kMaxLinkedBaseRowCount even if all of them are merged.
     [[nodiscard]] std::vector<Candidates> GroupNeighbors(const Candidates& candidates,
                                                          const MergeLimits& limits) const {
+        if (candidates.size() < 2) {
+            return {};
+        }
         LinkedParts links = links_;
         const auto can_link = [&](const Candidate& left, const Candidate& right) {
             return (left.periods && left.periods == right.periods && left.periods->first == left.periods->second) ||
@@ -243,24 +254,34 @@ private:
 
 }  // namespace
 
-SegmentGroups PlanViewBuilds(std::vector<proto::Segment> segments, uint64_t table_row_count) {
-    // A task for each partition of a small table would consist of its fixed cost.
-    const bool mixes_partitions = table_row_count <= kMaxViewBuildRowCount;
+SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const SegmentList& parts) {
+    LinkedParts links(parts);
+    uint64_t total_row_count = 0;
+    for (const proto::Segment& segment : segments) {
+        links.AddPartition(links.AddPart(segment.row_count()), segment.partition_value());
+        total_row_count += segment.row_count();
+    }
     SegmentGroups groups;
     uint64_t row_count = 0;
     uint64_t byte_count = 0;
-    for (proto::Segment& segment : segments) {
+    for (size_t part_index = parts.size(); const proto::Segment& segment : segments) {
         row_count += segment.row_count();
         byte_count += segment.byte_count();
-        if (groups.empty() || groups.back().size() == kMaxInputCount || row_count > kMaxViewBuildRowCount ||
-            byte_count > kMaxBuildBytes ||
-            (groups.back().back().partition_value() != segment.partition_value() &&
-             (!mixes_partitions || row_count > kViewSegmentRowCount))) {
+        // A task for each partition of a small commit would consist of its fixed cost.
+        const bool can_mix_partitions = !groups.empty() && total_row_count <= kMaxViewBuildRowCount &&
+                                        row_count <= kViewSegmentRowCount &&
+                                        links.CanLinkParts(part_index - 1, part_index);
+        if (!groups.empty() && groups.back().size() < kMaxInputCount && row_count <= kMaxViewBuildRowCount &&
+            byte_count <= kMaxBuildBytes &&
+            (can_mix_partitions || groups.back().back().partition_value() == segment.partition_value())) {
+            links.LinkParts(part_index - 1, part_index);
+        } else {
             groups.emplace_back();
             row_count = segment.row_count();
             byte_count = segment.byte_count();
         }
-        groups.back().push_back(std::move(segment));
+        groups.back().push_back(segment);
+        ++part_index;
     }
     return groups;
 }

@@ -17,8 +17,8 @@ inline constexpr uint64_t kMaxViewBuildRowCount = uint64_t{32} << 20;
 /// A view segment is one row group, so that a merge can select a narrow range of keys from each of many parts.
 inline constexpr uint64_t kViewSegmentRowCount = uint64_t{1} << 20;
 
-/// Divides base segments, in the order of their tree, into the inputs of new parts.
-SegmentGroups PlanViewBuilds(std::vector<proto::Segment> segments, uint64_t table_row_count);
+/// Divides uncovered base segments, in which those of a partition are adjacent, into the inputs of new parts.
+SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const SegmentList& parts);
 
 struct ViewLayout {
     SegmentList parts;  ///< The entries of ViewState.part_root.

@@ -7,9 +7,11 @@
 namespace splitplan {
 namespace {
 
-/// New segments wait this many intervals for a compaction, which gives many of them one part.
-constexpr int kBuildDelayIntervalCount = 12;
-constexpr std::chrono::minutes kFailedUpdateDelay(10);
+/// Every query pays for each uncovered segment, so new segments get their parts soon.
+constexpr std::chrono::milliseconds kPollInterval(250);
+/// Limits the share of time in which frequent commits keep the workers busy with views.
+constexpr int kIdleFactor = 3;
+constexpr std::chrono::minutes kFailedUpdateDelay(5);
 
 }  // namespace
 
@@ -19,51 +21,59 @@ ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& commi
       committer_(committer),
       rewrites_(workers, channels, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "views"),
-      task_("view maintenance", interval, [this] {
-          while (RunPass()) {
-          }
-      }) {}
+      task_("view maintenance", kPollInterval, [this] { RunPass(); }) {}
 
-bool ViewMaintenance::RunPass() {
-    const auto tables = committer_.GetDatabase().PinPublishedHead()->GetManifest().tables();
-    if (std::ranges::all_of(tables, [](const auto& table) { return table.views().empty(); }) ||
-        !election_.TryAcquireLeadership()) {
-        return false;
+void ViewMaintenance::RunPass() {
+    const auto start_time = Clock::now();
+    if (start_time < next_pass_time_) {
+        return;
     }
-    auto previous_progress = std::exchange(progress_by_view_id_, {});
-    bool has_committed = false;
-    for (const proto::TableState& table : tables) {
+    next_pass_time_ = start_time + interval_;
+    SnapshotPointer head = committer_.GetDatabase().PinPublishedHead();
+    const uint64_t snapshot_id = head->GetId();
+    std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= start_time; });
+    std::map<uint64_t, std::vector<std::string>> names_by_table_id;
+    for (const proto::TableState& table : head->GetManifest().tables()) {
         for (const proto::ViewState& view : table.views()) {
-            const uint64_t view_id = view.schema().table_id();
-            ViewProgress& progress = progress_by_view_id_[view_id] = std::move(previous_progress[view_id]);
-            has_committed |= !stop_source_.stop_requested() && TryUpdateView(table, view, progress);
+            if (!retry_times_.contains(view.name())) {
+                names_by_table_id[table.schema().table_id()].push_back(view.name());
+            }
         }
     }
-    return has_committed;
+    head.reset();
+    if (!names_by_table_id.empty() && snapshot_id != complete_snapshot_id_) {
+        if (!election_.TryAcquireLeadership()) {
+            return;
+        }
+        bool is_complete = retry_times_.empty();
+        for (const auto& [table_id, names] : names_by_table_id) {
+            is_complete &= UpdateViews(names);
+        }
+        complete_snapshot_id_ = is_complete ? snapshot_id : 0;
+    }
+    next_pass_time_ = Clock::now() + std::min<Clock::duration>(kIdleFactor * (Clock::now() - start_time), interval_);
 }
 
-bool ViewMaintenance::TryUpdateView(const proto::TableState& table, const proto::ViewState& view,
-                                    ViewProgress& progress) {
-    const auto now = Clock::now();
-    auto& history = progress.last_segment_ids;
-    history.emplace_back(now, table.last_segment_id());
-    while (history.size() > 1 && history[1].first + kBuildDelayIntervalCount * interval_ <= now) {
-        history.pop_front();
-    }
+bool ViewMaintenance::UpdateViews(const std::vector<std::string>& names) {
     try {
-        return now >= progress.retry_time &&
-               UpdateView(committer_, rewrites_, view.name(),
-                          {.last_segment_id = history.front().second, .includes_large_builds = true}) ==
-                   ViewUpdateResult::kCommitted;
+        return !stop_source_.stop_requested() &&
+               RunViewUpdate(committer_, rewrites_, names) == ViewUpdateResult::kComplete;
     } catch (const Error& error) {
-        if (!error.IsRetryable()) {
-            progress.retry_time = now + kFailedUpdateDelay;
-        }
         // The message can quote the table's values.
-        spdlog::warn("the update of view_id={} failed with {}; repeating `materialized-view create` prints the cause",
-                     view.schema().table_id(), error.GetCodeName());
-        return false;
+        spdlog::warn("a view update failed with {}; repeating `materialized-view create` prints the cause",
+                     error.GetCodeName());
+        if (error.IsRetryable() || error.GetCode() == ErrorCode::kTableNotFound) {
+            return false;
+        }
     }
+    if (names.size() == 1) {
+        retry_times_[names.front()] = Clock::now() + kFailedUpdateDelay;
+    } else {
+        for (const std::string& name : names) {
+            UpdateViews({name});
+        }
+    }
+    return false;
 }
 
 }  // namespace splitplan

@@ -1,7 +1,6 @@
 // Keeps the materialized views complete and merged in the background.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "base/periodic_task.hpp"
@@ -21,22 +20,19 @@ public:
 private:
     using Clock = std::chrono::steady_clock;
 
-    struct ViewProgress {
-        /// The table's last_segment_id at earlier times. The segments up to the first are due for parts.
-        std::deque<std::pair<Clock::time_point, uint64_t>> last_segment_ids;
-        Clock::time_point retry_time;
-    };
-
-    /// Gives each view one update. Returns true if one of them committed.
-    bool RunPass();
-    bool TryUpdateView(const proto::TableState& table, const proto::ViewState& view, ViewProgress& progress);
+    /// Gives the views of each table one update, if the head has changed or the last pass left work.
+    void RunPass();
+    /// Returns true if the views need no further update.
+    bool UpdateViews(const std::vector<std::string>& names);
 
     std::chrono::seconds interval_;
     Committer& committer_;
     std::stop_source stop_source_;
     RewriteClient rewrites_;
     LeaderElection election_;
-    std::map<uint64_t, ViewProgress> progress_by_view_id_;
+    std::map<std::string, Clock::time_point> retry_times_;  ///< By the name of a view whose update has failed.
+    Clock::time_point next_pass_time_;
+    uint64_t complete_snapshot_id_ = 0;
     PeriodicTask task_;
 };
 

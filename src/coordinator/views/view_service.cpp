@@ -110,8 +110,8 @@ grpc::Status ViewService::BuildView(grpc::ServerContext* context, const proto::B
         principal.RequireTableGrant(table.schema().name());
         response->set_last_segment_id(request->has_last_segment_id() ? request->last_segment_id()
                                                                      : table.last_segment_id());
-        const ViewUpdateResult result = UpdateView(committer_, RewriteClient(workers_, channels_, context),
-                                                   request->name(), {.last_segment_id = response->last_segment_id()});
+        const ViewUpdateResult result = RunViewUpdate(committer_, RewriteClient(workers_, channels_, context),
+                                                      {&request->name(), 1}, response->last_segment_id());
         if (result == ViewUpdateResult::kBusy) {
             std::this_thread::sleep_for(kPollInterval);
         }

@@ -1,6 +1,6 @@
 #include "coordinator/views/view_tasks.hpp"
 
-#include <map>
+#include <algorithm>
 
 #include "coordinator/views/definition_cache.hpp"
 #include "storage/fault_point.hpp"
@@ -13,35 +13,22 @@ namespace {
 /// See RewriteSegmentsRequest.view_query.
 constexpr const char* kInputRowsSql = "FROM input_rows";
 
-struct PartitionChange {
-    SegmentIdRanges compacted_ids;
-    std::vector<proto::Segment> new_segments;
-};
-
-std::map<std::string, PartitionChange> GroupByPartition(const TableChange& change) {
-    std::map<std::string, PartitionChange> partitions;
-    for (const auto* segments : {&change.rewritten_segments, &change.added_segments}) {
-        for (const auto& segment : *segments) {
-            partitions[segment.partition_value()].new_segments.push_back(segment);
-            partitions[segment.partition_value()].new_segments.back().clear_segment_id();
-        }
-    }
-    if (change.operation == TableOperation::kCompact) {
-        for (const auto& segment : change.removed_segments) {
-            auto& range = *partitions[segment.partition_value()].compacted_ids.Add();
-            range.set_partition_value(segment.partition_value());
-            range.set_first_segment_id(segment.segment_id());
-            range.set_last_segment_id(segment.segment_id());
-        }
-    }
-    return partitions;
-}
-
-/// The outputs of a compaction inherit the parts of its inputs, so only uncovered inputs need to be read.
+/// The outputs of a compaction inherit the parts of its inputs, so only its uncovered inputs need parts.
 std::vector<proto::Segment> SelectBuildInputs(ManifestStore& manifests, const proto::ViewState& view,
-                                              const PartitionChange& partition) {
-    auto uncovered_inputs = FindSegmentsById(manifests, view.uncovered_root(), partition.compacted_ids);
-    return std::ssize(uncovered_inputs) < partition.compacted_ids.size() ? uncovered_inputs : partition.new_segments;
+                                              const TableChange& change) {
+    if (change.operation != TableOperation::kCompact) {
+        std::vector<proto::Segment> segments = change.added_segments;
+        std::ranges::for_each(segments, &proto::Segment::clear_segment_id);
+        return segments;
+    }
+    SegmentIdRanges input_ids;
+    for (const auto& segment : change.removed_segments) {
+        auto& range = *input_ids.Add();
+        range.set_partition_value(segment.partition_value());
+        range.set_first_segment_id(segment.segment_id());
+        range.set_last_segment_id(segment.segment_id());
+    }
+    return FindSegmentsById(manifests, view.uncovered_root(), input_ids);
 }
 
 }  // namespace
@@ -122,12 +109,11 @@ std::optional<Error> CoverNewSegments(Database& database, const PinnedSnapshot& 
         return std::nullopt;
     }
     ViewTasks tasks(*table);
-    for (const auto& [partition_value, partition] : GroupByPartition(change)) {
-        for (const proto::ViewState& view : table->views()) {
-            for (auto& group : PlanViewBuilds(SelectBuildInputs(database.GetManifests(), view, partition),
-                                              table->root().row_count())) {
-                tasks.AddBuild(view, std::move(group), change.operation == TableOperation::kCompact);
-            }
+    ManifestStore& manifests = database.GetManifests();
+    for (const proto::ViewState& view : table->views()) {
+        for (auto& group :
+             PlanViewBuilds(SelectBuildInputs(manifests, view, change), SearchTree(manifests, view.part_root(), {}))) {
+            tasks.AddBuild(view, std::move(group), change.operation == TableOperation::kCompact);
         }
     }
     const std::vector<Error> errors = tasks.RunTasks(rewrites, lease_id, change);

@@ -15,8 +15,6 @@ namespace {
 
 /// Bounds the work that a crash loses.
 constexpr size_t kTaskCountPerWorker = 8;
-/// Fewer uncovered rows of a partition usually get their parts with its next compaction.
-constexpr uint64_t kLargeBuildRowCount = uint64_t{4} << 20;
 
 std::optional<std::pair<int64_t, int64_t>> FindPeriods(const views::ViewDefinition& definition,
                                                        const proto::Segment& segment) {
@@ -34,29 +32,32 @@ std::optional<std::pair<int64_t, int64_t>> FindPeriods(const views::ViewDefiniti
                      find_period(range.maximum()).value_or(INT64_MAX));
 }
 
-/// Chooses the tasks of one update.
+/// Adds the tasks of one view to an update.
 class UpdatePlanner {
 public:
-    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t max_task_count)
+    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t max_task_count, ViewTasks& tasks)
         : manifests_(manifests),
           table_(*location.table),
           view_(*location.view),
           max_task_count_(max_task_count),
-          tasks_(table_) {}
+          tasks_(tasks),
+          initial_task_count_(tasks.GetCount()) {}
 
-    ViewTasks PlanTasks(const ViewUpdateScope& scope) && {
-        PlanRollups();
-        if (tasks_.GetCount() == 0) {
-            PlanBuilds(scope);
+    void PlanTasks(uint64_t last_segment_id) {
+        if (!view_.was_built()) {
+            PlanRollups();
         }
-        if (tasks_.GetCount() == 0 || view_.was_built()) {
+        if (CountTasks() == 0) {
+            PlanBuilds(last_segment_id);
+        }
+        if (CountTasks() == 0 || view_.uncovered_root().row_count() <= kMaxViewBuildRowCount) {
             PlanMerges();
         }
-        return std::move(tasks_);
     }
 
 private:
-    [[nodiscard]] bool IsFull() const { return tasks_.GetCount() >= max_task_count_; }
+    [[nodiscard]] size_t CountTasks() const { return tasks_.GetCount() - initial_task_count_; }
+    [[nodiscard]] bool IsFull() const { return CountTasks() >= max_task_count_; }
 
     /// Uses the smallest finer view that has a part of which this view covers nothing.
     void PlanRollups() {
@@ -73,7 +74,7 @@ private:
                     PlanRollup(*fine_view, entry.view_part());
                 }
             }
-            if (tasks_.GetCount() > 0) {
+            if (CountTasks() > 0) {
                 return;
             }
         }
@@ -90,26 +91,22 @@ private:
         }
     }
 
-    void PlanBuilds(const ViewUpdateScope& scope) {
+    void PlanBuilds(uint64_t last_segment_id) {
         std::vector<proto::Segment> segments;
         uint64_t row_count = 0;
         const auto enter_node = [&](const proto::NodeReference& /*node*/) {
             return row_count <= (max_task_count_ + 1) * kMaxViewBuildRowCount;
         };
         const auto visit_segment = [&](const proto::Segment& segment) {
-            if (scope.includes_large_builds || segment.segment_id() <= scope.last_segment_id) {
+            if (segment.segment_id() <= last_segment_id) {
                 segments.push_back(segment);
                 row_count += segment.row_count();
             }
         };
         VisitTree(manifests_, view_.uncovered_root(), {.enter_node = enter_node, .visit_segment = visit_segment});
-        for (auto& group : PlanViewBuilds(std::move(segments), table_.root().row_count())) {
-            const bool is_large = SumRowCounts(group) >= kLargeBuildRowCount;
-            const bool is_due =
-                std::ranges::min_element(group, {}, &proto::Segment::segment_id)->segment_id() <= scope.last_segment_id;
-            if ((is_large || is_due) && !IsFull()) {
-                // The scans that replace a discarded part could otherwise leave no CPU time to rebuild it.
-                tasks_.AddBuild(view_, std::move(group), /*is_background=*/!is_large || !view_.was_built());
+        for (auto& group : PlanViewBuilds(segments, SearchTree(manifests_, view_.part_root(), {}))) {
+            if (!IsFull()) {
+                tasks_.AddBuild(view_, std::move(group), /*is_background=*/!view_.was_built());
             }
         }
     }
@@ -132,7 +129,8 @@ private:
     const proto::TableState& table_;
     const proto::ViewState& view_;
     size_t max_task_count_;
-    ViewTasks tasks_;
+    ViewTasks& tasks_;
+    size_t initial_task_count_;
 };
 
 void CommitEdits(Committer& committer, LeaseId lease_id, const TableChange& change) {
@@ -152,27 +150,44 @@ ViewLocation LocateView(const PinnedSnapshot& snapshot, const std::string& name)
                 name, snapshot.GetId());
 }
 
-ViewUpdateResult UpdateView(Committer& committer, const RewriteClient& rewrites, const std::string& name,
-                            const ViewUpdateScope& scope) {
+ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrites, std::span<const std::string> names,
+                               uint64_t last_segment_id) {
     Database& database = committer.GetDatabase();
-    SnapshotPointer head;
-    const auto plan_tasks = [&] {
-        head = database.PinHead();
-        return UpdatePlanner(database.GetManifests(), LocateView(*head, name),
-                             kTaskCountPerWorker * rewrites.CountWorkers())
-            .PlanTasks(scope);
+    const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
+        UpdatePlanner(database.GetManifests(), location, kTaskCountPerWorker * rewrites.CountWorkers(), tasks)
+            .PlanTasks(last_segment_id);
     };
-    if (plan_tasks().GetCount() == 0) {
-        return ViewUpdateResult::kComplete;
+    SnapshotPointer head = database.PinHead();
+    const std::string table_name = LocateView(*head, names.front()).table->schema().name();
+    // The elections only avoid duplicate work.
+    std::map<uint64_t, LeaderElection> elections;
+    bool is_complete = true;
+    for (const std::string& name : names) {
+        const ViewLocation location = LocateView(*head, name);
+        ViewTasks tasks(*location.table);
+        plan_tasks(location, tasks);
+        if (tasks.GetCount() > 0) {
+            is_complete = false;
+            const uint64_t view_id = location.view->schema().table_id();
+            const auto election =
+                elections.try_emplace(view_id, database.GetCatalog().GetClient(), std::format("view-{}", view_id))
+                    .first;
+            if (!election->second.TryAcquireLeadership()) {
+                elections.erase(election);
+            }
+        }
     }
-    // The election only avoids duplicate work. The previous leader can have committed since the first plan.
-    LeaderElection election(database.GetCatalog().GetClient(),
-                            std::format("view-{}", LocateView(*head, name).view->schema().table_id()));
-    if (!election.TryAcquireLeadership()) {
-        return ViewUpdateResult::kBusy;
+    if (elections.empty()) {
+        return is_complete ? ViewUpdateResult::kComplete : ViewUpdateResult::kBusy;
     }
-    ViewTasks tasks = plan_tasks();
-    const proto::TableState& table = *LocateView(*head, name).table;
+    head = database.PinHead();  // A previous leader can have committed since the first plan.
+    const proto::TableState& table = head->GetTable(table_name);
+    ViewTasks tasks(table);
+    for (const proto::ViewState& view : table.views()) {
+        if (elections.contains(view.schema().table_id())) {
+            plan_tasks({.table = &table, .view = &view}, tasks);
+        }
+    }
     const auto lease = database.CreateWriter();
     TableChange change{.operation = TableOperation::kUpdateView, .table = table.schema()};
     std::vector<Error> errors = tasks.RunTasks(rewrites, lease->GetId(), change);
