@@ -1,4 +1,4 @@
-add_module(scan MODULES bridge object_store LIBRARIES hwy::hwy hwy::hwy_contrib absl::flat_hash_map)
+add_module(scan MODULES bridge object_store LIBRARIES hwy::hwy hwy::hwy_contrib absl::flat_hash_map absl::strings)
 target_link_libraries(splitplan_scan PRIVATE duckdb_parquet)
 target_compile_options(splitplan_scan PRIVATE -O3)  # -O2 vectorizes only loops with a constant trip count.
 

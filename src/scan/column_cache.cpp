@@ -1,11 +1,10 @@
 #include "scan/column_cache.hpp"
 
+#include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 #include <duckdb/common/serializer/binary_serializer.hpp>
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/common/types/type_map.hpp>
-
-#include <format>
 
 #include "base/error.hpp"
 #include "scan/secondary_index.hpp"
@@ -65,8 +64,8 @@ duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id) {
 
 std::string ColumnCache::MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
     const std::string& type = SerializeType(chunk_id.type);
-    return std::format("{}{}:{}:{}:{}:{}:{}", chunk_id.is_secondary_index ? "index:" : "", kColumnImageVersion,
-                       chunk_id.row_group_index, chunk_id.column_id, type.size(), type, segment.object_key());
+    return absl::StrCat(chunk_id.is_secondary_index ? "index:" : "", kColumnImageVersion, ":", chunk_id.row_group_index,
+                        ":", chunk_id.column_id, ":", type.size(), ":", type, ":", segment.object_key());
 }
 
 std::string ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }

@@ -57,7 +57,7 @@ public:
     /// Queues ImageFile::TryReadPages. If that fails, RequestColumn repairs the file.
     std::future<bool> ReadPages(std::shared_ptr<const ImageFile> file, std::vector<PageRange> ranges,
                                 std::shared_ptr<char> image, const PrioritySource& get_priority);
-    /// Stores the column in the disk cache, at a low priority, unless that could evict another. Waits for the load.
+    /// Stores the column in the disk cache, at a low priority, unless that could evict one in use. Waits for it.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// Returns true if the disk cache holds the secondary index `index_id`. Otherwise, it can start to build the index.
     bool PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id);

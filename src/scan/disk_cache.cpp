@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kFileExtension = ".column";
 /// Accounts for the unused part of a file's last block.
 constexpr uint64_t kFileOverheadBytes = 4096;
+constexpr uint64_t kPrefetchRoomBytes = 64 << 20;
 /// The reserve absorbs what spills and compactions write between two checks of the free space.
 constexpr uint64_t kMaxReserveBytes = 1 << 30;
 constexpr uint64_t kFileSystemBytesPerReserveByte = 8;
@@ -90,7 +91,8 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image, uint6
 bool DiskCache::ShouldPrefetchImage(const std::string& key) {
     const bool is_stored = std::filesystem::exists(directory_ / GetFileName(key));
     const std::scoped_lock lock(mutex_);
-    return !is_stored && policy_.GetResidentBytes() < policy_.GetCapacityBytes() / 4 * 3;
+    return !is_stored &&
+           policy_.CanAdmitUnaccessedEntry(std::min(kPrefetchRoomBytes, (policy_.GetCapacityBytes() / 4) + 1));
 }
 
 std::shared_ptr<void> DiskCache::ReleaseSpace() {

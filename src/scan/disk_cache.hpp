@@ -28,7 +28,7 @@ public:
     [[nodiscard]] std::optional<ImageFile> OpenImage(const std::string& key) const;
     /// See ImageFile::WriteImage.
     void WriteImage(const std::string& key, std::string_view image, uint64_t head_bytes);
-    /// Returns true if the image is absent and at most three quarters of the capacity is in use.
+    /// Returns true if the image is absent, and a typical one would displace at most files that are no longer used.
     bool ShouldPrefetchImage(const std::string& key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
     [[nodiscard]] std::shared_ptr<void> ReleaseSpace();

@@ -25,15 +25,18 @@ constexpr double kMinFreeLoadScore = -2;
 void EvictionPolicy::RecordAccess(const std::string& key, double weight) {
     while (absent_entries_.size() >
            kMinAbsentEntryCount + (kAbsentEntriesPerResidentEntry * resident_entries_.size())) {
-        const std::string absent_key(absent_entries_.begin()->second);
-        absent_entries_.erase(absent_entries_.begin());
-        entries_.erase(absent_key);
+        const auto lowest = FindLowestEntry(absent_entries_, absent_entries_.begin());
+        entries_.erase(entries_.find(absent_entries_.extract(lowest).value().second));
     }
     clock_ += 1 / (kHalfLifeAccessesPerEntry * static_cast<double>(resident_entries_.size() + 1));
     const auto [entry, is_new] = entries_.try_emplace(key);
-    const double decayed_count =
-        is_new || order_ == EvictionOrder::kLeastRecent ? 0 : std::exp2(entry->second.score - clock_);
-    UpdateEntry(*entry, {.score = clock_ + std::log2(decayed_count + weight), .byte_count = entry->second.byte_count});
+    if (is_new) {
+        UpdateEntry(*entry, {.score = clock_ + std::log2(weight)});
+    } else if (order_ == EvictionOrder::kLeastRecent) {
+        entry->second.score = clock_;
+    } else {
+        entry->second.score = clock_ + std::log2(std::exp2(entry->second.score - clock_) + weight);
+    }
 }
 
 std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint64_t byte_count) {
@@ -51,7 +54,7 @@ std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint
     return evicted_keys;
 }
 
-bool EvictionPolicy::IsWorthLoading(const std::string& key, uint64_t byte_count) const {
+bool EvictionPolicy::IsWorthLoading(const std::string& key, uint64_t byte_count) {
     const auto entry = entries_.find(key);
     if (entry == entries_.end() || entry->second.byte_count > 0 || byte_count > capacity_bytes_) {
         return false;
@@ -59,6 +62,10 @@ bool EvictionPolicy::IsWorthLoading(const std::string& key, uint64_t byte_count)
     const double min_score = resident_bytes_ + byte_count <= capacity_bytes_ ? kMinFreeLoadScore : kMinLoadScore;
     return entry->second.score - clock_ >= min_score &&
            CanMakeRoom({.score = entry->second.score, .byte_count = byte_count});
+}
+
+bool EvictionPolicy::CanAdmitUnaccessedEntry(uint64_t byte_count) {
+    return CanMakeRoom({.score = clock_ + kUnaccessedScore, .byte_count = byte_count});
 }
 
 void EvictionPolicy::RemoveEntry(const std::string& key) {
@@ -75,7 +82,8 @@ std::vector<std::string> EvictionPolicy::SetCapacity(uint64_t capacity_bytes) {
 std::vector<std::string> EvictionPolicy::EvictEntries(uint64_t max_resident_bytes) {
     std::vector<std::string> evicted_keys;
     while (resident_bytes_ > max_resident_bytes) {
-        auto& victim = *entries_.find(evicted_keys.emplace_back(resident_entries_.begin()->second));
+        const auto lowest = FindLowestEntry(resident_entries_, resident_entries_.begin());
+        auto& victim = *entries_.find(evicted_keys.emplace_back(lowest->second));
         UpdateEntry(victim, {.score = victim.second.score, .byte_count = 0});
     }
     return evicted_keys;
@@ -93,24 +101,42 @@ double EvictionPolicy::GetRank(Entry entry) const {
     return entry.score + std::log2(1 + (kLoadOverheadBytes / static_cast<double>(entry.byte_count)));
 }
 
-bool EvictionPolicy::CanMakeRoom(Entry candidate) const {
-    const double max_rank = order_ == EvictionOrder::kLeastRecent ? clock_ : GetRank(candidate) - kAdmissionMargin;
-    uint64_t free_bytes = capacity_bytes_ - resident_bytes_;
-    for (const auto& [rank, key] : resident_entries_) {
-        if (free_bytes >= candidate.byte_count || rank > max_rank) {
+EvictionPolicy::ScoreOrder::iterator EvictionPolicy::FindLowestEntry(ScoreOrder& order, ScoreOrder::iterator position) {
+    while (position != order.end()) {
+        Entry& entry = entries_.at(position->second);
+        const double rank = GetRank(entry);
+        if (rank <= entry.ordered_rank) {
             break;
         }
-        free_bytes += entries_.at(std::string(key)).byte_count;
+        const auto old_key = *position;
+        auto node = order.extract(position);
+        node.value().first = entry.ordered_rank = rank;
+        order.insert(std::move(node));
+        position = order.lower_bound(old_key);
+    }
+    return position;
+}
+
+bool EvictionPolicy::CanMakeRoom(Entry candidate) {
+    const double max_rank = order_ == EvictionOrder::kLeastRecent ? clock_ : GetRank(candidate) - kAdmissionMargin;
+    uint64_t free_bytes = capacity_bytes_ - resident_bytes_;
+    for (auto position = resident_entries_.begin(); free_bytes < candidate.byte_count; ++position) {
+        position = FindLowestEntry(resident_entries_, position);
+        if (position == resident_entries_.end() || position->first > max_rank) {
+            break;
+        }
+        free_bytes += entries_.at(position->second).byte_count;
     }
     return free_bytes >= candidate.byte_count;
 }
 
 void EvictionPolicy::UpdateEntry(EntryMap::value_type& entry, Entry new_state) {
     auto& [key, state] = entry;
-    (state.byte_count > 0 ? resident_entries_ : absent_entries_).erase({GetRank(state), key});
+    (state.byte_count > 0 ? resident_entries_ : absent_entries_).erase({state.ordered_rank, key});
     resident_bytes_ += new_state.byte_count - state.byte_count;
     state = new_state;
-    (state.byte_count > 0 ? resident_entries_ : absent_entries_).emplace(GetRank(state), key);
+    state.ordered_rank = GetRank(state);
+    (state.byte_count > 0 ? resident_entries_ : absent_entries_).emplace(state.ordered_rank, key);
 }
 
 }  // namespace splitplan

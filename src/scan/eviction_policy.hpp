@@ -1,11 +1,12 @@
 // Chooses which entries of a size-bounded cache to evict.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 namespace splitplan {
@@ -28,7 +29,9 @@ public:
     void RecordAccess(const std::string& key, double weight = 1);
     /// Returns true if partial accesses to the absent `key` have cost about as much as loading it would, and AdmitEntry
     /// would accept it.
-    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) const;
+    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count);
+    /// Returns true if AdmitEntry would accept an entry that has had no access.
+    [[nodiscard]] bool CanAdmitUnaccessedEntry(uint64_t byte_count);
     /// Marks `key` as absent.
     void RemoveEntry(const std::string& key);
     /// Marks `key` as resident. Returns the keys that the caller must evict, which can include `key`.
@@ -45,12 +48,15 @@ private:
     struct Entry {
         double score = 0;         ///< log2 of the sum of 2^clock_ over all accesses.
         uint64_t byte_count = 0;  ///< 0 if the entry is absent.
+        double ordered_rank = 0;  ///< Its key in a ScoreOrder. An access raises only `score`, which keeps a hit cheap.
     };
-    using EntryMap = std::unordered_map<std::string, Entry>;
+    using EntryMap = absl::node_hash_map<std::string, Entry>;
     using ScoreOrder = std::set<std::pair<double, std::string_view>>;
 
     [[nodiscard]] double GetRank(Entry entry) const;
-    [[nodiscard]] bool CanMakeRoom(Entry candidate) const;
+    [[nodiscard]] bool CanMakeRoom(Entry candidate);
+    /// Returns the entry with the lowest rank from `position`. Moves those that have been accessed to their positions.
+    ScoreOrder::iterator FindLowestEntry(ScoreOrder& order, ScoreOrder::iterator position);
     std::vector<std::string> EvictEntries(uint64_t max_resident_bytes);
     void UpdateEntry(EntryMap::value_type& entry, Entry new_state);
 

@@ -52,7 +52,7 @@ public:
     }
 
     /// See EvictionPolicy::IsWorthLoading.
-    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) const {
+    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) {
         const std::scoped_lock lock(mutex_);
         return !entries_.contains(key) && policy_.IsWorthLoading(key, byte_count + (2 * kEntryOverheadBytes));
     }
@@ -112,7 +112,7 @@ private:
 
     mutable std::mutex mutex_;
     EvictionPolicy policy_;
-    std::unordered_map<std::string, Entry> entries_;
+    absl::node_hash_map<std::string, Entry> entries_;
 };
 
 }  // namespace splitplan

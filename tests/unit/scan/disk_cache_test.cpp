@@ -28,6 +28,24 @@ TEST(DiskCacheTest, MutatedFileIsAMiss) {
     std::filesystem::remove_all(directory);
 }
 
+TEST(DiskCacheTest, FullCachePrefetchesOnlyInPlaceOfUnusedFiles) {
+    const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
+    DiskCache cache(directory, 1 << 20);
+    const auto access_files = [&](int file_count) {
+        for (int index = 0; index < 10000; ++index) {
+            cache.RecordAccess(std::to_string(index % file_count));
+        }
+    };
+    for (int index = 0; index < 8; ++index) {
+        cache.WriteImage(std::to_string(index), ColumnImage(120000, 'a'), /*head_bytes=*/8);
+    }
+    access_files(8);
+    EXPECT_FALSE(cache.ShouldPrefetchImage("new"));
+    access_files(4);
+    EXPECT_TRUE(cache.ShouldPrefetchImage("new"));
+    std::filesystem::remove_all(directory);
+}
+
 TEST(DiskCacheTest, ThrashesOnlyDuringSustainedOverflow) {
     const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
     const auto start_time = std::chrono::steady_clock::now();
