@@ -5,6 +5,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "containment/shared_heap.hpp"
 #include "ingest/segment_writer.hpp"
 #include "ingest/temporary_directory.hpp"
 #include "object_store/directory_object_store.hpp"
@@ -57,6 +58,7 @@ proto::TableSchema DefineTable(IngestSession& session, const Options& options) {
 }
 
 void RunBenchmark(const Options& options, const std::vector<std::string>& step_names) {
+    ShareHeapArenas(1);  // As a worker does.
     const TemporaryDirectory directory(options.directory);
     const auto object_store = CreateDirectoryObjectStore(directory.GetPath());
     const auto store_file = [&](const std::filesystem::path& path) {

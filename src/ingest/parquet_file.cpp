@@ -45,13 +45,12 @@ duckdb::unique_ptr<duckdb::GlobalFunctionData> ParquetEncoder::OpenFile(const st
     return function_.copy_to_initialize_global(*connection_.context, *bind_data_, path);
 }
 
+duckdb::unique_ptr<duckdb::ColumnDataCollection> ParquetEncoder::CreateRowBuffer() {
+    return duckdb::make_uniq<duckdb::ColumnDataCollection>(*connection_.context, types_);
+}
+
 duckdb::unique_ptr<duckdb::PreparedBatchData> ParquetEncoder::EncodeRowGroup(
-    std::vector<duckdb::unique_ptr<duckdb::DataChunk>> chunks) {
-    auto rows = duckdb::make_uniq<duckdb::ColumnDataCollection>(*connection_.context, types_);
-    for (auto& chunk : chunks) {
-        rows->Append(*chunk);
-        chunk.reset();
-    }
+    duckdb::unique_ptr<duckdb::ColumnDataCollection> rows) {
     return function_.prepare_batch(*connection_.context, *bind_data_, *encoding_state_, std::move(rows));
 }
 

@@ -19,9 +19,9 @@ public:
     ParquetEncoder(IngestSession& session, const proto::TableSchema& table, duckdb::vector<duckdb::LogicalType> types,
                    DictionaryEncoding dictionary_encoding);
 
-    /// Consumes `chunks`. The result can be appended to any ParquetFile of the same table.
-    duckdb::unique_ptr<duckdb::PreparedBatchData> EncodeRowGroup(
-        std::vector<duckdb::unique_ptr<duckdb::DataChunk>> chunks);
+    duckdb::unique_ptr<duckdb::ColumnDataCollection> CreateRowBuffer();
+    /// The result can be appended to any ParquetFile of the same table.
+    duckdb::unique_ptr<duckdb::PreparedBatchData> EncodeRowGroup(duckdb::unique_ptr<duckdb::ColumnDataCollection> rows);
 
     [[nodiscard]] const duckdb::vector<duckdb::LogicalType>& GetTypes() const { return types_; }
 

@@ -15,7 +15,7 @@ namespace {
 using duckdb::FlatVector;
 using duckdb::PhysicalType;
 
-std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& table, const RunSortKey& sort_key,
                              const std::string& source_sql, PartitionCounter& partition_counter) {
     std::string partition_expression = "NULL";
     std::vector<std::string> sort_keys;
@@ -85,7 +85,7 @@ void RowGroupRows::AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk) {
     chunks.push_back(std::move(chunk));
 }
 
-RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const RunSortKey& sort_key,
                                const std::string& source_sql, uint64_t max_partition_count,
                                const std::stop_token& stop_token)
     : partition_counter_(table.partition_by(), max_partition_count),

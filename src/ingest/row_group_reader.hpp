@@ -27,7 +27,7 @@ struct RowGroupRows {
 class RowGroupReader {
 public:
     /// `source_sql` is a query that returns the columns of `table`, with their names and types.
-    RowGroupReader(IngestSession& session, const proto::TableSchema& table, const SortKey& sort_key,
+    RowGroupReader(IngestSession& session, const proto::TableSchema& table, const RunSortKey& sort_key,
                    const std::string& source_sql, uint64_t max_partition_count, const std::stop_token& stop_token);
 
     /// Reads until the partition ends or either limit is reached; the last chunk can exceed a limit.

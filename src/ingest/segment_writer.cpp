@@ -27,7 +27,7 @@ struct EncodedRowGroup {
     std::string last_key;
 };
 
-std::string EncodeKeyBound(const SortKey& sort_key, const duckdb::DataChunk& chunk, duckdb::sel_t row_index) {
+std::string EncodeKeyBound(const RunSortKey& sort_key, const duckdb::DataChunk& chunk, duckdb::sel_t row_index) {
     duckdb::DataChunk row;
     row.InitializeEmpty(chunk.GetTypes());
     row.Slice(chunk, duckdb::SelectionVector(&row_index), 1);
@@ -35,16 +35,12 @@ std::string EncodeKeyBound(const SortKey& sort_key, const duckdb::DataChunk& chu
     return duckdb::StringValue::Get(keys.GetValue(0)).substr(0, proto::RunMembership::MAX_KEY_BOUND_BYTES);
 }
 
-SketchList SketchColumns(const RowGroupRows& rows, const duckdb::vector<duckdb::LogicalType>& types) {
-    SketchList sketches(types.size());
-    for (const auto& chunk : rows.chunks) {
-        for (size_t index = 0; index < types.size(); ++index) {
-            if (!types[index].IsNested()) {
-                AddToSketch(sketches[index], chunk->data[index], chunk->size());
-            }
+void SketchColumns(duckdb::DataChunk& chunk, SketchList& sketches) {
+    for (size_t index = 0; index < sketches.size(); ++index) {
+        if (!chunk.data[index].GetType().IsNested()) {
+            AddToSketch(sketches[index], chunk.data[index], chunk.size());
         }
     }
-    return sketches;
 }
 
 IngestResources ChooseEncodingResources(IngestResources resources) {
@@ -56,7 +52,7 @@ IngestResources ChooseEncodingResources(IngestResources resources) {
 /// Encodes row groups in parallel, appends them to files in order, and stores finished files in parallel.
 class SegmentPipeline {
 public:
-    SegmentPipeline(IngestSession& sort_session, const proto::TableSchema& table, const SortKey& sort_key,
+    SegmentPipeline(IngestSession& sort_session, const proto::TableSchema& table, const RunSortKey& sort_key,
                     const StoreSegmentFile& store_file, const SegmentLimits& limits)
         : table_(table),
           sort_key_(sort_key),
@@ -68,19 +64,14 @@ public:
 
     void AddRowGroup(RowGroupRows rows) {
         encodings_.push_back(StartAsyncTask([this, rows = std::move(rows)]() mutable {
-            // DuckDB's dictionary would merge -0.0 with 0.0, and -NaN with NaN.
-            ParquetEncoder& encoder = rows.has_negative_zero_or_nan ? plain_encoder_ : encoder_;
-            EncodedRowGroup row_group{.partition_value = rows.partition_value,
-                                      .row_count = rows.row_count,
-                                      .sketches = SketchColumns(rows, encoder.GetTypes())};
-            if (!sort_key_.GetColumnIndexes().empty()) {
-                row_group.first_key = EncodeKeyBound(sort_key_, *rows.chunks.front(), 0);
-                row_group.last_key = EncodeKeyBound(sort_key_, *rows.chunks.back(), rows.chunks.back()->size() - 1);
-            }
-            row_group.pages = encoder.EncodeRowGroup(std::move(rows.chunks));
-            return row_group;
+            return EncodeRowGroup(std::move(rows), [](RowGroupRows& /*rows*/) { return false; });
         }));
         DrainEncodings(session_.GetResources().thread_count - 1);
+    }
+
+    /// Encodes on the calling thread, and copies each chunk while it is in the CPU's cache.
+    void StreamRowGroup(RowGroupRows rows, const ExtendRowGroup& extend_row_group) {
+        AppendRowGroup(EncodeRowGroup(std::move(rows), extend_row_group));
     }
 
     std::vector<proto::Segment> FinishSegments() {
@@ -91,6 +82,26 @@ public:
     }
 
 private:
+    EncodedRowGroup EncodeRowGroup(RowGroupRows rows, const ExtendRowGroup& extend_row_group) {
+        EncodedRowGroup row_group{.partition_value = rows.partition_value,
+                                  .sketches = SketchList(table_.columns_size()),
+                                  .first_key = EncodeKeyBound(sort_key_, *rows.chunks.front(), 0)};
+        auto buffer = encoder_.CreateRowBuffer();
+        duckdb::unique_ptr<duckdb::DataChunk> last_chunk;
+        while (!rows.chunks.empty() || extend_row_group(rows)) {
+            for (auto& chunk : std::exchange(rows.chunks, {})) {
+                SketchColumns(*chunk, row_group.sketches);
+                buffer->Append(*chunk);
+                last_chunk = std::move(chunk);
+            }
+        }
+        row_group.row_count = rows.row_count;
+        row_group.last_key = EncodeKeyBound(sort_key_, *last_chunk, last_chunk->size() - 1);
+        // DuckDB's dictionary would merge -0.0 with 0.0, and -NaN with NaN.
+        row_group.pages = (rows.has_negative_zero_or_nan ? plain_encoder_ : encoder_).EncodeRowGroup(std::move(buffer));
+        return row_group;
+    }
+
     void DrainEncodings(size_t max_pending_count) {
         while (encodings_.size() > max_pending_count ||
                (!encodings_.empty() &&
@@ -107,8 +118,9 @@ private:
     }
 
     void AppendRowGroup(const EncodedRowGroup& row_group) {
-        if (file_ && !duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
+        if (!duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
             CloseFile();
+            run_id_ = GenerateRandomInteger();  // NULL and 'NULL' have one partition_value, but are sorted separately.
         }
         if (!file_) {
             partition_value_ = row_group.partition_value;
@@ -186,7 +198,7 @@ private:
     }
 
     const proto::TableSchema& table_;
-    const SortKey& sort_key_;
+    const RunSortKey& sort_key_;
     uint64_t run_id_ = GenerateRandomInteger();
     const StoreSegmentFile& store_file_;
     const SegmentLimits& limits_;
@@ -209,13 +221,12 @@ private:
 
 }  // namespace
 
-std::vector<proto::Segment> WriteRowGroups(IngestSession& session, const proto::TableSchema& table,
-                                           const SortKey& sort_key,
-                                           const std::function<std::optional<RowGroupRows>()>& read_row_group,
-                                           const StoreSegmentFile& store_file, const SegmentLimits& limits) {
+std::vector<proto::Segment> WriteSortedRows(IngestSession& session, const proto::TableSchema& table,
+                                            const RunSortKey& sort_key, const ExtendRowGroup& extend_row_group,
+                                            const StoreSegmentFile& store_file, const SegmentLimits& limits) {
     SegmentPipeline pipeline(session, table, sort_key, store_file, limits);
-    while (auto rows = read_row_group()) {
-        pipeline.AddRowGroup(std::move(*rows));
+    for (RowGroupRows rows; extend_row_group(rows);) {
+        pipeline.StreamRowGroup(std::exchange(rows, RowGroupRows()), extend_row_group);
     }
     return pipeline.FinishSegments();
 }
@@ -225,16 +236,16 @@ std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::T
                                           const std::stop_token& stop_token, const SegmentLimits& limits) {
     while (true) {
         try {
-            const SortKey sort_key(session, table);
+            const RunSortKey sort_key(session, table);
             RowGroupReader reader(session, table, sort_key, source_sql, limits.max_partition_count, stop_token);
-            const auto read_row_group = [&] {
-                auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes);
+            SegmentPipeline pipeline(session, table, sort_key, store_file, limits);
+            while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
                 if (stop_token.stop_requested()) {
                     throw duckdb::InterruptException();
                 }
-                return rows;
-            };
-            return WriteRowGroups(session, table, sort_key, read_row_group, store_file, limits);
+                pipeline.AddRowGroup(std::move(*rows));
+            }
+            return pipeline.FinishSegments();
         } catch (const duckdb::Exception& exception) {
             const duckdb::ErrorData error(exception);
             const uint32_t thread_count = session.GetResources().thread_count;

@@ -26,12 +26,13 @@ struct SegmentLimits {
 /// Called from several threads at once.
 using StoreSegmentFile = std::function<proto::Segment(const std::filesystem::path& path)>;
 
-/// Stores the row groups that `read_row_group` returns, up to its first nullopt. Those of a partition must be adjacent
-/// and ascend by `sort_key`; they become one run.
-std::vector<proto::Segment> WriteRowGroups(IngestSession& session, const proto::TableSchema& table,
-                                           const SortKey& sort_key,
-                                           const std::function<std::optional<RowGroupRows>()>& read_row_group,
-                                           const StoreSegmentFile& store_file, const SegmentLimits& limits);
+/// Adds a chunk to a row group, or returns false to end it.
+using ExtendRowGroup = std::function<bool(RowGroupRows& rows)>;
+
+/// Stores row groups of one partition as a run, up to the first empty one. The rows must ascend by `sort_key`.
+std::vector<proto::Segment> WriteSortedRows(IngestSession& session, const proto::TableSchema& table,
+                                            const RunSortKey& sort_key, const ExtendRowGroup& extend_row_group,
+                                            const StoreSegmentFile& store_file, const SegmentLimits& limits);
 
 /// Runs `source_sql`, which must return the columns of `table` with their names and types, and stores its rows.
 /// Each segment holds one partition. The segments of a partition form one sorted run.

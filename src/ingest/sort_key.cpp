@@ -6,7 +6,7 @@
 
 namespace splitplan {
 
-SortKey::SortKey(IngestSession& session, const proto::TableSchema& table) {
+RunSortKey::RunSortKey(IngestSession& session, const proto::TableSchema& table) {
     for (const uint32_t column_id : table.cluster_column_ids()) {
         const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
         column_indexes_.push_back(column - table.columns().begin());
@@ -22,7 +22,7 @@ SortKey::SortKey(IngestSession& session, const proto::TableSchema& table) {
     }
 }
 
-duckdb::Vector SortKey::EncodeKeys(duckdb::DataChunk& rows) const {
+duckdb::Vector RunSortKey::EncodeKeys(duckdb::DataChunk& rows) const {
     duckdb::DataChunk key_columns;
     for (const size_t column_index : column_indexes_) {
         key_columns.data.emplace_back(rows.data[column_index]).Flatten(rows.size());

@@ -7,9 +7,9 @@
 namespace splitplan {
 
 /// The cluster columns, then the other columns of the partition expression. Empty without a cluster key. Thread-safe.
-class SortKey {
+class RunSortKey {
 public:
-    SortKey(IngestSession& session, const proto::TableSchema& table);
+    RunSortKey(IngestSession& session, const proto::TableSchema& table);
 
     [[nodiscard]] const std::vector<size_t>& GetColumnIndexes() const { return column_indexes_; }
 

@@ -40,7 +40,10 @@ proto::CompactResponse MergeBatch::CommitMerges(proto::MergeSegmentsRequest requ
         }
         try {
             if (const auto error = CoverNewSegments(database, *database.PinHead(), rewrites_, write.lease_id, change)) {
-                throw Error(*error);
+                if (conflict_count == kMaxConflictCount) {
+                    throw Error(*error);
+                }
+                continue;
             }
             ReachFaultPoint("compaction.before_commit");
             response.set_snapshot_id(committer_.CommitChange(write, change).snapshot().snapshot_id());

@@ -16,7 +16,7 @@ namespace splitplan {
 struct MergeSource {
     const proto::MergeSegmentsRequest& request;
     const duckdb::vector<duckdb::LogicalType>& types;
-    const SortKey& sort_key;
+    const RunSortKey& sort_key;
     ObjectStore& object_store;
     SegmentReader& reader;
     BatchStorage& batch_storage;
@@ -38,7 +38,7 @@ public:
     /// Replaces the current chunk. Returns false after the last one.
     bool ReadChunk();
 
-    [[nodiscard]] const duckdb::DataChunk& GetRows() const { return rows_; }
+    [[nodiscard]] duckdb::DataChunk& GetRows() { return rows_; }
     [[nodiscard]] std::span<const duckdb::string_t> GetKeys() const {
         return {duckdb::FlatVector::GetData<duckdb::string_t>(keys_), rows_.size()};
     }

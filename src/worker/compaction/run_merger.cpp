@@ -12,6 +12,35 @@ absl::uint128 LoadKeyPrefix(const duckdb::string_t& key) {
     return absl::MakeUint128(be64toh(words[0]), be64toh(words[1]));
 }
 
+template <typename Value>
+void ScatterValues(const duckdb::Vector& source, size_t offset, std::span<const duckdb::sel_t> indexes,
+                   duckdb::Vector& target) {
+    const auto* source_bytes = source.GetData() + (offset * sizeof(Value));
+    auto* target_bytes = target.GetData();
+    for (size_t index = 0; index < indexes.size(); ++index) {
+        std::memcpy(target_bytes + (indexes[index] * sizeof(Value)), source_bytes + (index * sizeof(Value)),
+                    sizeof(Value));
+    }
+}
+
+/// Copies the values of the flat `source` from `offset` on to `indexes` in `target`. Strings are shared.
+void ScatterVector(duckdb::Vector& source, size_t offset, std::span<const duckdb::sel_t> indexes,
+                   duckdb::Vector& target) {
+    static constexpr std::array kFunctions{ScatterValues<uint8_t>, ScatterValues<uint16_t>, ScatterValues<uint32_t>,
+                                           ScatterValues<uint64_t>, ScatterValues<absl::uint128>};
+    const duckdb::PhysicalType type = source.GetType().InternalType();
+    kFunctions.at(std::countr_zero(duckdb::GetTypeIdSize(type)))(source, offset, indexes, target);
+    if (type == duckdb::PhysicalType::VARCHAR) {
+        duckdb::StringVector::AddHeapReference(target, source);
+    }
+    const duckdb::ValidityMask& validity = duckdb::FlatVector::Validity(source);
+    for (size_t index = 0; !validity.AllValid() && index < indexes.size(); ++index) {
+        if (!validity.RowIsValid(offset + index)) {
+            duckdb::FlatVector::Validity(target).SetInvalid(indexes[index]);
+        }
+    }
+}
+
 }  // namespace
 
 RunMerger::RunMerger(const MergeSource& source, std::vector<std::deque<InputRowGroup>> runs) : tree_(runs.size()) {
@@ -66,12 +95,18 @@ SortPosition RunMerger::GetNextPosition() const {
     return input.cursor->GetPosition(input.next_row_index);
 }
 
-void RunMerger::StageRows(Input& input) {
+void RunMerger::CopyRows(Input& input, duckdb::DataChunk& output) {
     const size_t row_count = input.output_indexes.size();
     const size_t offset = staged_rows_.size();
     for (size_t index = 0; row_count > 0 && index < staged_rows_.ColumnCount(); ++index) {
-        duckdb::VectorOperations::Copy(input.cursor->GetRows().data[index], staged_rows_.data[index],
-                                       input.next_row_index, input.next_row_index - row_count, offset);
+        duckdb::Vector& values = input.cursor->GetRows().data[index];
+        const size_t first_row_index = input.next_row_index - row_count;
+        if (values.GetType().IsNested()) {
+            duckdb::VectorOperations::Copy(values, staged_rows_.data[index], input.next_row_index, first_row_index,
+                                           offset);
+        } else {
+            ScatterVector(values, first_row_index, input.output_indexes, output.data[index]);
+        }
     }
     for (size_t index = 0; index < row_count; ++index) {
         staged_indexes_.set_index(input.output_indexes[index], offset + index);
@@ -81,6 +116,8 @@ void RunMerger::StageRows(Input& input) {
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> RunMerger::ReadChunk(size_t max_row_count) {
+    auto rows = duckdb::make_uniq<duckdb::DataChunk>();
+    rows->Initialize(duckdb::Allocator::DefaultAllocator(), staged_rows_.GetTypes());
     staged_rows_.Reset();
     max_row_count = std::min<size_t>(max_row_count, STANDARD_VECTOR_SIZE);
     for (duckdb::sel_t output_index = 0; output_index < max_row_count && HasRows(); ++output_index) {
@@ -88,7 +125,7 @@ duckdb::unique_ptr<duckdb::DataChunk> RunMerger::ReadChunk(size_t max_row_count)
         Input& input = inputs_[winner.input_index];
         input.output_indexes.push_back(output_index);
         if (++input.next_row_index == input.key_prefixes.size()) {
-            StageRows(input);
+            CopyRows(input, *rows);
             ReadInputChunk(input);
         }
         winner.key_prefix = input.key_prefixes[input.next_row_index];
@@ -100,11 +137,15 @@ duckdb::unique_ptr<duckdb::DataChunk> RunMerger::ReadChunk(size_t max_row_count)
         tree_.front() = winner;
     }
     for (Input& input : inputs_) {
-        StageRows(input);
+        CopyRows(input, *rows);
     }
-    auto rows = duckdb::make_uniq<duckdb::DataChunk>();
-    rows->Initialize(duckdb::Allocator::DefaultAllocator(), staged_rows_.GetTypes());
-    staged_rows_.Copy(*rows, staged_indexes_, staged_rows_.size());
+    rows->SetCardinality(staged_rows_.size());
+    for (size_t index = 0; index < rows->ColumnCount(); ++index) {
+        if (rows->data[index].GetType().IsNested()) {
+            duckdb::VectorOperations::Copy(staged_rows_.data[index], rows->data[index], staged_indexes_, rows->size(),
+                                           0, 0);
+        }
+    }
     return rows;
 }
 

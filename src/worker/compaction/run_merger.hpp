@@ -24,7 +24,7 @@ private:
         std::unique_ptr<RunCursor> cursor;
         std::vector<absl::uint128> key_prefixes;  ///< Of the cursor's chunk.
         size_t next_row_index = 0;
-        std::vector<duckdb::sel_t> output_indexes;  ///< Of the rows before next_row_index that are not yet staged.
+        std::vector<duckdb::sel_t> output_indexes;  ///< Of the rows before next_row_index that are not yet copied.
         bool is_exhausted = false;
     };
     /// The next row of an input.
@@ -37,11 +37,11 @@ private:
     [[nodiscard]] bool Precedes(const TreeEntry& left, const TreeEntry& right) const;
     /// Returns the winner of a subtree.
     TreeEntry BuildTree(size_t node_index);
-    void StageRows(Input& input);
+    void CopyRows(Input& input, duckdb::DataChunk& output);
 
     std::vector<Input> inputs_;
     std::vector<TreeEntry> tree_;  ///< The winner, then the loser of each inner node.
-    /// The rows of the next output chunk, grouped by input, and the index of each output row among them.
+    /// The nested columns of the next output chunk, grouped by input, and the index of each output row among them.
     duckdb::DataChunk staged_rows_;
     duckdb::SelectionVector staged_indexes_{STANDARD_VECTOR_SIZE};
 };

@@ -12,7 +12,7 @@ namespace splitplan {
 namespace {
 
 /// The rest of the memory is for decoding and encoding row groups.
-constexpr uint64_t kBufferMemoryDivisor = 3;
+constexpr uint64_t kBufferMemoryDivisor = 5;
 
 bool ContinuesRun(const proto::TableSchema& table, const proto::Segment& previous, const proto::Segment& segment) {
     return table.cluster_column_ids().empty() ||
@@ -46,15 +46,6 @@ SegmentLimits ChooseLimits(uint64_t row_group_row_count) {
     return limits;
 }
 
-RowGroupRows ReadRowGroup(RunMerger& merger, const SegmentLimits& limits) {
-    RowGroupRows rows;
-    while (merger.HasRows() && rows.row_count < limits.row_group_row_count &&
-           rows.byte_count < limits.row_group_bytes) {
-        rows.AddChunk(merger.ReadChunk(limits.row_group_row_count - rows.row_count));
-    }
-    return rows;
-}
-
 }  // namespace
 
 proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentReader& reader,
@@ -68,8 +59,9 @@ proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentRea
         }
     }
     IngestSession session(resources);
+    session.RestrictFileAccess();
     const auto types = ParseColumnTypes(session, table);
-    const SortKey sort_key(session, table);
+    const RunSortKey sort_key(session, table);
     BatchStorage batch_storage(resources.directory, resources.memory_limit_bytes / kBufferMemoryDivisor);
     const MergeSource source{.request = request,
                              .types = types,
@@ -80,18 +72,21 @@ proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentRea
                              .stop_token = stop_token};
     RunMerger merger(source, ListInputRuns(request));
     bool has_progress = false;
-    const auto read_row_group = [&]() -> std::optional<RowGroupRows> {
-        if (!merger.HasRows() || (std::exchange(has_progress, true) && should_yield())) {
-            return std::nullopt;
+    const SegmentLimits limits = ChooseLimits(request.row_group_row_count());
+    const auto extend_row_group = [&](RowGroupRows& rows) {
+        const bool is_full = rows.row_count >= limits.row_group_row_count || rows.byte_count >= limits.row_group_bytes;
+        if (is_full || !merger.HasRows() ||
+            (rows.row_count == 0 && std::exchange(has_progress, true) && should_yield())) {
+            return false;
         }
-        return ReadRowGroup(merger, ChooseLimits(request.row_group_row_count()));
+        rows.AddChunk(merger.ReadChunk(limits.row_group_row_count - rows.row_count));
+        return true;
     };
     const auto store_file = [&](const std::filesystem::path& path) {
         ReachFaultPoint("merge.before_store");
         return StoreSegment(object_store, request.lease_id(), File(path, O_RDONLY));
     };
-    const auto segments = WriteRowGroups(session, table, sort_key, read_row_group, store_file,
-                                         ChooseLimits(request.row_group_row_count()));
+    const auto segments = WriteSortedRows(session, table, sort_key, extend_row_group, store_file, limits);
     proto::MergeSegmentsResponse response;
     response.mutable_segments()->Assign(segments.begin(), segments.end());
     if (merger.HasRows()) {

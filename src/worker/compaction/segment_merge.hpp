@@ -9,7 +9,7 @@
 
 namespace splitplan {
 
-/// Ends early, with a resume_position, if `should_yield` returns true after a row group. It takes a third of the
+/// Ends early, with a resume_position, if `should_yield` returns true after a row group. It takes a fifth of the
 /// memory limit in `resources`, about three row groups, and 2 MiB per run.
 proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentReader& reader,
                                            proto::MergeSegmentsRequest request, const IngestResources& resources,
