@@ -57,13 +57,14 @@ def main() -> None:
 
             client.execute(SCAN_SQL).fetchall()
             print_costs(cluster, "scans", run_scans)
+            predicate = f"hash(shipment_id) % {row_count // options.key_count} = 0"
+            print_costs(cluster, "delete", partial(cluster.load_files, "shipments", "--replace-where", predicate))
+            print_costs(cluster, "scans", run_scans)
             for seed in range(options.repeat_count):
                 keys = f"SELECT shipment_id, route_id, shipped_at FROM wh.shipments ORDER BY hash(shipment_id, {seed})"
                 client.execute(f"COPY ({keys} LIMIT {options.key_count}) TO {quote_literal(rows_path)}")
                 merge_arguments = (rows_path, "--merge-on=shipment_id", "--allow-missing-columns")
                 print_costs(cluster, "merge", partial(cluster.load_files, "shipments", *merge_arguments))
-            client.execute(SCAN_SQL).fetchall()
-            print_costs(cluster, "scans", run_scans)
             # Listing the files copies each corrected segment, as a merge without deletion vectors does.
             print_costs(cluster, "rewrite", partial(cluster.run_command, "files", "shipments"))
 

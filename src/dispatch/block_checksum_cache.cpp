@@ -5,15 +5,23 @@
 namespace splitplan {
 namespace {
 
-constexpr size_t kMaxRowGroupCount = 8192;
-/// A worker must usually remember more than all coordinators assume.
-constexpr size_t kMaxSegmentsPerGeneration = 2 * kMaxRowGroupCount;
+/// The checksums of four times as many full-size segments take 2% of the worker's memory.
+size_t ChooseRowGroupCapacity(uint64_t worker_memory_bytes) {
+    return std::max<size_t>(8192, worker_memory_bytes / (384 << 10));
+}
 
 }  // namespace
 
+ScannedRowGroups::ScannedRowGroups(uint64_t worker_memory_bytes)
+    : capacity_(ChooseRowGroupCapacity(worker_memory_bytes)) {}
+
+// A worker must usually remember more than all coordinators assume.
+BlockChecksumCache::BlockChecksumCache(uint64_t worker_memory_bytes)
+    : generation_capacity_(2 * ChooseRowGroupCapacity(worker_memory_bytes)) {}
+
 void ScannedRowGroups::AddRowGroup(uint64_t placement_hash) {
     const std::scoped_lock lock(mutex_);
-    if (placement_hashes_.size() == kMaxRowGroupCount) {
+    if (placement_hashes_.size() == capacity_) {
         placement_hashes_.clear();
     }
     placement_hashes_.insert(placement_hash);
@@ -33,7 +41,7 @@ void BlockChecksumCache::CompleteTask(proto::Task& task) {
     const std::scoped_lock lock(mutex_);
     for (proto::Split& split : *task.mutable_splits()) {
         proto::Segment& segment = *split.mutable_segment();
-        if (current_generation_.size() >= kMaxSegmentsPerGeneration) {
+        if (current_generation_.size() >= generation_capacity_) {
             previous_generation_ = std::exchange(current_generation_, {});
         }
         current_generation_.insert(previous_generation_.extract(segment.object_key()));

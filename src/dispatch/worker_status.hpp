@@ -115,7 +115,7 @@ private:
     uint64_t name_hash_;
     std::shared_ptr<const ProbeTimeouts> timeouts_;
     std::shared_ptr<WorkerClient> client_;
-    ScannedRowGroups scanned_row_groups_;
+    ScannedRowGroups scanned_row_groups_{description_.memory_limit_bytes};
 
     /// Also serializes the updates of the atomic members, which placement reads for every worker without a lock.
     mutable Mutex mutex_;

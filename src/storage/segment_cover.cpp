@@ -60,8 +60,10 @@ void SegmentCover::AddSegment(const proto::Segment& segment, const std::shared_p
 SegmentList SegmentCover::ReadAllSegments() const { return SegmentCursor(*this).ReadBatch(UINT64_MAX); }
 
 SegmentList SegmentCursor::ReadBatch(uint64_t min_segment_count) {
-    SegmentList segments = examined_count_ == 0 ? cover_->segments_ : SegmentList();
-    examined_count_ += segments.size();
+    SegmentList segments;
+    for (; segments.size() < min_segment_count && examined_count_ < cover_->segments_.size(); ++examined_count_) {
+        segments.AddSegment(cover_->segments_.begin()[static_cast<int64_t>(examined_count_)], /*owner=*/nullptr);
+    }
     while (segments.size() < min_segment_count && !IsAtEnd()) {
         std::vector<const proto::NodeReference*> subtrees;
         for (uint64_t count = segments.size(); count < min_segment_count && !IsAtEnd();) {

@@ -35,7 +35,7 @@ public:
             visit(*subtree);
         }
     }
-    /// Reads all subtrees, which takes time in proportion to GetSegmentCount.
+    /// Reads all subtrees, which takes time in proportion to GetSegmentCount. The cover must outlive the result.
     [[nodiscard]] SegmentList ReadAllSegments() const;
 
 private:

@@ -25,7 +25,7 @@ public:
 private:
     WorkerResources& worker_;
     TaskRelay relay_;
-    BlockChecksumCache block_checksums_;
+    BlockChecksumCache block_checksums_{worker_.config.worker().memory_limit_bytes()};
     std::atomic<uint32_t> task_call_count_ = 0;
     std::mutex warming_mutex_;  ///< Limits cache warming to one core.
 };

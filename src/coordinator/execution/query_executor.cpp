@@ -16,18 +16,6 @@ namespace {
 
 constexpr std::chrono::seconds kWorkerRegistrationTimeout{10};
 
-void RecordScannedRowGroups(const StageState& stage) {
-    for (const TaskState& task : stage.tasks) {
-        // Only an attempt on the preferred worker is merged.
-        if (task.merged_task_index ||
-            (task.has_started && task.output.size() == 1 && task.output[0].worker == task.preferred_worker)) {
-            for (const RowGroupReference& row_group : task.row_groups) {
-                task.preferred_worker->GetScannedRowGroups().AddRowGroup(row_group.placement_hash);
-            }
-        }
-    }
-}
-
 std::shared_ptr<const WorkerList> WaitForWorkers(WorkerPool& worker_pool, QueryListener& listener) {
     const auto deadline = SchedulerClock::now() + kWorkerRegistrationTimeout;
     auto workers = worker_pool.ListCompatibleWorkers();

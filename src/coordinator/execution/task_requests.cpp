@@ -103,4 +103,16 @@ proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const T
     return message;
 }
 
+void RecordScannedRowGroups(const StageState& stage) {
+    for (const TaskState& task : stage.tasks) {
+        // Only an attempt on the preferred worker is merged.
+        if (task.merged_task_index ||
+            (task.has_started && task.output.size() == 1 && task.output[0].worker == task.preferred_worker)) {
+            for (const RowGroupReference& row_group : task.row_groups) {
+                task.preferred_worker->GetScannedRowGroups().AddRowGroup(row_group.placement_hash);
+            }
+        }
+    }
+}
+
 }  // namespace splitplan

@@ -11,4 +11,7 @@ proto::RunTasksRequest BuildStageRequest(const ExecutableQuery& query, const Tas
 /// Returns the message for one part of an attempt.
 proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const TaskAssignment& assignment);
 
+/// Lets later tasks omit the block checksums that the workers received in the finished `stage`.
+void RecordScannedRowGroups(const StageState& stage);
+
 }  // namespace splitplan

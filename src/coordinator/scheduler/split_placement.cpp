@@ -61,8 +61,13 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
     }
     const double mean_load = std::reduce(loads.begin(), loads.end()) / std::reduce(shares.begin(), shares.end());
     const double load_bound = mean_load + std::max(mean_load / kRelativeMarginDivisor, kAbsoluteMargin);
+    bool is_balanced = true;
     for (size_t index = 0; index < loads.size(); ++index) {
         loads[index] += kBacklogWeight * std::max(0.0, (1 / shares[index]) - 1);
+        is_balanced &= loads[index] / shares[index] <= load_bound;
+    }
+    if (is_balanced) {
+        return;
     }
 
     const size_t choice_count = CountChoices(row_groups.size(), shares.size());
@@ -94,36 +99,13 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
 
 }  // namespace
 
-// The SplitMix64 finalizer. Every coordinator must compute the same score, which rules out a per-process seed.
-uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash) {
-    uint64_t score = placement_hash ^ worker_hash;
-    score = (score ^ (score >> 30U)) * 0xbf58476d1ce4e5b9ULL;
-    score = (score ^ (score >> 27U)) * 0x94d049bb133111ebULL;
-    return score ^ (score >> 31U);
-}
-
 size_t CountChoices(size_t row_group_count, size_t worker_count) {
     const bool is_small_scan = row_group_count <= kMaxSmallScanRowGroupsPerWorker * worker_count;
     return std::min(worker_count, std::tuple_size_v<WorkerChoices> - (is_small_scan ? 0 : 1));
 }
 
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes) {
-    WorkerChoices choices{};
-    std::array<uint64_t, std::tuple_size_v<WorkerChoices>> scores{};
-    for (size_t index = 0; index < worker_hashes.size(); ++index) {
-        const uint64_t score = ComputeRendezvousScore(row_group.placement_hash, worker_hashes[index]);
-        if (score <= scores.back()) {
-            continue;
-        }
-        size_t rank = scores.size() - 1;
-        for (; rank > 0 && score > scores[rank - 1]; --rank) {
-            scores[rank] = scores[rank - 1];
-            choices[rank] = choices[rank - 1];
-        }
-        scores[rank] = score;
-        choices[rank] = index;
-    }
-    return choices;
+    return RankWorkers(std::span(&row_group.placement_hash, 1), worker_hashes).front();
 }
 
 std::vector<RowGroupReference> ListRowGroups(const SegmentList& segments) {
@@ -201,10 +183,9 @@ std::vector<size_t> DistributeTasks(size_t task_count, std::span<const double> s
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
                                                            std::span<const uint64_t> worker_hashes,
                                                            std::span<const double> shares) {
-    std::vector<WorkerChoices> choices;
-    for (const RowGroupReference& row_group : row_groups) {
-        choices.push_back(RankWorkers(row_group, worker_hashes));
-    }
+    std::vector<uint64_t> placement_hashes(row_groups.size());
+    std::ranges::transform(row_groups, placement_hashes.begin(), &RowGroupReference::placement_hash);
+    std::vector<WorkerChoices> choices = RankWorkers(placement_hashes, worker_hashes);
     if (!shares.empty()) {
         BalanceChoices(row_groups, shares, choices);
     }

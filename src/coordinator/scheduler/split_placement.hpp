@@ -1,11 +1,11 @@
 // Assigns row groups to workers so that repeated scans find them in the same caches.
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <span>
 #include <vector>
 
+#include "coordinator/scheduler/rendezvous_hashing.hpp"
 #include "dispatch/block_checksum_cache.hpp"
 #include "storage/segment_list.hpp"
 
@@ -30,15 +30,10 @@ uint64_t SumScanWeights(std::span<const RowGroupReference> row_groups);
 void AddSplits(std::span<const RowGroupReference> row_groups, google::protobuf::RepeatedPtrField<proto::Split>& splits,
                ScannedRowGroups* scanned_row_groups = nullptr);
 
-uint64_t ComputeRendezvousScore(uint64_t placement_hash, uint64_t worker_hash);
-
-using WorkerChoices = std::array<size_t, 3>;
-
 /// Returns how many of each row group's choices a scan can use. Only a scan with few row groups per worker uses the
 /// third, which bounds the cache space that third copies take.
 size_t CountChoices(size_t row_group_count, size_t worker_count);
 
-/// Returns the indexes of the workers with the highest rendezvous scores, in descending order. Pads with index 0.
 WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const uint64_t> worker_hashes);
 
 /// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.

@@ -11,6 +11,8 @@ namespace {
 
 /// Tree nodes and tasks hold a vector inline, so it must stay small: about 50 kB. See journal/deletion-vectors.md.
 constexpr int64_t kMaxDeletedRangeCount = 16'384;
+/// Amortizes the planning of a query, and bounds the memory for its matches.
+constexpr uint64_t kRowsPerQuery = 4 << 20;
 
 /// A rewrite of a file that is mostly deleted copies fewer rows than were deleted from it.
 bool ShouldRewrite(const proto::Segment& segment) {
@@ -44,9 +46,13 @@ private:
             request_.key_segments().empty()
                 ? AnalyzeRowExpression(session_, request_.table(), request_.delete_predicate(), "replace_where").sql
                 : LoadMergeKeys();
-        for (const proto::Segment& segment : request_.segments()) {
-            if (auto ranges = FindMatchingRows(segment, predicate); !ranges.empty()) {
-                DeleteRanges(segment, std::move(ranges));
+        const std::vector segments(request_.segments().begin(), request_.segments().end());
+        for (auto begin = segments.begin(), end = begin; begin != segments.end();) {
+            for (uint64_t row_count = 0; end != segments.end() && row_count < kRowsPerQuery; ++end) {
+                row_count += end->row_count();
+            }
+            for (std::vector<DeletedRange>& ranges : FindMatchingRows({begin, end}, predicate)) {
+                DeleteRanges(*begin++, std::move(ranges));
             }
         }
     }
@@ -83,13 +89,16 @@ private:
         return std::format("({0} IN (SELECT {0} FROM merge_keys))", key);
     }
 
-    std::vector<DeletedRange> FindMatchingRows(const proto::Segment& segment, const std::string& predicate) {
-        std::vector<DeletedRange> ranges;
+    /// Returns the matching rows of each of `segments`.
+    std::vector<std::vector<DeletedRange>> FindMatchingRows(SegmentSource::Segments segments,
+                                                            const std::string& predicate) {
+        std::vector<std::vector<DeletedRange>> matches(segments.size());
         duckdb::Connection connection(session_.GetDatabase());
-        const auto result = connection.SendQuery(source_.BuildMatchQuery(request_.table(), segment, predicate));
+        const auto result = connection.SendQuery(source_.BuildMatchQuery(request_.table(), segments, predicate));
         while (const auto chunk = result->HasError() ? nullptr : result->Fetch()) {
-            for (const uint64_t row_index :
-                 std::span(duckdb::FlatVector::GetData<int64_t>(chunk->data[0]), chunk->size())) {
+            for (size_t index = 0; index < chunk->size(); ++index) {
+                auto& ranges = matches.at(duckdb::FlatVector::GetData<uint64_t>(chunk->data[0])[index]);
+                const uint64_t row_index = duckdb::FlatVector::GetData<uint64_t>(chunk->data[1])[index];
                 if (ranges.empty() || ranges.back().end != row_index) {
                     ranges.push_back({.begin = row_index});
                 }
@@ -99,10 +108,13 @@ private:
         if (result->HasError()) {
             throw ConvertIngestError(result->GetErrorObject());
         }
-        return ranges;
+        return matches;
     }
 
     void DeleteRanges(proto::Segment segment, std::vector<DeletedRange> ranges) {
+        if (ranges.empty()) {
+            return;
+        }
         const uint64_t previous_row_count = CountLiveRows(segment);
         *segment.mutable_deletion_vector() = ExtendDeletionVector(segment, std::move(ranges), request_.lease_id());
         response_.set_deleted_row_count(response_.deleted_row_count() + previous_row_count - CountLiveRows(segment));

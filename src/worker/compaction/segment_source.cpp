@@ -144,15 +144,16 @@ std::string SegmentSource::BuildQuery(const proto::TableSchema& table, Segments 
     return BuildScans(table, segments, "", "is_live");
 }
 
-std::string SegmentSource::BuildMatchQuery(const proto::TableSchema& table, const proto::Segment& segment,
+std::string SegmentSource::BuildMatchQuery(const proto::TableSchema& table, Segments segments,
                                            const std::string& predicate) {
     const std::string suffix = GenerateRandomId();  // Keeps the names apart from those of the table's columns.
-    const std::string columns = std::format(", file_row_number AS row_{0}, is_live AS is_live_{0}", suffix);
+    const std::string columns =
+        std::format(", segment_index AS segment_{0}, file_row_number AS row_{0}, is_live AS is_live_{0}", suffix);
     // Without a comparison at its top, DuckDB does not push the filter into the scan, whose statistics omit NaN.
     return std::format(
-        "SELECT row_{0} FROM ({1}) "
+        "SELECT segment_{0}::UBIGINT, row_{0}::UBIGINT FROM ({1}) "
         "WHERE CASE WHEN NOT is_live_{0} THEN false WHEN {2} IS TRUE THEN true ELSE false END",
-        suffix, BuildScans(table, {&segment, 1}, columns, "true"), predicate);
+        suffix, BuildScans(table, segments, columns, "true"), predicate);
 }
 
 std::string SegmentSource::BuildScans(const proto::TableSchema& table, Segments segments,
@@ -183,9 +184,9 @@ std::string SegmentSource::BuildScans(const proto::TableSchema& table, Segments 
             has_deleted_rows ? std::format("is_live_row(file_index + {}, file_row_number)", first_file_index + begin)
                              : "true";
         scans.push_back(std::format(
-            "SELECT {}{} FROM (SELECT *, file_row_number, {} AS is_live "
+            "SELECT {}{} FROM (SELECT *, file_index + {} AS segment_index, file_row_number, {} AS is_live "
             "FROM read_parquet([{}], hive_partitioning = false) AS file({})) AS source WHERE {}",
-            JoinSqlList(columns), extra_columns, is_live, JoinSqlList(paths), JoinSqlList(aliases), condition));
+            JoinSqlList(columns), extra_columns, begin, is_live, JoinSqlList(paths), JoinSqlList(aliases), condition));
     }
     return JoinSqlList(scans, " UNION ALL ");
 }

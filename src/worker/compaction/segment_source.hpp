@@ -20,10 +20,9 @@ public:
 
     /// Returns a query for the live rows of `segments`, in their order and with the columns of `table`.
     std::string BuildQuery(const proto::TableSchema& table, Segments segments);
-    /// Returns a query for the BIGINT indexes, within the file, of the live rows for which the SQL `predicate` is true.
-    /// It does not evaluate `predicate` on deleted rows.
-    std::string BuildMatchQuery(const proto::TableSchema& table, const proto::Segment& segment,
-                                const std::string& predicate);
+    /// Returns a query for the live rows for which the SQL `predicate` is true: the index in `segments` and the row
+    /// index within the file, both UBIGINT. It does not evaluate `predicate` on deleted rows.
+    std::string BuildMatchQuery(const proto::TableSchema& table, Segments segments, const std::string& predicate);
 
     /// Calls `run_queries`. If a read has failed, throws its error instead of DuckDB's, which lacks the error code.
     auto RunQueries(const auto& run_queries) {
@@ -38,7 +37,7 @@ public:
 private:
     class FileSystem;
 
-    /// Returns the columns of `table`, followed by the expressions `extra_columns` over
+    /// Returns the columns of `table`, followed by the expressions `extra_columns` over segment_index,
     /// file_row_number and is_live, for the rows that satisfy `condition`.
     std::string BuildScans(const proto::TableSchema& table, Segments segments, std::string_view extra_columns,
                            std::string_view condition);

@@ -30,6 +30,22 @@ std::vector<uint64_t> MakeWorkerHashes(int worker_count) {
     return hashes;
 }
 
+TEST(RendezvousHashingTest, RanksWorkersByDescendingScore) {
+    const auto placement_hashes = MakeWorkerHashes(101);
+    for (const size_t worker_count : {1, 2, 3, 40}) {
+        std::vector<uint64_t> workers(worker_count);  // Each hash equals its index.
+        std::iota(workers.begin(), workers.end(), 0);
+        const auto choices = RankWorkers(placement_hashes, workers);
+        for (size_t index = 0; index < placement_hashes.size(); ++index) {
+            std::vector<uint64_t> expected = workers;
+            std::ranges::sort(expected, std::greater(),
+                              std::bind_front(ComputeRendezvousScore, placement_hashes[index]));
+            expected.resize(3);
+            ASSERT_TRUE(std::ranges::equal(choices.at(index), expected));
+        }
+    }
+}
+
 TEST(SplitPlacementTest, BalancesALargeScan) {
     const auto segments = MakeSegments(240, 4);
     size_t total_count = 0;
