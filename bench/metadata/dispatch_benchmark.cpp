@@ -83,10 +83,13 @@ int main(int argc, char** argv) try {
     const auto* thread_count = app.add_option("--threads")->default_val(64);
     CLI11_PARSE(app, argc, argv);
 
-    const auto workers = std::make_shared<std::vector<NodeDescription>>();
+    auto workers = std::make_shared<std::vector<NodeDescription>>();
     while (workers->size() < worker_count->as<size_t>()) {
         const std::string name = std::format("{:04}", workers->size());
-        workers->push_back({.name = name, .address = name, .thread_count = thread_count->as<uint32_t>()});
+        workers->push_back({.name = name,
+                            .address = name,
+                            .thread_count = thread_count->as<uint32_t>(),
+                            .memory_limit_bytes = thread_count->as<uint64_t>() * (uint64_t{3} << 30)});
     }
     WorkerPool pool({.get_membership = [&] { return workers; }}, SchedulerClock::now());
     ExecutableQuery query = CreateQuery(segment_count->as<size_t>());

@@ -12,7 +12,7 @@ import pytest
 
 from harness.bucket import Bucket
 from harness.catalog import expire_coordinator_leases
-from harness.cluster import BINARY_PATH, REPOSITORY_ROOT, run_cluster, wait_until
+from harness.cluster import BINARY_PATH, REPOSITORY_ROOT, get_last_query, run_cluster, wait_until
 from harness.minio import run_minio
 
 LEASE_TTL_SECONDS = 30
@@ -207,16 +207,37 @@ def test_restore_rebuilds_lost_catalog(tmp_path, store_name):
         assert read_numbers(cluster) == list(range(11))
 
 
+def restore_fixture(cluster, name):
+    fixture_directory = REPOSITORY_ROOT / "tests" / "fixtures" / name
+    for path in fixture_directory.rglob("*"):
+        if path.is_file():
+            Bucket(cluster).put_object(str(path.relative_to(fixture_directory)), path.read_bytes())
+    assert restore_catalog(cluster)["missing_object_keys"] == []
+
+
 def test_opens_database_of_format_version_1(tmp_path, store_name):
-    fixture_directory = REPOSITORY_ROOT / "tests" / "fixtures" / "format_version_1"
     with run_storage_cluster(tmp_path, store_name) as cluster:
-        for path in fixture_directory.rglob("*"):
-            if path.is_file():
-                Bucket(cluster).put_object(str(path.relative_to(fixture_directory)), path.read_bytes())
-        assert restore_catalog(cluster)["missing_object_keys"] == []
+        restore_fixture(cluster, "format_version_1")
         assert read_numbers(cluster, "AT (VERSION => 2)") == list(range(20))
         assert read_numbers(cluster) == [*range(15), 99]
         assert read_numbers(cluster, "WHERE label = 'added'") == [99]
+        cluster.load_files("numbers", "--replace-where", "n = 0")
+        assert read_numbers(cluster) == [*range(1, 15), 99]
+        assert read_numbers(cluster, "AT (VERSION => 2)") == list(range(20))
+
+
+def test_opens_database_of_format_version_2(tmp_path, store_name):
+    """The fixture has sorted runs, a deletion vector, and a view that covers all but its last row."""
+    with run_storage_cluster(tmp_path, store_name, maintenance={"is_disabled": True}) as cluster:
+        restore_fixture(cluster, "format_version_2")
+        assert read_numbers(cluster, "AT (VERSION => 3)") == list(range(30))
+        expected = sorted({*range(30), 99} - {10, 11, 19})
+        with cluster.connect_client() as client:
+            assert client.execute("SELECT sum(n) FROM wh.numbers").fetchall() == [(sum(expected),)]
+            assert get_last_query(client)["materialized_views"] == "totals"
+        assert read_numbers(cluster) == expected
+        cluster.run_command("compact", "numbers")
+        assert read_numbers(cluster) == expected
 
 
 def test_listed_files_hold_the_snapshot(cluster, numbers, plain_duckdb, tmp_path):
