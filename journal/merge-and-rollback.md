@@ -15,7 +15,7 @@ The worker that loads the keys also refuses duplicates and NULLs, so the input i
 A merge has its own call, and the worker's response counts the keys. An older node would otherwise ignore the unknown fields and
 append duplicates.
 
-Every segment with a matching key is rewritten. Scattered keys need deletion vectors, which are not built.
+The matching rows are recorded in [deletion vectors](deletion-vectors.md).
 
 ## Rollback
 
