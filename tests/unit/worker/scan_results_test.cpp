@@ -193,6 +193,14 @@ TEST_P(RunKernelsTest, RaisesExactlyTheErrorsOfPassingRows) {
     ExpectCorrectResult("SELECT sum(f.id * 100000000000000) FROM runs f JOIN plans b USING (k)");
 }
 
+TEST_P(RunKernelsTest, FindsRunsAmongMoreKeysThanCodes) {
+    RunSql(reference, "CREATE TABLE steps AS SELECT 64 * nullif(k, 3) AS k, v FROM runs ORDER BY k");
+    harness = std::make_unique<ScanHarness>(database, "steps", 30000, 6000);
+    const auto execution = ExpectCorrectResult(
+        "SELECT k, sum(v) FROM steps JOIN (FROM range(1500) keys(k) WHERE k % 7 > 0) USING (k) GROUP BY k");
+    EXPECT_LT(execution.statistics.rows_scanned(), 25000);
+}
+
 /// Single rows are spread over several copies of each group, and chunks are not.
 TEST_P(RunKernelsTest, AppliesToJoinsOnTheSortKey) {
     const std::string sql = std::format(R"(
