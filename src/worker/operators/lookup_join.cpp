@@ -222,7 +222,7 @@ Slot JoinProbe::AddMarkJoin() const {
     const size_t source_index = batch.AddSource(/*has_null_row=*/true);
     const uint32_t unmatched_row = index_.HasNullKeys() ? kNullRow : kFalseRow;
     const uint32_t null_key_row = index_.IsEmpty() ? unmatched_row : kNullRow;
-    AddProbeStep([probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
+    const auto write_marks = [probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
         uint32_t* marks = batch.GetRows(source_index);
         probe.LookUpKeys(marks);
         duckdb::UnifiedVectorFormat keys;
@@ -232,6 +232,10 @@ Slot JoinProbe::AddMarkJoin() const {
             marks[index] = keys.validity.RowIsValid(keys.sel->get_index(index)) ? mark : null_key_row;
         }
         return batch.GetRowCount();
+    };
+    // Equal key ids do not suffice: a run of unmatched rows can have both NULL and other keys.
+    pipeline_.AddPredicate(write_marks, [&selector = pipeline_.GetSelector(), slots = key_slots_] {
+        return selector.AreConstantInRuns(slots);
     });
     return batch.AddStoredColumn(duckdb::LogicalType::BOOLEAN, source_index, EncodeMarkValues);
 }

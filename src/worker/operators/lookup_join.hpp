@@ -32,7 +32,7 @@ private:
     /// Returns false unless the key is one column whose dictionary is smaller than its rows.
     bool TryLookUpCodes(uint32_t* key_ids) const;
 
-    /// `predicate` must depend only on the keys.
+    /// `predicate` must depend only on the key ids.
     void AddProbeStep(ScanPipeline::RowPredicate predicate) const;
 
     ScanPipeline& pipeline_;

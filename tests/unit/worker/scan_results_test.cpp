@@ -201,6 +201,19 @@ TEST_P(RunKernelsTest, FindsRunsAmongMoreKeysThanCodes) {
     EXPECT_LT(execution.statistics.rows_scanned(), 25000);
 }
 
+TEST_P(RunKernelsTest, SeparatesNullKeysFromUnmatchedKeys) {
+    const std::string key = GetParam().substr(0, GetParam().find(','));
+    for (const char* source : {"plans", "plans WHERE k < 9", "duplicates", "nothing"}) {
+        for (const std::string& condition :
+             {std::format("{0} IN (SELECT {0} FROM {1})", key, source),
+              std::format("EXISTS (FROM (FROM {1}) b WHERE b.{0} = f.{0})", key, source)}) {
+            ExpectCorrectResult("SELECT count(*), sum(v) FROM runs f WHERE " + condition);
+            ExpectCorrectResult("SELECT count(*), sum(v) FROM runs f WHERE NOT " + condition);
+            ExpectCorrectResult(std::format("SELECT {}, count(*) FROM runs f GROUP BY 1", condition));
+        }
+    }
+}
+
 /// Single rows are spread over several copies of each group, and chunks are not.
 TEST_P(RunKernelsTest, AppliesToJoinsOnTheSortKey) {
     const std::string sql = std::format(R"(
