@@ -77,6 +77,13 @@ const duckdb::BoundFunctionExpression* MatchProduct(const Expression& expression
                                                                                                          : nullptr;
 }
 
+/// Returns a condition that is true unless `value` is NULL. A worker's kernels compare numbers, but lack IS NOT NULL.
+ExpressionPointer MakeHasValue(ExpressionPointer value) {
+    return value->return_type.IsNumeric()
+               ? MakeComparison(duckdb::ExpressionType::COMPARE_EQUAL, value->Copy(), value->Copy())
+               : MakeIsNotNull(std::move(value));
+}
+
 ExpressionPointer MakeConjunction(ExpressionPointer left, ExpressionPointer right) {
     if (!left || !right) {
         return left ? std::move(left) : std::move(right);
@@ -197,7 +204,7 @@ ExpressionPointer AggregateRollup::ReadRowCount() {
 /// The count is 0 unless all `conditions` hold.
 ExpressionPointer AggregateRollup::ComputeCount(const Expression& argument, ExpressionList& conditions) {
     if (auto value = group_.read_value(argument)) {
-        conditions.push_back(MakeIsNotNull(std::move(value)));
+        conditions.push_back(MakeHasValue(std::move(value)));
         return ReadRowCount();
     }
     if (auto state = ReadState("count", &argument)) {
@@ -207,7 +214,7 @@ ExpressionPointer AggregateRollup::ComputeCount(const Expression& argument, Expr
     if (const auto* product = MatchProduct(argument)) {
         for (size_t index = 0; index < 2 && operand == nullptr; ++index) {
             if (auto factor = group_.read_value(*product->children[index])) {
-                conditions.push_back(MakeIsNotNull(std::move(factor)));
+                conditions.push_back(MakeHasValue(std::move(factor)));
                 operand = product->children[1 - index].get();
             }
         }
