@@ -81,6 +81,8 @@ def check_query(client, reference, sql):
         ("SELECT sum(coalesce(amount, 1)) FROM plan LEFT JOIN wh.sales USING (store)", ""),
         ("FROM plan p WHERE NOT EXISTS (FROM wh.sales s WHERE s.store = p.store AND sold_at >= '2026-04-20')", "daily"),
         ("SELECT region, store NOT IN (SELECT store FROM wh.sales) FROM plan", "monthly"),
+        ("SELECT count(*), sum(amount) FROM wh.sales WHERE store NOT IN (SELECT units FROM plan)", "monthly"),
+        ("SELECT count(*), sum(id) FROM wh.sales WHERE store NOT IN (SELECT units FROM plan)", ""),
         (f"SELECT region, sum(amount * rate), avg(weight * amount) FROM {JOIN} GROUP BY ALL", "monthly"),
         (f"SELECT sum(quantity * extreme) FROM {JOIN}", ""),
         (f"SELECT sum(quantity * units) FROM {JOIN} WHERE region = 'north'", "monthly"),

@@ -160,8 +160,10 @@ class ViewFuzzer:
         view = self.random.choice(views)
         template = self.generator.generate_query(view)
         sql = template.replace("{facts}", facts)
+        # Unlike the extension, DuckDB 1.4.3 ignores the collation of a DISTINCT argument.
+        reference_sql = template.replace("DISTINCT f.status COLLATE NOCASE", "DISTINCT lower(f.status)")
         try:
-            names = self.compare_results(sql, template.replace("{facts}", reference_facts))
+            names = self.compare_results(sql, reference_sql.replace("{facts}", reference_facts))
         except (AssertionError, duckdb.Error) as error:
             self.outcomes["failed"] += 1
             self.failures.append(f"seed={self.seed} change={self.change_count} {str(error)[:300]}\n {sql}\n {view.sql}")
