@@ -1,5 +1,7 @@
 # The compaction policy
 
+`sorted-runs.md` has since replaced the size limits, the idle rule and the priorities below.
+
 A commit every 10 s adds 8,640 segments a day to the partition that queries read most. Without compaction, only 300
 commits of 500 rows on 5 million rows (up to 600 segments per query) made the six short queries take 1.6 to 3.3 times the
 worker CPU time of the same rows loaded at once. That is about 40 µs per segment and query.
