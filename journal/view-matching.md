@@ -1,0 +1,86 @@
+# Matching queries to materialized views, and choosing the views
+
+## Problem
+
+At 60 TB a short freight query matches 2 to 17 billion rows. Its aggregate sits above a join with a private file, so no
+stored result can answer it, and its date literals move by up to 30 days, so its range is rarely whole months.
+
+## Design
+
+**A view row is a weighted base row.** The pass leaves the joins in place. It replaces the scan by a relation of keys and states,
+and rewrites the aggregate above: `count(*)` becomes `sum(count)`, and `sum(key)` becomes `sum(key * count)`. Duplicate and NULL
+local keys, residual conditions, semi joins and several joins then need no rule. Outer joins need one: a padded row has weight 1.
+The existing pushdown of aggregates below a join was the first plan. It handles one equi-join and no aggregate that reads both
+sides, which excludes q02, so it was not used.
+
+**A period is stored as its first instant, in the column's type.** An expression that is constant within periods is evaluated
+unchanged on that value, and ranges and key filters work as on a table. A range of the base scan must be rounded down to
+periods before it is applied to parts.
+
+**Other rows join the union as groups of one row.** Aggregating them by the view's keys first would replace a dense aggregate
+over a few regions by a hash aggregate over many keys. The edges of a time range are matched again, to a finer view or to the table.
+
+**Sums are DECIMAL(38).** A 64-bit state could overflow while a part is built. The scan already encodes small wide integers as words.
+
+**Local factors leave a sum only with a proof.** Type bounds come first, then segment statistics, then the upload itself, which
+the coordinator decodes once per digest. Otherwise a view would hide an overflow error, or turn the NaN of `0 * inf` into `inf`. A CSV
+file's rate is a DOUBLE, so q02 needs floating-point factors. That changes the rounding, as any other order of summation does.
+
+**`suggest` reads shapes, not plan text.** Planning records the smallest view of each scan, using the same aggregate rewrite as
+matching. Sizes are the lesser of a bound for uniform, independent keys and a real build on sampled segments. The bound misses skew and
+filters, and the sample misses the merging of days into months. The planning time that recording adds was not measured.
+
+## Measurements
+
+Dense slice 1/16,000 (21.9 million rows, 62 routes), two workers of one thread, on a machine with a load of about 110 on 32 cores.
+`suggest --apply` after 100 queries of the mix chose eight views, estimated at 4.05% of the table and built at 3.90%:
+
+| View | For | Estimated size | Actual |
+|---|---|---|---|
+| Route by month, and by day | q01, q05, q07 | 0.001%, 0.020% | 0.001%, 0.021% |
+| Route, service level and hours of delivered rows by month, and by day | q02 | 0.38%, 2.94% | 0.28%, 2.91% |
+| Top 100 by route and month | q03 | 0.22% | 0.17% |
+| Lost rows | q04 | 0.15% | 0.16% |
+| Route and carrier | q10 | 0.026% | 0.025% |
+| Customer by month | Only the benchmark's cache-warming query | 0.31% | 0.33% |
+
+Task CPU time with a local file that holds all 62 routes: the mean of five date shifts, as the range of three alternating runs.
+
+| Query | Rows scanned, views off | On | CPU ms, views off | On |
+|---|---|---|---|---|
+| q01 | 9,403,988 | 30,406 | 17.9 to 18.4 | 3.2 to 4.2 |
+| q02 | 20,332,019 | 717,185 | 82 to 91 | 9.4 to 10.2 |
+| q03 | 4,676,215 | 1,584,305 | 26 to 38 | 10.1 to 10.9 |
+| q04 | 10,873,822 | 44,034 | 124 to 139 | 7.7 to 8.6 |
+| q05 | 2,225,042 | 15,054 | 5.4 to 6.1 | 1.9 to 2.3 |
+| q06 | 4,876,215 | 4,876,215 | 81 to 117 | 95 to 137 |
+| q07 | 21,897,702 | 496 | 49 to 50 | 1.7 to 2.1 |
+
+About 2 ms of each figure is fixed. Each part's own gain:
+
+| Change | Before | After |
+|---|---|---|
+| Daily views for the edges, q01 | 3.2 million rows, 9 ms | 30,000 rows, 4 ms |
+| Daily views for the edges, q02 | 1.9 million rows, 14 ms | 0.7 million rows, 10 ms |
+| `x = x` for `x IS NOT NULL` in a count's filter, which keeps q02's base edge in the run kernels | 15.5 ms to aggregate it | 5.9 ms |
+
+The last pair comes from separate runs, between which the query without views also went from 98 to 69 ms.
+
+## Misses
+
+**2 core-seconds per short query is out of reach.** A plan at 60 TB matches about 730 times these rows. Scaling the times above, less the fixed
+part, gives roughly 5 core-seconds for q02, 6 for q03 and 75 for q06, and a weighted mean of about 9. That overstates costs that are per row group here.
+
+- No view helps q06, which alone exceeds the target. Route, customer and transit hours together are nearly unique, and the median is grouped by a column of another table.
+- No view helps q08, which compares each weight with a local value, or q09, which joins on the shipment id.
+- q03 scans about 15 days of base rows, because a daily top 100 no longer fits in the budget.
+
+Not tried: weekly views as candidates. By the row counts they would cut q03's edge to a quarter for about 0.7% of the table.
+The advisor also prices a view row like a base row, although q02's view rows cost about 9 ns to aggregate and its base rows 4 ns.
+
+## Defects and wrong guesses
+
+- The advisor's first cost model charged whole periods at the table's price, and proposed nothing. The second charged edges at the view's price, and proposed no daily view. The test now bounds the rows scanned.
+- The fuzzer found that `sum(3) FILTER (...)` over a filtered count of 0 gave 0 instead of NULL.
+- It also found a wrong answer without views: the run kernels counted rows with a NULL cluster key in `NOT IN`.
+- Two of its reports were its own faults. Sums of inexact doubles cancelled differently, and DuckDB 1.4.3 ignores the collation of a `DISTINCT` argument.
