@@ -166,11 +166,12 @@ void EncodedColumn::LoadHeapEntries(std::span<const uint32_t> codes) const {
     }
 }
 
-void EncodedColumn::LoadHeapEntry(uint32_t code) const {
+std::string_view EncodedColumn::LoadHeapEntry(uint32_t code) const {
     pager_->RequestValues(header_.heap_offsets, code, code + 2);
     pager_->LoadPages(header_.heap_offsets);
     RequestHeapEntry(code);
     pager_->LoadPages(header_.heap);
+    return SliceHeap(GetSection(header_.heap_offsets), GetHeap(), code);
 }
 
 void EncodedColumn::RequestHeapEntry(uint32_t code) const {

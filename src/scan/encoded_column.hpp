@@ -70,11 +70,10 @@ public:
     void LoadHeapEntries(std::span<const uint32_t> codes) const;
     [[nodiscard]] std::string_view GetHeapEntry(uint32_t index) const {
         if (IsPaged()) [[unlikely]] {
-            LoadHeapEntry(index);
+            return LoadHeapEntry(index);
         }
-        const PackedArray offsets = GetSection(header_.heap_offsets);
-        const uint64_t begin = offsets.GetValue(index);
-        return {GetHeap() + begin, offsets.GetValue(index + 1) - begin};
+        const char* image = resident_image_.data();
+        return SliceHeap(header_.heap_offsets.GetArray(image), image + header_.heap.offset, index);
     }
 
     [[nodiscard]] bool HasZoneMap() const { return header_.zones.value_count > 0; }
@@ -103,7 +102,11 @@ private:
     }
     [[nodiscard]] const char* GetHeap() const { return duckdb::const_char_ptr_cast(GetSection(header_.heap).bytes); }
     [[nodiscard]] PackedArray LoadSection(const ImageSection& section) const;
-    void LoadHeapEntry(uint32_t code) const;
+    static std::string_view SliceHeap(PackedArray offsets, const char* heap, uint32_t index) {
+        const uint64_t begin = offsets.GetValue(index);
+        return {heap + begin, offsets.GetValue(index + 1) - begin};
+    }
+    [[nodiscard]] std::string_view LoadHeapEntry(uint32_t code) const;
     void RequestHeapEntry(uint32_t code) const;
     /// Loads what a search for each of `codes` in the buckets reads.
     void LoadBuckets(std::span<const uint64_t> codes) const;
