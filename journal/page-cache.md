@@ -71,6 +71,40 @@ submitting each range, allocating pages and switching threads. So memory for the
 | A top-n holds its rows until the row group ends | q03: 41-44 to 15-19 ms, 5.2 to 4.4 MB |
 | Pages of sorted codes and of equal-length offsets are computed, not read | A filter on the cluster key in the unit test: 193 KB to under 117 KB |
 
+### In a cluster
+
+`python -m bench.dense.run --slice 16000 --session-count 40 --warm-up-count 200 --request-count 300 --duration 0` has 21.9 million rows
+on two workers, whose memory caches of 64 MiB are to scale. It empties the page cache before each query. One run, with all answers correct,
+in mean MB per query:
+
+| Queries | Needed | Read | Ratio | Read before the fix under "Wrong guesses" |
+|---|---|---|---|---|
+| q01 | 1.61 | 2.43 | 1.5 | 10.5 |
+| q02 | 4.66 | 5.93 | 1.3 | 21.8 |
+| q03 | 0.47 | 2.77 | 5.9 | 3.6 |
+| q04 | 0.11 | 4.04 | 37 | 4.8 |
+| q09 | 10.1 | 10.5 | 1.0 | 89.1 |
+| Short, without q04 | 1.92 | 3.00 | 1.6 | 10.6 |
+| All | 2.57 | 3.72 | 1.4 | 11.5 |
+
+These ratios are lower than those above only because some columns are in memory. The gain in queries per second was not measured
+for this change by itself.
+
+### In memory
+
+The queries of `bench/scan/run.sh route_id`, old and new at the same time, three runs of 101 repeats, in CPU ms. The new build also
+has the operator changes of the same day.
+
+| Query | Old | New |
+|---|---|---|
+| q01 | 3.8 to 4.1 | 3.6 to 4.5 |
+| q02 | 5.2 to 6.4 | 5.0 to 6.0 |
+| q05 | 14.1 to 17.7 | 14.0 to 16.5 |
+| `string_key` | 10.9 to 12.9 | 11.5 to 12.4 |
+| q01's first run, which transcodes | 518 to 644 | 623 to 715 |
+
+Warm scans are equal within the noise. Transcoding was about 10% slower, probably for the zone maps.
+
 ## Wrong guesses
 
 - On the dense slice, q01 still read 6.5 times what it needed. We suspected that columns moved in and out of memory; a trace of system calls showed
