@@ -133,8 +133,9 @@ void EditView(const TableChange& change, std::span<const proto::Segment> new_seg
             continue;
         }
         ValidateSegments(view.schema(), edit.outputs);
-        // Without the edit, a compaction could discard the parts of its other inputs.
-        if (!TryApplyEdit(edit, new_segments, editor) && change.operation == TableOperation::kCompact) {
+        // With an uncovered input, a compaction would discard the parts of its other inputs.
+        if (!TryApplyEdit(edit, new_segments, editor) && change.operation == TableOperation::kCompact &&
+            !std::ranges::all_of(edit.inputs, std::bind_front(&ViewEditor::IsCovered, &editor))) {
             throw Error(ErrorCode::kCommitConflict,
                         "a concurrent commit changed materialized view \"{}\"; repeat the operation", view.name());
         }

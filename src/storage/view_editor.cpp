@@ -95,9 +95,7 @@ void ViewEditor::DeleteBaseRows(const proto::Segment& segment, const proto::Dele
 
 void ViewEditor::ReplaceBaseSegments(std::span<const proto::Segment* const> inputs,
                                      std::span<const proto::Segment* const> outputs) {
-    const auto is_covered = [&](const proto::Segment* segment) {
-        return OpenPart(&Part::base_segments, segment->segment_id()) != open_parts_.end();
-    };
+    const auto is_covered = [&](const proto::Segment* segment) { return IsCovered(*segment); };
     if (outputs.empty() || !std::ranges::all_of(inputs, is_covered) || std::ranges::any_of(outputs, is_covered)) {
         for (const proto::Segment* input : inputs) {
             RemoveBaseSegment(*input);

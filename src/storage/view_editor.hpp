@@ -16,6 +16,10 @@ public:
     ViewEditor(ManifestStore& manifests, proto::ViewState& view, const proto::NodeReference& base_root)
         : manifests_(manifests), view_(view), base_root_(base_root) {}
 
+    bool IsCovered(const proto::Segment& base_segment) {
+        return OpenPart(&Part::base_segments, base_segment.segment_id()) != open_parts_.end();
+    }
+
     void AddBaseSegment(const proto::Segment& segment);
     /// Both discard the part that covers `segment`.
     void RemoveBaseSegment(const proto::Segment& segment);

@@ -212,7 +212,10 @@ TEST_P(ViewChangeTest, CompactionKeepsTheSegmentsOfAView) {
         CommitChange(change);
     }
     const std::string digest = GetTable().views(0).segment_root().digest();
-    CommitChange(PrepareCompaction(ListSegments(GetTable().root())));
+    TableChange compaction = PrepareCompaction(ListSegments(GetTable().root()));
+    // Maintenance can cover the inputs while the compaction builds their part.
+    AddEdit(GetTable().views(0), ViewEdit::Kind::kBuild, compaction.removed_segments, compaction);
+    CommitChange(compaction);
     const proto::ViewState& view = GetTable().views(0);
     EXPECT_EQ(view.segment_root().digest(), digest);
     EXPECT_EQ(view.uncovered_root().segment_count(), 0);
