@@ -17,7 +17,7 @@ history keep in addition to the table, which grows by 82 GB a day.
 | The same without a limit on a run | 5.83, 6, 9 | 479 (2,799) | 26 (50) | 25 (50) | 23 (44) | 14 (44) | 4.1 (5) |
 | Leveled, by day | 15.8, 27, 45 | 1,296 (1,319) | 6.1 (10) | 7.6 (8) | 6.6 (7) | 5.0 (5) | 5.0 (5) |
 | Leveled, by month | 16.9, 27, 39 | 1,382 (1,614) | 18 (33) | 22 (33) | 29 (33) | 29 (32) | 29 (29) |
-| Tiered, by day, factor 5 | 4.91, 9, 10 | 402 (456) | 13 (27) | | | | 3.0 (3) |
+| Tiered, by day, factor 5 | 4.91, 9, 10 | 402 (456) | 13 (27) | 16 (25) | 19 (30) | 3.0 (3) | 3.0 (3) |
 | Tiered, by day, factor 20 | 3.05, 8, 9 | 250 (252) | 32 (63) | 13 (37) | 27 (42) | 3.0 (3) | 3.0 (3) |
 
 Tiered with a factor of 10 is the default. Leveled has a third to a half of the runs in recent days for four times the rewrites, twice the
@@ -55,6 +55,14 @@ key range or a key that grows with time. Those count as one run and are never re
 Large merges used to run at nice 19 and were aborted when a query wanted their memory. The full-rate writer needs 0.12 cores (28,800 rows a
 second, 4 rewrites, 1 µs), and nice 19 gives a busy core's 1.5%, so a small cluster would never have caught up. They now run at nice 5, and
 keep their finished rows when they yield.
+
+## On real processes
+
+- `bench.dense.run --slice 16000 --full-rate` ran the full-rate writer beside 150 queries in flight, on two workers of one thread and a shared machine. In samples
+  every 15 s for 6 minutes, the backlog was at most 100 MiB and returned to 0 within 45 s, and the current partition had at most 14 runs. The run was stopped for lack of
+  disk space, before its first merge of the second tier and before its answers were checked.
+- 10.5 million rows that `ad3ebeb` had loaded became one run in the background, while 26 queries returned the right answer. Snapshot 1 stayed readable.
+- The history checker found no violation in two schedules with 34 crashes and stalls at the six fault points of compaction. Two more were not triggered within 8 s.
 
 ## Not solved
 
