@@ -84,3 +84,12 @@ The advisor also prices a view row like a base row, although q02's view rows cos
 - The fuzzer found that `sum(3) FILTER (...)` over a filtered count of 0 gave 0 instead of NULL.
 - It also found a wrong answer without views: the run kernels counted rows with a NULL cluster key in `NOT IN`.
 - Two of its reports were its own faults. Sums of inexact doubles cancelled differently, and DuckDB 1.4.3 ignores the collation of a `DISTINCT` argument.
+
+## Fuzzing
+
+`fuzzer.views --first-seed 300 --seed-count 24 --change-count 24 --query-count 80` ran 46,080 queries. 26,461 read a view, 2,926 of them
+several and 1,337 in a past snapshot. There were four reports, none a wrong answer. In three, the cluster raised an overflow in
+`count(a * b)` with and without views, which plain DuckDB's statistics had optimized away. In one, a DOUBLE sum whose exact value is 0 was
+-4e-10 against 1e-9. The oracle now accepts an error that unoptimized DuckDB also raises, and the DOUBLE factors have one sign.
+
+The general fuzzer's queries were also repeated after `suggest --apply` with no effective budget: 730 were equal, and about 120 of them read a view.

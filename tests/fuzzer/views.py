@@ -24,6 +24,21 @@ MAX_VIEW_COUNT = 6
 LAST_QUERY_SQL = "SELECT max(query_id), max(materialized_views) FROM splitplan_last_query()"
 
 
+def fetch_outcome(connection, sql):
+    """Returns the result or the error."""
+    try:
+        return fetch_result(connection, sql)
+    except duckdb.Error as error:
+        return error
+
+
+def assert_outcomes_equal(actual, expected):
+    errors = [outcome if isinstance(outcome, duckdb.Error) else None for outcome in (actual, expected)]
+    assert all(errors) or not any(errors), f"error={errors[0]}, expected {errors[1]}"
+    if not any(errors):
+        assert_results_equal(actual, expected, is_ordered=False)
+
+
 class ViewFuzzer:
     """One table in a cluster and in plain DuckDB, which also keeps a copy for each snapshot that is retained."""
 
@@ -118,36 +133,22 @@ class ViewFuzzer:
 
     def compare_results(self, sql, reference_sql):
         """Returns the names of the views that the query read, or None if it fails on both sides."""
-        results = []
-        for connection, text in [
-            (self.reference, reference_sql),
-            (self.client, f"SET splitplan_use_materialized_views = false; {sql}"),
-            (self.client, f"RESET splitplan_use_materialized_views; {sql}"),
-        ]:
-            try:
-                results.append(fetch_result(connection, text))
-            except duckdb.Error as error:
-                results.append(error)
-        expected, without_views, with_views = results
-        if isinstance(expected, duckdb.Error) and isinstance(without_views, duckdb.Error):
-            assert isinstance(with_views, duckdb.Error), f"a view hides the error {without_views}"
+        without_views = fetch_outcome(self.client, f"SET splitplan_use_materialized_views = false; {sql}")
+        with_views = fetch_outcome(self.client, f"RESET splitplan_use_materialized_views; {sql}")
+        assert_outcomes_equal(with_views, without_views)
+        try:
+            assert_outcomes_equal(
+                with_views, fetch_outcome(self.reference, f"PRAGMA enable_optimizer; {reference_sql}")
+            )
+        except AssertionError:  # DuckDB's optimizer has defects, and its statistics can remove a failing expression.
+            assert_outcomes_equal(
+                with_views, fetch_outcome(self.reference, f"PRAGMA disable_optimizer; {reference_sql}")
+            )
+        if isinstance(with_views, duckdb.Error):
             return None
-        for result in (without_views, with_views):
-            if isinstance(result, duckdb.Error):
-                raise result
         # DuckDB's optimizer can remove the remote scan, which leaves the statistics of an earlier query.
         query_id, names = self.client.execute(LAST_QUERY_SQL).fetchone()
         names, self.last_query_id = names if query_id != self.last_query_id else "", query_id
-        assert_results_equal(with_views, without_views, is_ordered=False)
-        try:
-            assert not isinstance(expected, duckdb.Error)
-            assert_results_equal(with_views, expected, is_ordered=False)
-        except AssertionError:  # DuckDB's optimizer has defects that the extension corrects.
-            self.reference.execute("PRAGMA disable_optimizer")
-            try:
-                assert_results_equal(with_views, fetch_result(self.reference, reference_sql), is_ordered=False)
-            finally:
-                self.reference.execute("PRAGMA enable_optimizer")
         return [name for name in names.split(",") if name]
 
     def run_query(self):
