@@ -110,8 +110,10 @@ Command GarageNode::PrepareServer() const {
                                    GetListenAddress(GetAddress(node_, PortKind::kMetrics))));
     Command command = CreateCommand({"server"});
     command.environment.push_back(PreparePreloadVariable());
-    // With fewer nodes, every quorum needs all of them.
-    if (stores_.size() >= kMaxReplicationFactor) {
+    // With fewer nodes, every quorum needs all of them. With more, the probes and reconnections between all pairs can
+    // overload busy nodes; see journal/failure-detector.md.
+    constexpr size_t kMaxMonitoredNodeCount = 12;
+    if (stores_.size() >= kMaxReplicationFactor && stores_.size() <= kMaxMonitoredNodeCount) {
         static_assert(static_cast<int>(PortKind::kMetrics) == static_cast<int>(PortKind::kPeer) + 1);
         command.environment.push_back(std::format("{}={}", kGaragePeersVariable, absl::StrJoin(ListOtherPeers(), " ")));
         command.environment.push_back("GARAGE_CONFIG_FILE=" + (directory_ / "garage.toml").string());
