@@ -82,7 +82,19 @@ the peer's parallelism, so latency ratios from a busy machine cannot be used.
 
 ## The first run of the rebuilt scheduler on the validation half
 
-Commit `0d870f8`, seed 4102; [the manual](../docs/benchmarks.md#varied) has the tables. In the order of the runs:
+Commit `0d870f8`, seed 4102, 4,000 requests; our 452 sampled answers were right.
+
+| Validation half | Peak, ours | Peak, `ad3ebeb` | Peak, peer | Steady, ours | Steady, peer |
+|---|---|---|---|---|---|
+| Queries per second | 26.9 (20.2 to 29.3) | 34.8 (30.7 to 39.1) | 58.3 (41.7 to 58.6) | 19.0 (14.4 to 20.7) | 19.1 (14.4 to 20.8) |
+| Short p50, ms | 380 (362 to 479) | 1,240 (1,102 to 1,284) | 28 (28 to 37) | 23 (22 to 33) | 16 (16 to 24) |
+| Short p99, ms | 1,846 (1,782 to 5,288) | 18,041 (14,425 to 18,210) | 206 (205 to 280) | 108 (106 to 134) | 170 (121 to 180) |
+| Long p50, s | 12.3 (12.2 to 19.4) | 3.0 (2.6 to 3.4) | 12.2 (12.2 to 16.6) | 0.30 (0.27 to 0.39) | 0.10 (0.09 to 0.13) |
+| Long p99, s | 112 (112 to over 120) | 17.2 (15.0 to 20.7) | 14.1 (14.0 to 20.1) | 1.8 (1.3 to 2.3) | 0.56 (0.54 to 0.57) |
+| Server CPU per query, ms | 282 (265 to 342) | 224 (203 to 250) | 132 (130 to 180) | 198 (176 to 250) | 154 (139 to 206) |
+| Timeouts after 120 s | 11 (7 to 24) | 0 | 0 | 0 | 0 |
+
+In the order of the runs:
 
 | | `0d870f8` | `ad3ebeb` |
 |---|---|---|
@@ -104,6 +116,40 @@ A change prompted by these templates retires them from the validation half.
 The rounds with runaway queries were cut off by the measurement's own time limit in all three runs. One run on a busy machine at `f1a7e74` (3 million rows, 720 requests)
 gave a short p50 of 582 ms without them and 1,295 ms with them, a short p99 of 5.2 and 2.9 s, and idle workers 3.6 s after the cancellation. Before operators could be
 preempted, that had taken 195 s on 1 million rows. The peer's configuration was not searched again on freight.
+
+## The second run on the validation half
+
+Commit `1687ef5` alternating with `ad3ebeb`, seed 9203; [the manual](../docs/benchmarks.md#varied) has the commands. The machine's CPUs waited
+for the host for under 4 s in each run. No request failed or was retried. The templates are those of the first run, whose results were already known.
+Cells list the runs in order.
+
+| Varied | Queries per second | Short p50, ms | Short p99, ms | Long p50, s | Long p99, s | CPU per query, ms |
+|---|---|---|---|---|---|---|
+| Peak, `1687ef5` | 47.8, 53.4, 54.2 | 208, 213, 200 | 586, 523, 514 | 1.5, 1.4, 1.1 | 43.1, 43.0, 38.7 | 164, 147, 145 |
+| Peak, `ad3ebeb` | 39.2, 37.8, 37.4 | 1,125, 1,205, 1,178 | 12,436, 13,767, 13,638 | 2.2, 2.6, 2.4 | 13.2, 14.9, 14.5 | 203, 210, 212 |
+| Peak, peer | 45.5, 47.5, 47.5 | 33, 32, 32 | 209, 199, 220 | 15.6, 14.9, 14.7 | 16.6, 16.4, 15.8 | 166, 160, 160 |
+| Steady, `1687ef5` | 27.2, 28.5, 28.8 | 37, 37, 34 | 256, 182, 152 | 0.35, 0.30, 0.26 | 2.7, 2.4, 2.3 | 191, 180, 170 |
+| Steady, peer | 27.7, 28.1, 28.9 | 25, 27, 23 | 242, 291, 195 | 0.24, 0.27, 0.21 | 1.2, 1.5, 1.2 | 183, 192, 176 |
+
+Throughput is 1.41 (1.22 to 1.45) times that of `ad3ebeb`. On the tuning half, `ba192ad` had 74.8 and 83.4 queries per second against 40.3, about twice as many,
+though on two machines. So part of the gain may be fitted to the tuning templates.
+
+| Freight | Queries per second | Short p99, ms | Long p99, s | Worker CPU per query, ms | Coordinator, ms | Catalog, ms | Client, ms |
+|---|---|---|---|---|---|---|---|
+| Round 1, `1687ef5` | 128.5, 135.7, 143.8 | 327, 328, 309 | 19.2, 22.2, 18.1 | 51.4, 48.2, 45.3 | 7.8, 7.4, 7.2 | 1.6, 1.5, 1.4 | 28.4, 27.1, 27.0 |
+| Round 1, `ad3ebeb` | 201.6, 183.4, 177.5 | 479, 529, 550 | 4.5, 4.9, 5.2 | 34.0, 37.2, 38.4 | 4.3, 4.8, 4.9 | 0.7, 0.8, 0.9 | 20.3, 21.7, 23.1 |
+| Round 2, `1687ef5` | 144.2, 147.3, 151.6 | 315, 307, 302 | 18.5, 17.9, 19.3 | 45.9, 44.5, 43.7 | 7.2, 6.8, 6.7 | 1.3, 1.3, 1.2 | 23.0, 22.6, 22.2 |
+| Round 2, `ad3ebeb` | 184.7, 184.0, 197.7 | 527, 512, 481 | 5.0, 4.7, 4.9 | 37.2, 37.5, 34.7 | 4.7, 4.6, 4.4 | 0.8, 0.8, 0.7 | 20.2, 19.6, 18.6 |
+
+Freight throughput has regressed by 22% in the second round, and the ranges do not overlap. A query costs 10 ms more CPU time: 7 on the workers,
+2 on the coordinator and 0.5 in the catalog. q06 and q08 grew most. This run did not examine the causes. Medians of the second rounds:
+
+| | q01 | q02 | q03 | q04 | q05 | q06 | q07 | q08 | q09 | q10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Task CPU, `1687ef5`, ms | 14 | 34 | 8 | 8 | 12 | 37 | 48 | 396 | 84 | 545 |
+| Task CPU, `ad3ebeb`, ms | 13 | 35 | 8 | 8 | 11 | 27 | 44 | 268 | 83 | 516 |
+| p50, `1687ef5`, ms | 219 | 238 | 216 | 221 | 218 | 254 | 235 | 11,653 | 270 | 10,044 |
+| p50, `ad3ebeb`, ms | 405 | 428 | 400 | 412 | 407 | 426 | 3,838 | 4,063 | 3,902 | 3,972 |
 
 ## Freight against a peer in arrival order
 
