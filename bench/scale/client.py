@@ -79,6 +79,7 @@ def parse_options() -> argparse.Namespace:
         help="the traffic mix, each query once, the three five-minute queries, or q01 with a new plan each time",
     )
     parser.add_argument("--queries", default="", metavar="REGEX", help="the mix has only the queries that match")
+    parser.add_argument("--no-views", action="store_true", help="ignore materialized views")
     parser.add_argument("--session-count", type=int, default=400, help="sessions of all hosts")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight from all hosts")
     parser.add_argument("--request-count", type=int, default=2000, help="upper limit for this host")
@@ -106,7 +107,9 @@ def main() -> None:
         tokens = list(executor.map(functools.partial(get_token, dataset.directory), sessions))
     record_path = options.output_directory / f"{options.phase_index}.requests.jsonl"
     factories = [
-        functools.partial(RecordingSession, index, os.environ["SPLITPLAN_ENDPOINT"], token, record_path)
+        functools.partial(
+            RecordingSession, index, os.environ["SPLITPLAN_ENDPOINT"], token, record_path, not options.no_views
+        )
         for index, token in zip(sessions, tokens, strict=True)
     ]
     with LoadGenerator(factories, len(os.sched_getaffinity(0))) as generator:

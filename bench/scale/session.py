@@ -41,10 +41,14 @@ TOTAL_EXPRESSIONS = {
 class RecordingSession:
     """Connects through its own proxy, which caps the uplink and counts the bytes on the socket."""
 
-    def __init__(self, session_index: int, endpoint: str, token: str, record_path: Path) -> None:
+    def __init__(
+        self, session_index: int, endpoint: str, token: str, record_path: Path, uses_views: bool = True
+    ) -> None:
         self._session_index = session_index
         self._proxy = start_session_proxy(endpoint)
         self.connection = connect_warehouse(self._proxy.get_endpoint(), token, threads=1)
+        if not uses_views:
+            self.connection.execute("SET GLOBAL splitplan_use_materialized_views = false")
         self._record_path = record_path
 
     def run_request(self, response: Response) -> None:
