@@ -6,6 +6,7 @@
 #include <duckdb/common/serializer/memory_stream.hpp>
 #include <duckdb/common/types/type_map.hpp>
 
+#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "scan/secondary_index.hpp"
 
@@ -25,6 +26,8 @@ constexpr double kPrefetchDelayFactor = 100;
 constexpr uint64_t kMinPagedFileBytes = 2 * kMaxHeadSectionBytes;
 /// The share of a column that a request counts as, before RecordUse reports the real one.
 constexpr double kRequestWeight = 1.0 / 64;
+/// Files of up to this size fit in the memory cache and the kernel's page cache, so buffered reads avoid the disk.
+constexpr uint64_t kMaxBufferedDiskBytesPerMemoryByte = 2;
 
 uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 32, 64 << 20);
@@ -49,7 +52,9 @@ const std::string& SerializeType(const duckdb::LogicalType& type) {
     return bytes;
 }
 
-std::string MakeEntryKey(const std::string& key, bool is_for_head) { return is_for_head ? "head:" + key : key; }
+CacheKey MakeEntryKey(CacheKey key, bool is_for_head) {
+    return {.high = is_for_head ? ~key.high : key.high, .low = key.low};
+}
 
 std::shared_ptr<const CachedColumn> MakeCompleteColumn(const duckdb::LogicalType& type, ColumnImage image) {
     return std::make_shared<CachedColumn>(
@@ -62,16 +67,19 @@ duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id) {
     return chunk_id.is_secondary_index ? kSecondaryIndexType : chunk_id.type;
 }
 
-std::string ColumnCache::MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    const std::string& type = SerializeType(chunk_id.type);
-    return absl::StrCat(chunk_id.is_secondary_index ? "index:" : "", kColumnImageVersion, ":", chunk_id.row_group_index,
-                        ":", chunk_id.column_id, ":", type.size(), ":", type, ":", segment.object_key());
+CacheKey ColumnCache::MakeColumnKey(const ColumnChunkId& chunk_id) {
+    // Users choose the type, so this hash must be cryptographic.
+    const std::string digest =
+        ComputeDigest(absl::StrCat(chunk_id.is_secondary_index ? "index:" : "", kColumnImageVersion, ":",
+                                   chunk_id.column_id, ":", SerializeType(chunk_id.type)));
+    return duckdb::Load<CacheKey>(duckdb::const_data_ptr_cast(digest.data()));
 }
 
-std::string ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }
+CacheKey ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
+      max_buffered_disk_bytes_(kMaxBufferedDiskBytesPerMemoryByte * options.memory_capacity_bytes),
       segment_reader_(options.thread_count, GetPageBufferBytes(options), GetFooterCacheBytes(options)),
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
       columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
@@ -86,12 +94,23 @@ ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segme
                         get_priority);
 }
 
-ColumnCache::ColumnFuture ColumnCache::RequestColumnOrFile(const std::string& key, const proto::Segment& segment,
-                                                           const ColumnChunkId& chunk_id,
-                                                           const PrioritySource& get_priority) {
-    if (ColumnFuture column = columns_.FindValue(key); column.valid()) {
+std::shared_ptr<const CachedColumn> ColumnCache::FindColumnOrFile(CacheKey key) {
+    if (auto column = columns_.FindValue(key)) {
         return column;
     }
+    if (disk_cache_.GetFileBytes(key) < kMinPagedFileBytes) {
+        return nullptr;
+    }
+    auto head = columns_.FindValue(MakeEntryKey(key, /*is_for_head=*/true), /*counts_hit=*/true);
+    if (head) {
+        disk_cache_.RecordAccess(key);
+    }
+    return head;
+}
+
+ColumnCache::ColumnFuture ColumnCache::RequestColumnOrFile(CacheKey key, const proto::Segment& segment,
+                                                           const ColumnChunkId& chunk_id,
+                                                           const PrioritySource& get_priority) {
     const bool is_for_head = !chunk_id.type.IsNested() && disk_cache_.GetFileBytes(key) >= kMinPagedFileBytes;
     if (is_for_head) {
         disk_cache_.RecordAccess(key);
@@ -99,10 +118,10 @@ ColumnCache::ColumnFuture ColumnCache::RequestColumnOrFile(const std::string& ke
     return RequestEntry(key, segment, chunk_id, is_for_head, is_for_head ? 1 : kRequestWeight, get_priority);
 }
 
-ColumnCache::ColumnFuture ColumnCache::RequestEntry(const std::string& key, const proto::Segment& segment,
+ColumnCache::ColumnFuture ColumnCache::RequestEntry(CacheKey key, const proto::Segment& segment,
                                                     const ColumnChunkId& chunk_id, bool is_for_head,
                                                     double access_weight, const PrioritySource& get_priority) {
-    const std::string entry_key = MakeEntryKey(key, is_for_head);
+    const CacheKey entry_key = MakeEntryKey(key, is_for_head);
     const auto lookup = columns_.LookUpValue(entry_key, access_weight);
     if (IsReady(lookup.value)) {
         return lookup.value;
@@ -125,28 +144,30 @@ ColumnCache::ColumnFuture ColumnCache::RequestEntry(const std::string& key, cons
     return lookup.value;
 }
 
-void ColumnCache::RecordUse(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
-                            const CachedColumn& used_form, double used_share) {
+bool ColumnCache::RecordUse(CacheKey key, const CachedColumn& used_form, double used_share) {
     columns_.RecordAccess(key, used_share);
-    if (used_form.file && columns_.IsWorthLoading(key, used_form.file->GetImageBytes())) {
-        RequestEntry(key, segment, chunk_id, /*is_for_head=*/false, kRequestWeight,
-                     [] { return LoadPriority{.delay_factor = kPrefetchDelayFactor}; });
-    }
+    return used_form.file && columns_.IsWorthLoading(key, used_form.file->GetImageBytes());
 }
 
-std::future<bool> ColumnCache::ReadPages(std::shared_ptr<const ImageFile> file, std::vector<PageRange> ranges,
-                                         std::shared_ptr<char> image, const PrioritySource& get_priority) {
-    const auto read = std::make_shared<std::packaged_task<bool()>>(
-        [file = std::move(file), ranges = std::move(ranges), image = std::move(image)] {
-            return file->TryReadPages(ranges, image.get());
-        });
-    auto is_intact = read->get_future();
-    disk_loads_.SubmitLoad("", get_priority ? get_priority() : LoadPriority(), [read](LoadPriority) { (*read)(); });
-    return is_intact;
+void ColumnCache::LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+    RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, /*is_for_head=*/false, kRequestWeight,
+                 [] { return LoadPriority{.delay_factor = kPrefetchDelayFactor}; });
+}
+
+ReadMode ColumnCache::ChooseReadMode() {
+    return disk_cache_.GetByteCount() <= max_buffered_disk_bytes_ ? ReadMode::kBuffered : ReadMode::kDirect;
+}
+
+std::future<void> ColumnCache::SubmitDiskRead(std::function<void(ReadMode)> read, const PrioritySource& get_priority) {
+    const auto task = std::make_shared<std::packaged_task<void(ReadMode)>>(std::move(read));
+    auto completion = task->get_future();
+    disk_loads_.SubmitLoad({}, get_priority ? get_priority() : LoadPriority(),
+                           [this, task](LoadPriority) { (*task)(ChooseReadMode()); });
+    return completion;
 }
 
 void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    const std::string key = MakeKey(segment, chunk_id);
+    const CacheKey key = MakeKey(segment, chunk_id);
     if (!disk_cache_.ShouldPrefetchImage(key)) {
         return;
     }
@@ -156,18 +177,18 @@ void ColumnCache::PrefetchColumn(const proto::Segment& segment, const ColumnChun
         }
     });
     auto completion = prefetch->get_future();
-    store_loads_.SubmitLoad("", {.delay_factor = kPrefetchDelayFactor}, [prefetch](LoadPriority) { (*prefetch)(); });
+    store_loads_.SubmitLoad({}, {.delay_factor = kPrefetchDelayFactor}, [prefetch](LoadPriority) { (*prefetch)(); });
     completion.get();
 }
 
 bool ColumnCache::PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id) {
-    const std::string key = MakeKey(segment, index_id);
+    const CacheKey key = MakeKey(segment, index_id);
     if (disk_cache_.GetFileBytes(key) > 0) {
         return true;
     }
     if (index_builds_.GetQueuedCount() < kMaxQueuedIndexCount) {
         const ColumnLoad load{.key = key, .segment = segment, .chunk_id = index_id};
-        index_builds_.SubmitLoad("", {}, [this, load](LoadPriority) {
+        index_builds_.SubmitLoad({}, {}, [this, load](LoadPriority) {
             try {
                 if (disk_cache_.ShouldPrefetchImage(load.key)) {
                     TranscodeColumn(load);
@@ -197,14 +218,14 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
         });
         return true;
     }
-    std::optional<ColumnImage> image = file ? file->ReadImage() : std::nullopt;
+    std::optional<ColumnImage> image = file ? file->ReadImage(ChooseReadMode()) : std::nullopt;
     if (!file || !image) {
         spdlog::warn("The cache file for column_id={} of object_key={} is missing or corrupt; reading the object store",
                      load.chunk_id.column_id, load.segment.object_key());
         return false;
     }
     columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(GetImageType(load.chunk_id), std::move(*image)); });
-    if (columns_.FindValue(load.key).valid()) {
+    if (columns_.FindValue(load.key)) {
         file->DropCachedPages();
     }
     return true;
@@ -227,7 +248,7 @@ ColumnImage ColumnCache::BuildIndexImage(const proto::Segment& segment, const Co
     ColumnChunkId chunk_id = index_id;
     chunk_id.is_secondary_index = false;
     const std::optional<ImageFile> file = disk_cache_.OpenImage(MakeKey(segment, chunk_id));
-    std::optional<ColumnImage> image = file ? file->ReadImage() : std::nullopt;
+    std::optional<ColumnImage> image = file ? file->ReadImage(ChooseReadMode()) : std::nullopt;
     return BuildSecondaryIndex(
         EncodedColumn(chunk_id.type, image ? std::move(*image) : DownloadColumn(segment, chunk_id)));
 }

@@ -19,19 +19,20 @@ struct ColumnCacheOptions {
     uint32_t thread_count = 1;  ///< The number of columns that are decoded at a time.
 };
 
-/// Holds one of the two.
+/// Holds either `column` or `file`.
 struct CachedColumn {
     std::shared_ptr<const EncodedColumn> column;  ///< The complete column.
     std::shared_ptr<const ImageFile> file;        ///< Its head, and the file with its pages.
+    uint64_t memory_bytes = column ? column->GetMemoryBytes() : file->GetMemoryBytes();
 
-    [[nodiscard]] uint64_t GetMemoryBytes() const { return column ? column->GetMemoryBytes() : file->GetMemoryBytes(); }
+    [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes; }
 };
 
 /// Returns the type of the values of the cached column.
 duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id);
 
-/// Memory holds the complete columns that save the most reads per byte, and the heads of others. The kernel's page
-/// cache holds the pages that have been read from those. See journal/page-cache.md.
+/// Memory holds the complete columns that save the most reads per byte, and the heads of others. See
+/// journal/page-cache.md and journal/direct-reads.md.
 ///
 /// Loads run on the cache's own threads, so cancelling a task never fails another task that waits for the same column.
 /// Thread-safe.
@@ -42,21 +43,37 @@ public:
 
     ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options);
 
-    static std::string MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// The key of a chunk combines two parts, which a scan computes once per segment and once per column.
+    static CacheKey MakeSegmentKey(const proto::Segment& segment) { return CacheKey::HashName(segment.object_key()); }
+    /// Ignores `chunk_id.row_group_index`.
+    static CacheKey MakeColumnKey(const ColumnChunkId& chunk_id);
+    static CacheKey CombineKeys(CacheKey segment_key, uint32_t row_group_index, CacheKey column_key) {
+        return {.high = segment_key.high + column_key.high, .low = segment_key.low + column_key.low + row_group_index};
+    }
+    static CacheKey MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
+        return CombineKeys(MakeSegmentKey(segment), chunk_id.row_group_index, MakeColumnKey(chunk_id));
+    }
+
+    // These return the result of RequestColumn or RequestColumnOrFile if it is in memory, and otherwise nullptr.
+    std::shared_ptr<const CachedColumn> FindColumn(CacheKey key) {
+        return columns_.FindValue(key, /*counts_hit=*/true);
+    }
+    std::shared_ptr<const CachedColumn> FindColumnOrFile(CacheKey key);
 
     /// Requests the complete column, and returns without waiting. The future throws CORRUPT_OBJECT and the errors of
     /// ObjectStore. `get_priority`, if set, is called unless the result is in memory.
     ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
                                const PrioritySource& get_priority = {});
     /// Like RequestColumn, but the result can be a file. `key` is the result of MakeKey. Call RecordUse afterwards.
-    ColumnFuture RequestColumnOrFile(const std::string& key, const proto::Segment& segment,
-                                     const ColumnChunkId& chunk_id, const PrioritySource& get_priority = {});
-    /// Counts a scan that needed `used_share` of the column. If `used_form` is a file, this can start to load it.
-    void RecordUse(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
-                   const CachedColumn& used_form, double used_share);
-    /// Queues ImageFile::TryReadPages. If that fails, RequestColumn repairs the file.
-    std::future<bool> ReadPages(std::shared_ptr<const ImageFile> file, std::vector<PageRange> ranges,
-                                std::shared_ptr<char> image, const PrioritySource& get_priority);
+    ColumnFuture RequestColumnOrFile(CacheKey key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
+                                     const PrioritySource& get_priority = {});
+    /// Counts a scan that needed `used_share` of the column. Returns true if `used_form` is a file for which
+    /// LoadIntoMemory pays off.
+    [[nodiscard]] bool RecordUse(CacheKey key, const CachedColumn& used_form, double used_share);
+    /// Starts to load the complete column, at a low priority.
+    void LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id);
+    /// Queues `read`, which reads pages of files in the given mode. RequestColumn repairs a damaged file.
+    std::future<void> SubmitDiskRead(std::function<void(ReadMode)> read, const PrioritySource& get_priority);
     /// Stores the column in the disk cache, at a low priority, unless that could evict one in use. Waits for it.
     void PrefetchColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
     /// Returns true if the disk cache holds the secondary index `index_id`. Otherwise, it can start to build the index.
@@ -69,18 +86,19 @@ public:
 
 private:
     struct ColumnLoad {
-        std::string key;
+        CacheKey key;
         proto::Segment segment;
         ColumnChunkId chunk_id;
         bool is_for_head = false;
 
         /// Returns the key in `columns_` and in the queues.
-        [[nodiscard]] std::string GetEntryKey() const;
+        [[nodiscard]] CacheKey GetEntryKey() const;
     };
 
     /// `access_weight` is passed to EvictionPolicy::RecordAccess.
-    ColumnFuture RequestEntry(const std::string& key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
+    ColumnFuture RequestEntry(CacheKey key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
                               bool is_for_head, double access_weight, const PrioritySource& get_priority);
+    [[nodiscard]] ReadMode ChooseReadMode();
     void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
     /// Returns false after a miss.
     bool TryLoadFromDisk(const ColumnLoad& load);
@@ -92,6 +110,7 @@ private:
     ColumnImage BuildIndexImage(const proto::Segment& segment, const ColumnChunkId& index_id);
 
     ObjectStore& object_store_;
+    uint64_t max_buffered_disk_bytes_;
     SegmentReader segment_reader_;
     MemoryCache<SegmentBlock> blocks_;
     MemoryCache<CachedColumn> columns_;

@@ -15,6 +15,8 @@ constexpr uint64_t kMinReadAheadRowCount = 8;
 /// In candidate rows. The window grows gradually, because a filter without an index can pass only the first of them.
 constexpr uint64_t kMinReadAheadWindow = 1 << 16;
 constexpr uint64_t kReadAheadWindowGrowth = 4;
+/// Copying the entries of rows this far apart costs less than the page faults of a buffer for the whole heap.
+constexpr uint64_t kMinScatteredRowDistance = 32;
 
 /// Estimates the bytes of the pages that hold the values at `indexes`, from a sample of the gaps between neighbors.
 uint64_t EstimatePageBytes(std::span<const uint32_t> indexes, uint64_t bits_per_value) {
@@ -30,7 +32,22 @@ uint64_t EstimatePageBytes(std::span<const uint32_t> indexes, uint64_t bits_per_
 
 }  // namespace
 
-ColumnPager::ColumnPager(const ImageHeader& header, const char* head, PageBuffer::PageReader read_pages,
+std::vector<PageRange> ListFirstPages(const ImageHeader& header, std::span<const RowRun> runs) {
+    const bool reads_heap = header.codes.progression_step == 1 && header.heap_offsets.progression_step > 0;
+    const ImageSection& section = reads_heap ? header.heap : header.codes;
+    const uint64_t row_bits = reads_heap ? uint64_t{8} * header.heap_offsets.progression_step : section.bit_width;
+    std::vector<PageRange> ranges;
+    if (section.offset >= header.head_bytes && !IsDerivedSection(header, section)) {
+        ranges.reserve(std::min(runs.size(), header.image_bytes / kImagePageBytes));
+        for (const RowRun& run : runs) {
+            AppendPages(section.offset + (run.begin * row_bits / 8), section.offset + (((run.end * row_bits) + 7) / 8),
+                        ranges);
+        }
+    }
+    return ranges;
+}
+
+ColumnPager::ColumnPager(const ImageHeader& header, const char* head, PageReader read_pages,
                          const ScanPosition& position)
     : header_(header),
       resident_bytes_(header.head_bytes),
@@ -45,10 +62,11 @@ void ColumnPager::LoadCodes(RowSelection selection) {
         LoadCodes(std::span(&run, 1));
         return;
     }
+    read_row_count_ += selection.count;
     used_code_bytes_ += EstimatePageBytes({selection.rows, selection.count}, header_.codes.bit_width);
     if (header_.codes.offset >= resident_bytes_) {
         RequestScatteredValues(header_.codes, {selection.rows, selection.count}, /*value_count=*/1);
-        FinishCodeLoad(selection.count);
+        FinishCodeLoad();
     }
 }
 
@@ -62,14 +80,14 @@ void ColumnPager::LoadCodes(std::span<const RowRun> runs) {
         previous_end = run.end;
         RequestValues(header_.codes, run.begin, run.end);
     }
+    read_row_count_ += row_count;
     used_code_bytes_ += (((row_count * header_.codes.bit_width) + gap_bits) / 8) + (kImagePageBytes / 2);
     if (header_.codes.offset >= resident_bytes_) {
-        FinishCodeLoad(row_count);
+        FinishCodeLoad();
     }
 }
 
-void ColumnPager::FinishCodeLoad(uint64_t row_count) {
-    read_row_count_ += row_count;
+void ColumnPager::FinishCodeLoad() {
     const uint64_t visited_page_count = position_->visited_row_count * header_.codes.bit_width / kPageBits;
     if (pages_->HasRequests() &&
         read_row_count_ >= std::max(kMinReadAheadRowCount, visited_page_count * kMinReadAheadRowsPerPage)) {
@@ -90,6 +108,53 @@ void ColumnPager::LoadHeapOffsets(std::span<const uint32_t> codes) {
         RequestScatteredValues(header_.heap_offsets, codes, /*value_count=*/2);
         LoadPages(header_.heap_offsets);
     }
+}
+
+bool ColumnPager::AreEntriesScattered(RowSelection selection) const {
+    const std::span rows(selection.rows, selection.count);
+    return header_.heap.offset >= resident_bytes_ && header_.codes.progression_step == 1 && !rows.empty() &&
+           !selection.has_null_row && (rows.size() == 1 || !selection.is_contiguous) &&
+           rows.back() - rows.front() >= kMinScatteredRowDistance * (rows.size() - 1) &&
+           std::ranges::adjacent_find(rows, std::greater_equal()) == rows.end();
+}
+
+void ColumnPager::CopyScatteredEntries(std::span<const uint32_t> rows,
+                                       absl::FunctionRef<char*(size_t, uint64_t)> allocate) {
+    struct Entry {
+        uint64_t begin = 0;
+        uint64_t end = 0;
+        char* destination = nullptr;
+    };
+    const ImageSection& offsets = header_.heap_offsets;
+    read_row_count_ += rows.size();
+    if (offsets.progression_step == 0) {
+        LoadHeapOffsets(rows);
+    } else {
+        CountUsedBytes(EstimatePageBytes(rows, uint64_t{8} * offsets.progression_step));
+    }
+    const auto get_offset = [&](uint64_t row) {
+        return offsets.progression_step > 0
+                   ? row * offsets.progression_step
+                   : offsets.GetArray(offsets.offset < resident_bytes_ ? head_ : GetImage()).GetValue(row);
+    };
+    std::vector<Entry> entries(rows.size());
+    std::vector<PageRange> ranges;
+    for (size_t index = 0; index < rows.size(); ++index) {
+        Entry& entry = entries[index];
+        entry.begin = header_.heap.offset + get_offset(rows[index]);
+        entry.end = header_.heap.offset + get_offset(rows[index] + 1);
+        entry.destination = allocate(index, entry.end - entry.begin);
+        AppendPages(entry.begin, entry.end, ranges);
+    }
+    auto first_entry = entries.begin();
+    read_pages_(ranges, [&](uint32_t page, std::string_view bytes) {
+        const uint64_t page_begin = page * kImagePageBytes;
+        first_entry = std::find_if(first_entry, entries.end(), [&](Entry entry) { return entry.end > page_begin; });
+        for (auto entry = first_entry; entry != entries.end() && entry->begin < page_begin + bytes.size(); ++entry) {
+            const uint64_t begin = std::max(entry->begin, page_begin);
+            bytes.copy(entry->destination + (begin - entry->begin), entry->end - begin, begin - page_begin);
+        }
+    });
 }
 
 void ColumnPager::LoadSection(const ImageSection& section) {
@@ -115,13 +180,15 @@ void ColumnPager::FillPages(const ImageSection& section) {
     if (!pages_->HasRequests()) {
         return;
     }
-    if (!IsDerivedSection(header_, section)) {
-        pages_->LoadPages(read_pages_);
-        return;
-    }
-    pages_->LoadPages([&](std::span<const PageRange> ranges, const std::shared_ptr<char>& image) {
+    pages_->LoadPages([&](std::span<const PageRange> ranges, char* image) {
+        if (!IsDerivedSection(header_, section)) {
+            read_pages_(ranges, [&](uint32_t page, std::string_view bytes) {
+                bytes.copy(image + (page * kImagePageBytes), bytes.size());
+            });
+            return;
+        }
         for (const PageRange range : ranges) {
-            ComputePages(header_, head_, section, range, image.get());
+            ComputePages(header_, head_, section, range, image);
         }
     });
 }

@@ -1,10 +1,11 @@
 #include "scan/disk_cache.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 
-#include "base/digest.hpp"
 #include "base/error.hpp"
 
 namespace splitplan {
@@ -23,7 +24,16 @@ constexpr std::chrono::microseconds kOverflowDurationPerByte{1};
 constexpr std::chrono::seconds kMinThrashingDuration{60};
 constexpr std::chrono::seconds kMaxOverflowDuration{180};
 
-std::string GetFileName(const std::string& key) { return EncodeHex(ComputeDigest(key)).append(kFileExtension); }
+std::string GetFileName(CacheKey key) { return std::format("{:016x}{:016x}{}", key.high, key.low, kFileExtension); }
+
+std::optional<CacheKey> ParseFileName(const std::string& name) {
+    CacheKey key;
+    if (name.size() == GetFileName(key).size()) {
+        std::from_chars(name.data(), &name[16], key.high, 16);
+        std::from_chars(&name[16], &name[32], key.low, 16);
+    }
+    return name == GetFileName(key) ? std::optional(key) : std::nullopt;
+}
 
 }  // namespace
 
@@ -37,8 +47,10 @@ DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, u
     }
     CreatePrivateDirectory(directory_);
     for (const auto& file : std::filesystem::directory_iterator(directory_)) {
-        if (file.path().extension() == kFileExtension) {
-            AdmitFile(file.path().filename(), file.file_size());
+        if (const auto key = ParseFileName(file.path().filename())) {
+            AdmitFile(*key, file.file_size());
+        } else if (file.path().extension() == kFileExtension) {  // An earlier version wrote it.
+            std::filesystem::remove(file.path());
         }
     }
     free_space_monitor_.emplace("disk cache", kFreeSpaceCheckInterval, [this] {
@@ -47,27 +59,27 @@ DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, u
     });
 }
 
-uint64_t DiskCache::GetFileBytes(const std::string& key) {
-    const std::string file_name = GetFileName(key);
+uint64_t DiskCache::GetFileBytes(CacheKey key) {
     const std::scoped_lock lock(mutex_);
-    return std::max(policy_.GetEntryBytes(file_name), kFileOverheadBytes) - kFileOverheadBytes;
+    if (std::ranges::count(incomplete_keys_, key) > 0) {
+        return 0;
+    }
+    return std::max(policy_.GetEntryBytes(key), kFileOverheadBytes) - kFileOverheadBytes;
 }
 
-void DiskCache::RecordAccess(const std::string& key) {
-    const std::string file_name = GetFileName(key);
+void DiskCache::RecordAccess(CacheKey key) {
     const std::scoped_lock lock(mutex_);
-    policy_.RecordAccess(file_name);
+    policy_.RecordAccess(key);
 }
 
-std::optional<ImageFile> DiskCache::OpenImage(const std::string& key) const {
+std::optional<ImageFile> DiskCache::OpenImage(CacheKey key) const {
     return ImageFile::Open(directory_ / GetFileName(key), key);
 }
 
-void DiskCache::WriteImage(const std::string& key, std::string_view image, uint64_t head_bytes) {
+void DiskCache::WriteImage(CacheKey key, std::string_view image, uint64_t head_bytes) {
     if (max_capacity_bytes_ == 0) {
         return;
     }
-    const std::string file_name = GetFileName(key);
     try {
         // Creating the file under the mutex orders it before the deletion by any later eviction.
         std::unique_lock lock(mutex_);
@@ -75,20 +87,25 @@ void DiskCache::WriteImage(const std::string& key, std::string_view image, uint6
         if (policy_.GetResidentBytes() + image.size() > policy_.GetCapacityBytes()) {
             RecordOverflow(image.size());
         }
-        if (!AdmitFile(file_name, ImageFile::GetFileBytes(image.size()))) {
+        if (!AdmitFile(key, ImageFile::GetFileBytes(image.size()))) {
             return;
         }
-        DeleteFiles({file_name});  // Unlike truncation, this does not fail the reads that are in progress.
-        const File file(directory_ / file_name, O_WRONLY | O_CREAT | O_EXCL);
+        DeleteFiles({key});  // Unlike truncation, this does not fail the reads that are in progress.
+        const File file(directory_ / GetFileName(key), O_WRONLY | O_CREAT | O_EXCL);
+        incomplete_keys_.push_back(key);
         lock.unlock();
+        const absl::Cleanup finish_write = [&] {
+            lock.lock();
+            incomplete_keys_.erase(std::ranges::find(incomplete_keys_, key));
+        };
         ImageFile::WriteImage(file, key, image, head_bytes);
     } catch (const Error& error) {
         spdlog::warn("Cannot write a cache file: {}", error.what());
-        DeleteFiles({file_name});
+        DeleteFiles({key});
     }
 }
 
-bool DiskCache::ShouldPrefetchImage(const std::string& key) {
+bool DiskCache::ShouldPrefetchImage(CacheKey key) {
     const bool is_stored = std::filesystem::exists(directory_ / GetFileName(key));
     const std::scoped_lock lock(mutex_);
     return !is_stored &&
@@ -133,17 +150,17 @@ void DiskCache::UpdateCapacity() {
     DeleteFiles(policy_.SetCapacity(std::min(max_capacity_bytes_, usable_bytes - reserve_bytes)));
 }
 
-void DiskCache::DeleteFiles(const std::vector<std::string>& file_names) const {
-    for (const std::string& file_name : file_names) {
+void DiskCache::DeleteFiles(const std::vector<CacheKey>& keys) const {
+    for (const CacheKey key : keys) {
         std::error_code ignored_error;
-        std::filesystem::remove(directory_ / file_name, ignored_error);
+        std::filesystem::remove(directory_ / GetFileName(key), ignored_error);
     }
 }
 
-bool DiskCache::AdmitFile(const std::string& file_name, uint64_t byte_count) {
-    const auto evicted_names = policy_.AdmitEntry(file_name, byte_count + kFileOverheadBytes);
-    DeleteFiles(evicted_names);
-    return std::ranges::count(evicted_names, file_name) == 0;
+bool DiskCache::AdmitFile(CacheKey key, uint64_t byte_count) {
+    const auto evicted_keys = policy_.AdmitEntry(key, byte_count + kFileOverheadBytes);
+    DeleteFiles(evicted_keys);
+    return std::ranges::count(evicted_keys, key) == 0;
 }
 
 }  // namespace splitplan

@@ -21,15 +21,15 @@ public:
     /// rate for IsThrashing.
     DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, uint32_t thread_count = 1);
 
-    /// Returns 0 if the image is absent. Performs no I/O, so OpenImage can still miss.
-    uint64_t GetFileBytes(const std::string& key);
+    /// Returns 0 if the image is absent or being written. Performs no I/O, so OpenImage can still miss.
+    uint64_t GetFileBytes(CacheKey key);
     /// Counts a hit or a miss.
-    void RecordAccess(const std::string& key);
-    [[nodiscard]] std::optional<ImageFile> OpenImage(const std::string& key) const;
+    void RecordAccess(CacheKey key);
+    [[nodiscard]] std::optional<ImageFile> OpenImage(CacheKey key) const;
     /// See ImageFile::WriteImage.
-    void WriteImage(const std::string& key, std::string_view image, uint64_t head_bytes);
+    void WriteImage(CacheKey key, std::string_view image, uint64_t head_bytes);
     /// Returns true if the image is absent, and a typical one would displace at most files that are no longer used.
-    bool ShouldPrefetchImage(const std::string& key);
+    bool ShouldPrefetchImage(CacheKey key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
     [[nodiscard]] std::shared_ptr<void> ReleaseSpace();
     uint64_t GetByteCount();
@@ -42,15 +42,16 @@ private:
     /// Limits the policy to the bytes that leave the reserve free. The private methods require `mutex_`.
     void UpdateCapacity();
     void RecordOverflow(uint64_t byte_count);
-    void DeleteFiles(const std::vector<std::string>& file_names) const;
-    /// Deletes the files that the policy evicts. Returns false if that includes `file_name`.
-    bool AdmitFile(const std::string& file_name, uint64_t byte_count);
+    void DeleteFiles(const std::vector<CacheKey>& keys) const;
+    /// Deletes the files that the policy evicts. Returns false if that includes `key`.
+    bool AdmitFile(CacheKey key, uint64_t byte_count);
 
     std::filesystem::path directory_;
     uint64_t max_capacity_bytes_;
     uint32_t thread_count_;
     std::mutex mutex_;
     EvictionPolicy policy_;
+    std::vector<CacheKey> incomplete_keys_;  ///< Of the files that are being written.
     /// A leaky bucket of the images that found the cache full: the time at which it is empty.
     std::atomic<std::chrono::steady_clock::time_point> overflow_end_time_;
     std::weak_ptr<void> space_holder_;  ///< The result of ReleaseSpace.

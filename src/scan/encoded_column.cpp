@@ -61,10 +61,11 @@ EncodedColumn::EncodedColumn(const std::shared_ptr<const EncodedColumn>& column)
     : type_(column->type_),
       owner_(column),
       resident_image_(column->resident_image_),
+      header_(column->header_),
       pager_(std::make_unique<ColumnPager>(header_)) {}
 
 EncodedColumn::EncodedColumn(duckdb::LogicalType type, const std::shared_ptr<const ImageFile>& file,
-                             PageBuffer::PageReader read_pages, const ScanPosition& position)
+                             PageReader read_pages, const ScanPosition& position)
     : type_(std::move(type)),
       owner_(file),
       resident_image_(file->GetHead()),
@@ -93,6 +94,9 @@ void EncodedColumn::ReadVector(RowSelection selection, duckdb::Vector& output) c
         IntegerVector integers;
         ReadIntegers(selection, integers);
         NarrowVector(integers, selection.count, output);
+    } else if (type_.InternalType() == duckdb::PhysicalType::VARCHAR && IsPaged() &&
+               pager_->AreEntriesScattered(selection)) {
+        CopyScatteredStrings({selection.rows, selection.count}, output);
     } else if (header_.encoding == ColumnEncoding::kDictionary) {
         VectorArray<uint32_t> codes;
         UnpackCodes(GetCodes(selection), selection, codes.data());
@@ -102,6 +106,15 @@ void EncodedColumn::ReadVector(RowSelection selection, duckdb::Vector& output) c
         std::copy_n(selection.rows, selection.count, rows.data());
         duckdb::VectorOperations::Copy(*flat_values_, output, rows, selection.count, 0, 0);
     }
+}
+
+void EncodedColumn::CopyScatteredStrings(std::span<const uint32_t> rows, duckdb::Vector& output) const {
+    const std::span strings(duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output), rows.size());
+    pager_->CopyScatteredEntries(rows, [&](size_t index, uint64_t byte_count) {
+        strings[index] = duckdb::StringVector::EmptyString(output, byte_count);
+        return strings[index].GetDataWriteable();
+    });
+    std::ranges::for_each(strings, &duckdb::string_t::Finalize);
 }
 
 void EncodedColumn::ReadIntegers(RowSelection selection, IntegerVector& output) const {

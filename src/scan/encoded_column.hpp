@@ -21,8 +21,8 @@ public:
     /// Creates a view of `column`, which must own its image and not have the encoding kBatches.
     explicit EncodedColumn(const std::shared_ptr<const EncodedColumn>& column);
     /// Creates a view of the image in `file`.
-    EncodedColumn(duckdb::LogicalType type, const std::shared_ptr<const ImageFile>& file,
-                  PageBuffer::PageReader read_pages, const ScanPosition& position);
+    EncodedColumn(duckdb::LogicalType type, const std::shared_ptr<const ImageFile>& file, PageReader read_pages,
+                  const ScanPosition& position);
     EncodedColumn(const EncodedColumn&) = delete;
     EncodedColumn& operator=(const EncodedColumn&) = delete;
 
@@ -39,6 +39,10 @@ public:
     [[nodiscard]] std::string_view GetResidentImage() const { return resident_image_; }
     /// See ColumnPager::GetUsedShare. Returns 1 unless this is a view.
     [[nodiscard]] double GetUsedShare() const { return pager_ ? pager_->GetUsedShare() : 1; }
+    /// Returns the number of rows that a view has read, with repetitions.
+    [[nodiscard]] std::optional<uint64_t> GetReadRowCount() const {
+        return pager_ ? std::optional(pager_->GetReadRowCount()) : std::nullopt;
+    }
 
     /// Decodes the selected rows into `output`, which must be flat and have no NULLs. It keeps this column alive.
     void ReadVector(RowSelection selection, duckdb::Vector& output) const;
@@ -110,6 +114,7 @@ private:
     void RequestHeapEntry(uint32_t code) const;
     /// Loads what a search for each of `codes` in the buckets reads.
     void LoadBuckets(std::span<const uint64_t> codes) const;
+    void CopyScatteredStrings(std::span<const uint32_t> rows, duckdb::Vector& output) const;
     void DecodeBatches(const duckdb::LogicalType& type);
 
     duckdb::LogicalType type_;

@@ -22,7 +22,7 @@ constexpr double kMinFreeLoadScore = -2;
 
 }  // namespace
 
-void EvictionPolicy::RecordAccess(const std::string& key, double weight) {
+void EvictionPolicy::RecordAccess(CacheKey key, double weight) {
     while (absent_entries_.size() >
            kMinAbsentEntryCount + (kAbsentEntriesPerResidentEntry * resident_entries_.size())) {
         const auto lowest = FindLowestEntry(absent_entries_, absent_entries_.begin());
@@ -39,7 +39,7 @@ void EvictionPolicy::RecordAccess(const std::string& key, double weight) {
     }
 }
 
-std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint64_t byte_count) {
+std::vector<CacheKey> EvictionPolicy::AdmitEntry(CacheKey key, uint64_t byte_count) {
     if (byte_count > capacity_bytes_) {
         return {key};
     }
@@ -54,7 +54,7 @@ std::vector<std::string> EvictionPolicy::AdmitEntry(const std::string& key, uint
     return evicted_keys;
 }
 
-bool EvictionPolicy::IsWorthLoading(const std::string& key, uint64_t byte_count) {
+bool EvictionPolicy::IsWorthLoading(CacheKey key, uint64_t byte_count) {
     const auto entry = entries_.find(key);
     if (entry == entries_.end() || entry->second.byte_count > 0 || byte_count > capacity_bytes_) {
         return false;
@@ -68,19 +68,19 @@ bool EvictionPolicy::CanAdmitUnaccessedEntry(uint64_t byte_count) {
     return CanMakeRoom({.score = clock_ + kUnaccessedScore, .byte_count = byte_count});
 }
 
-void EvictionPolicy::RemoveEntry(const std::string& key) {
+void EvictionPolicy::RemoveEntry(CacheKey key) {
     if (const auto entry = entries_.find(key); entry != entries_.end()) {
         UpdateEntry(*entry, {.score = entry->second.score});
     }
 }
 
-std::vector<std::string> EvictionPolicy::SetCapacity(uint64_t capacity_bytes) {
+std::vector<CacheKey> EvictionPolicy::SetCapacity(uint64_t capacity_bytes) {
     capacity_bytes_ = capacity_bytes;
     return EvictEntries(capacity_bytes);
 }
 
-std::vector<std::string> EvictionPolicy::EvictEntries(uint64_t max_resident_bytes) {
-    std::vector<std::string> evicted_keys;
+std::vector<CacheKey> EvictionPolicy::EvictEntries(uint64_t max_resident_bytes) {
+    std::vector<CacheKey> evicted_keys;
     while (resident_bytes_ > max_resident_bytes) {
         const auto lowest = FindLowestEntry(resident_entries_, resident_entries_.begin());
         auto& victim = *entries_.find(evicted_keys.emplace_back(lowest->second));
@@ -89,7 +89,7 @@ std::vector<std::string> EvictionPolicy::EvictEntries(uint64_t max_resident_byte
     return evicted_keys;
 }
 
-uint64_t EvictionPolicy::GetEntryBytes(const std::string& key) const {
+uint64_t EvictionPolicy::GetEntryBytes(CacheKey key) const {
     const auto entry = entries_.find(key);
     return entry == entries_.end() ? 0 : entry->second.byte_count;
 }

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/file.hpp"
+#include "scan/cache_key.hpp"
 #include "scan/column_image.hpp"
+#include "scan/file_reads.hpp"
 
 namespace splitplan {
 
@@ -16,6 +17,8 @@ namespace splitplan {
 struct PageRange {
     uint32_t begin = 0;
     uint32_t end = 0;
+
+    [[nodiscard]] uint64_t GetByteCount() const { return (end - begin) * kImagePageBytes; }
 };
 
 /// Holds the checksums and the head of the image in memory, and no file descriptor. Every read is verified, so the file
@@ -23,10 +26,10 @@ struct PageRange {
 class ImageFile {
 public:
     /// The first `head_bytes` of `image` become the head. Throws the errors of File.
-    static void WriteImage(const File& file, const std::string& key, std::string_view image, uint64_t head_bytes);
+    static void WriteImage(const File& file, CacheKey key, std::string_view image, uint64_t head_bytes);
     static uint64_t GetFileBytes(uint64_t image_bytes);
     /// Returns nullopt if the file is missing, was written for another key, or has a damaged head.
-    static std::optional<ImageFile> Open(const std::filesystem::path& path, const std::string& key);
+    static std::optional<ImageFile> Open(const std::filesystem::path& path, CacheKey key);
 
     [[nodiscard]] std::string_view GetHead() const { return head_; }
     [[nodiscard]] uint64_t GetImageBytes() const { return image_bytes_; }
@@ -34,17 +37,13 @@ public:
     [[nodiscard]] uint64_t GetMemoryBytes() const { return head_.capacity() + std::span(checksums_).size_bytes(); }
 
     /// Returns nullopt if a page is missing or damaged.
-    [[nodiscard]] std::optional<ColumnImage> ReadImage() const;
+    [[nodiscard]] std::optional<ColumnImage> ReadImage(ReadMode mode = ReadMode::kBuffered) const;
 
-    // These copy `ranges` to their offsets in `image`, which has GetImageBytes bytes.
-
-    /// Submits all reads to the disk at once, and waits for them. Returns false if a page is missing or damaged.
-    [[nodiscard]] bool TryReadPages(std::span<const PageRange> ranges, char* image) const;
-    /// Stops at the first page that the kernel's page cache lacks, or that is damaged. Returns the remaining ranges.
-    [[nodiscard]] std::vector<PageRange> ReadCachedPages(std::span<const PageRange> ranges, char* image,
-                                                         const std::function<void()>& yield_cpu) const;
-    /// Returns false if `source` differs from the image that the file was written for.
-    [[nodiscard]] bool TryCopyPages(std::string_view source, std::span<const PageRange> ranges, char* image) const;
+    /// Describes a read of `range` into `pages`, which has room for whole pages. It refers to this object.
+    [[nodiscard]] FileRead PrepareRead(PageRange range, char* pages) const;
+    /// The last page can be short.
+    [[nodiscard]] uint64_t GetPageBytes(uint32_t page) const { return GetRangeBytes({.begin = page, .end = page + 1}); }
+    [[nodiscard]] bool IsPageIntact(uint32_t page, const char* bytes) const;
 
     /// Removes the file from the kernel's page cache.
     void DropCachedPages() const;
@@ -53,9 +52,9 @@ private:
     ImageFile() = default;
 
     [[nodiscard]] uint64_t GetRangeBytes(PageRange range) const;
-    [[nodiscard]] bool IsIntact(PageRange range, const char* image) const;
-    /// `flags` are those of preadv2(2).
-    bool TryReadRange(int descriptor, PageRange range, char* image, int flags) const;
+    /// Reads and verifies the pages of the first `byte_count` bytes of the image.
+    template <typename String>
+    bool TryReadPrefix(uint64_t byte_count, ReadMode mode, String& bytes) const;
 
     std::string path_;
     uint64_t image_bytes_ = 0;

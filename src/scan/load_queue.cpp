@@ -11,13 +11,13 @@ LoadQueue::LoadQueue(uint32_t thread_count) {
     }
 }
 
-void LoadQueue::SubmitLoad(std::string key, LoadPriority priority, std::function<void(LoadPriority)> function) {
+void LoadQueue::SubmitLoad(CacheKey key, LoadPriority priority, std::function<void(LoadPriority)> function) {
     const std::scoped_lock lock(mutex_);
-    loads_.push_back({.key = std::move(key), .priority = priority, .function = std::move(function)});
+    loads_.push_back({.key = key, .priority = priority, .function = std::move(function)});
     load_queued_.notify_one();
 }
 
-void LoadQueue::RaisePriority(const std::string& key, LoadPriority priority) {
+void LoadQueue::RaisePriority(CacheKey key, LoadPriority priority) {
     const std::scoped_lock lock(mutex_);
     const auto load = std::ranges::find(loads_, key, &Load::key);
     if (load != loads_.end() && priority.delay_factor < load->priority.delay_factor) {

@@ -5,9 +5,10 @@
 #include <functional>
 #include <list>
 #include <mutex>
-#include <string>
 #include <thread>
 #include <vector>
+
+#include "scan/cache_key.hpp"
 
 namespace splitplan {
 
@@ -23,15 +24,15 @@ public:
     explicit LoadQueue(uint32_t thread_count);
 
     /// `function` must not throw.
-    void SubmitLoad(std::string key, LoadPriority priority, std::function<void(LoadPriority)> function);
+    void SubmitLoad(CacheKey key, LoadPriority priority, std::function<void(LoadPriority)> function);
     /// Applies `priority` to the queued load of `key`, if there is one and its delay factor is larger.
-    void RaisePriority(const std::string& key, LoadPriority priority);
+    void RaisePriority(CacheKey key, LoadPriority priority);
     /// Returns the number of loads that have not started.
     size_t GetQueuedCount();
 
 private:
     struct Load {
-        std::string key;
+        CacheKey key;
         LoadPriority priority;
         std::function<void(LoadPriority)> function;
     };

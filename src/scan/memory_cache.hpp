@@ -32,33 +32,38 @@ public:
         : policy_(capacity_bytes, order) {}
 
     /// See EvictionPolicy::RecordAccess for `weight`.
-    Lookup LookUpValue(const std::string& key, double weight = 1) {
+    Lookup LookUpValue(CacheKey key, double weight = 1) {
         const std::scoped_lock lock(mutex_);
         policy_.RecordAccess(key, weight);
         const auto [entry, is_new] = entries_.try_emplace(key);
         return {.value = entry->second.future, .is_miss = is_new};
     }
 
-    /// Returns an invalid future unless the value is resident. Counts no access.
-    Future FindValue(const std::string& key) {
+    /// Returns nullptr unless the value is resident. Counts an access only for a hit with `counts_hit`.
+    Pointer FindValue(CacheKey key, bool counts_hit = false) {
         const std::scoped_lock lock(mutex_);
+        policy_.PrefetchEntry(key);
         const auto entry = entries_.find(key);
-        return entry != entries_.end() && IsReady(entry->second.future) ? entry->second.future : Future();
+        Pointer value = entry != entries_.end() ? entry->second.value : nullptr;
+        if (value && counts_hit) {
+            policy_.RecordAccess(key);
+        }
+        return value;
     }
 
-    void RecordAccess(const std::string& key, double weight) {
+    void RecordAccess(CacheKey key, double weight) {
         const std::scoped_lock lock(mutex_);
         policy_.RecordAccess(key, weight);
     }
 
     /// See EvictionPolicy::IsWorthLoading.
-    [[nodiscard]] bool IsWorthLoading(const std::string& key, uint64_t byte_count) {
+    [[nodiscard]] bool IsWorthLoading(CacheKey key, uint64_t byte_count) {
         const std::scoped_lock lock(mutex_);
         return !entries_.contains(key) && policy_.IsWorthLoading(key, byte_count + (2 * kEntryOverheadBytes));
     }
 
     /// Has no effect on a value that is being loaded.
-    void RemoveValue(const std::string& key) {
+    void RemoveValue(CacheKey key) {
         const std::scoped_lock lock(mutex_);
         if (policy_.IsResident(key)) {
             policy_.RemoveEntry(key);
@@ -67,7 +72,7 @@ public:
     }
 
     /// Unless `is_retained`, only the requests that share the load receive the value.
-    void LoadValue(const std::string& key, const std::function<Pointer()>& load, bool is_retained = true) {
+    void LoadValue(CacheKey key, const std::function<Pointer()>& load, bool is_retained = true) {
         Pointer value;
         try {
             value = load();
@@ -78,7 +83,9 @@ public:
         }
         std::vector<Future> evicted_values;  // Destroyed after the mutex is released.
         const std::scoped_lock lock(mutex_);
-        entries_.at(key).promise.set_value(value);
+        Entry& entry = entries_.at(key);
+        entry.value = value;
+        entry.promise.set_value(value);
         if (!is_retained) {
             entries_.erase(key);
             return;
@@ -89,7 +96,7 @@ public:
     }
 
     /// Runs `load` on the calling thread after a miss.
-    Pointer GetValue(const std::string& key, const std::function<Pointer()>& load) {
+    Pointer GetValue(CacheKey key, const std::function<Pointer()>& load) {
         const Lookup lookup = LookUpValue(key);
         if (lookup.is_miss) {
             LoadValue(key, load);
@@ -108,11 +115,12 @@ private:
     struct Entry {
         std::promise<Pointer> promise;
         Future future = promise.get_future();
+        Pointer value;  ///< Of `future`, once it is ready.
     };
 
     mutable std::mutex mutex_;
     EvictionPolicy policy_;
-    absl::node_hash_map<std::string, Entry> entries_;
+    absl::flat_hash_map<CacheKey, Entry> entries_;
 };
 
 }  // namespace splitplan

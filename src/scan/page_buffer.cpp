@@ -10,14 +10,22 @@ constexpr uint64_t kMinSequentialBytes = 64 << 10;
 constexpr uint64_t kSequentialBytesPerReadAheadByte = 2;
 
 void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
-    if (!ranges.empty() && ranges.back().end == range.begin) {
-        ranges.back().end = range.end;
+    if (!ranges.empty() && ranges.back().end >= range.begin) {
+        ranges.back().end = std::max(ranges.back().end, range.end);
     } else {
         ranges.push_back(range);
     }
 }
 
 }  // namespace
+
+void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges) {
+    if (begin < end) {
+        AppendRange({.begin = static_cast<uint32_t>(begin / kImagePageBytes),
+                     .end = static_cast<uint32_t>(((end - 1) / kImagePageBytes) + 1)},
+                    ranges);
+    }
+}
 
 void PageBuffer::RequestFollowingPages(const ImageSection& section) {
     if (!HasRequests()) {
@@ -32,14 +40,14 @@ void PageBuffer::RequestFollowingPages(const ImageSection& section) {
     }
 }
 
-void PageBuffer::LoadPages(const PageReader& read_pages) {
+void PageBuffer::LoadPages(absl::FunctionRef<void(std::span<const PageRange>, char*)> fill_pages) {
     std::ranges::sort(requested_pages_);
     std::vector<PageRange> ranges;
     for (const uint32_t page : requested_pages_) {
         AppendRange({.begin = page, .end = page + 1}, ranges);
     }
     GetImage();
-    read_pages(ranges, image_);
+    fill_pages(ranges, image_.get());
     requested_pages_.clear();
 
     const auto middle = ranges.insert(ranges.end(), loaded_ranges_.begin(), loaded_ranges_.end());

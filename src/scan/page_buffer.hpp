@@ -1,6 +1,8 @@
 // One task's copy of the pages of a column image that it has needed so far.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 
@@ -8,13 +10,18 @@
 
 namespace splitplan {
 
+/// `bytes` is valid during the call.
+using PageVisitor = absl::FunctionRef<void(uint32_t page, std::string_view bytes)>;
+/// Visits the pages of the ascending `ranges` in order, or throws.
+using PageReader = std::function<void(std::span<const PageRange> ranges, PageVisitor visit)>;
+
+/// Adds the pages of the bytes from `begin` to `end` to `ranges`. `begin` must not be below that of an earlier call.
+void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges);
+
 /// Each page lies at its offset in the image, so kernels read the buffer as they read a complete image. The other
 /// bytes are readable, but their values are unspecified. Not thread-safe.
 class PageBuffer {
 public:
-    /// Copies the ascending `ranges` into `image`, or throws. If it throws, it can retain `image` and still write them.
-    using PageReader = std::function<void(std::span<const PageRange> ranges, const std::shared_ptr<char>& image)>;
-
     explicit PageBuffer(uint64_t image_bytes) : states_((image_bytes + kImagePageBytes - 1) / kImagePageBytes) {}
 
     /// Adds the pages of the bytes from `begin` to `end` to the next load.
@@ -29,8 +36,8 @@ public:
     [[nodiscard]] bool HasRequests() const { return !requested_pages_.empty(); }
     /// If the requests continue a long sequence of loaded pages of `section`, adds pages that follow them.
     void RequestFollowingPages(const ImageSection& section);
-    /// Waits for the requested pages. After an exception, the buffer must not be used.
-    void LoadPages(const PageReader& read_pages);
+    /// `fill_pages` writes the requested pages. After an exception, the buffer must not be used.
+    void LoadPages(absl::FunctionRef<void(std::span<const PageRange> ranges, char* image)> fill_pages);
 
     /// Returns the offsets of the first and after the last byte of the loaded pages that are contiguous with `offset`.
     [[nodiscard]] std::pair<uint64_t, uint64_t> FindLoadedExtent(uint64_t offset) const;

@@ -43,14 +43,23 @@ std::optional<ColumnBounds> ReadColumnBounds(const EncodedColumn& statistics, si
     if (column_index >= statistics.GetRowCount() / kFieldCount) {
         return std::nullopt;
     }
-    VectorArray<uint32_t> rows;
-    IntegerVector fields;
-    statistics.ReadIntegers(SelectRange(column_index * kFieldCount, kFieldCount, rows), fields);
-    if (fields.values[kTypeId] != static_cast<int64_t>(type.id())) {
+    std::array<int64_t, kFieldCount> fields{};
+    if (statistics.GetEncoding() == ColumnEncoding::kFrameOfReference) {
+        const PackedArray codes = statistics.GetCodes();
+        for (size_t index = 0; index < kFieldCount; ++index) {
+            fields[index] = statistics.GetFrame().DecodeValue(codes.GetValue((column_index * kFieldCount) + index));
+        }
+    } else {
+        VectorArray<uint32_t> rows;
+        IntegerVector integers;
+        statistics.ReadIntegers(SelectRange(column_index * kFieldCount, kFieldCount, rows), integers);
+        std::copy_n(integers.values.begin(), kFieldCount, fields.begin());
+    }
+    if (fields[kTypeId] != static_cast<int64_t>(type.id())) {
         return std::nullopt;
     }
-    return ColumnBounds{.range = {.minimum = fields.values[kMinimum], .maximum = fields.values[kMaximum]},
-                        .can_have_nulls = fields.values[kCanHaveNulls] != 0};
+    return ColumnBounds{.range = {.minimum = fields[kMinimum], .maximum = fields[kMaximum]},
+                        .can_have_nulls = fields[kCanHaveNulls] != 0};
 }
 
 }  // namespace splitplan

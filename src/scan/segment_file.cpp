@@ -42,7 +42,7 @@ void SegmentFile::ReadBytes(uint64_t offset, std::span<char> output) {
 }
 
 std::shared_ptr<const SegmentBlock> SegmentFile::GetBlock(uint64_t block_index) {
-    return block_cache_.GetValue(std::format("{}:{}", block_index, segment_.object_key()),
+    return block_cache_.GetValue(CacheKey::HashName(segment_.object_key()).AddIndex(block_index),
                                  [&] { return DownloadBlock(block_index); });
 }
 

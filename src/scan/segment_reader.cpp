@@ -73,7 +73,7 @@ std::unique_ptr<duckdb::ParquetReader> OpenParquetReader(duckdb::ClientContext& 
     info.extended_info = duckdb::make_shared_ptr<duckdb::ExtendedOpenFileInfo>();
     info.extended_info->options[kFileOption] = duckdb::Value::POINTER(std::bit_cast<uintptr_t>(&file));
     const proto::Segment& segment = file.GetSegment();
-    const auto footer = footers.GetValue(segment.object_key(), [&] {
+    const auto footer = footers.GetValue(CacheKey::HashName(segment.object_key()), [&] {
         return std::make_shared<SegmentFooter>(
             SegmentFooter{duckdb::ParquetReader(context, info, duckdb::ParquetOptions()).metadata});
     });

@@ -11,18 +11,22 @@
 
 namespace splitplan {
 
+/// Limits `runs` to the task's slice of a row group of `row_count` rows.
+void KeepSlice(const proto::RowSlice& slice, uint32_t row_count, std::vector<RowRun>& runs);
+
 /// Requests columns ahead of their use, so that loads overlap with each other and with the scan. Columns without a
 /// filter are requested only while row groups have rows that pass the filters. Skips the row groups whose statistics
-/// rule out every row. Not thread-safe.
+/// rule out every row. For columns on disk of which it has needed most candidate rows so far, it reads the pages of
+/// several row groups in one batch. Not thread-safe.
 class RowGroupCursor {
 public:
     /// Throws INVALID_PLAN if a split lies outside its segment.
     explicit RowGroupCursor(ScanTask& task);
 
-    /// Returns the index of the column.
+    /// Returns the index of the column. Call it before the iteration.
     size_t AddColumn(uint32_t column_id, const duckdb::LogicalType& type);
-    /// `filter` must outlive the iteration.
-    void AddFilter(size_t column_index, const ColumnFilter& filter);
+    /// `filter` must outlive the iteration. AdvanceRowGroup can bind it to another column.
+    void AddFilter(size_t column_index, ColumnFilter& filter);
     /// Makes GetBounds available for the column, and defers its loads until its values are first read.
     void RequestBounds(size_t column_index);
     /// Returns a lower bound on the ranks of the rows of a row group from the bounds of one column.
@@ -33,10 +37,10 @@ public:
     std::optional<uint32_t> AdvanceRowGroup();
     /// Returns true if the statistics show that all rows of the current row group pass the column's filters.
     [[nodiscard]] bool DoAllRowsPass(size_t column_index) const {
-        return !row_groups_.front().needs_filtering[column_index];
+        return !row_groups_.front().columns[column_index].needs_filtering;
     }
     [[nodiscard]] const std::optional<ColumnBounds>& GetBounds(size_t column_index) const {
-        return row_groups_.front().bounds[column_index];
+        return row_groups_.front().columns[column_index].bounds;
     }
     /// Returns the deleted rows of the current row group. Its row count, statistics and columns include them.
     [[nodiscard]] std::vector<DeletedRange> ListDeletedRanges() const {
@@ -46,29 +50,40 @@ public:
     [[nodiscard]] ScanPosition& GetPosition() { return position_; }
     /// Waits for a column of the current row group. It can be read until AdvanceRowGroup.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);
+    /// Starts one batch of reads for `rows` of the current row group, in those columns of which few rows are needed.
+    /// It ignores indexes that name no column.
+    void PrefetchRows(std::span<const size_t> column_indexes, std::span<const uint32_t> rows);
     /// See LookUpRows. Returns nullopt if the column of the current row group has no secondary index yet.
     std::optional<std::vector<uint32_t>> TryLookUpRows(size_t column_index, std::span<const uint32_t> fingerprints);
 
 private:
-    struct Column {
-        uint32_t column_id = 0;
-        duckdb::LogicalType type;
-        std::vector<const ColumnFilter*> filters;
+    struct Column : RequestedColumn {
+        std::vector<ColumnFilter*> filters;
         bool needs_bounds = false;
         /// A column with a filter or requested bounds is assumed to have no other use until one is observed.
         bool is_read_after_filters = true;
+        // Sums over the finished row groups that requested the column.
+        uint64_t run_row_count = 0;
+        uint64_t read_row_count = 0;
+
+        [[nodiscard]] bool IsReadDensely() const;
     };
 
-    struct RowGroup {
-        const proto::Segment* segment = nullptr;
-        uint32_t row_group_index = 0;
+    struct ColumnChunk {
+        std::optional<ColumnBounds> bounds;
+        bool needs_filtering = false;
+        std::optional<ColumnRequest> request;
+    };
+
+    struct RowGroup : RequestedRowGroup {
         uint32_t row_count = 0;
         int64_t lowest_rank = INT64_MIN;
-        ColumnCache::ColumnFuture statistics;
-        // By column index.
-        std::vector<std::optional<ColumnBounds>> bounds;
-        std::vector<bool> needs_filtering;
-        std::vector<std::unique_ptr<ColumnRequest>> columns;
+        std::shared_ptr<const CachedColumn> statistics;
+        ColumnCache::ColumnFuture pending_statistics;
+        uint64_t requested_bytes = 0;
+        uint32_t request_version = 0;  ///< The `request_version_` for which all needed columns are requested.
+        std::optional<uint64_t> prefetched_bytes;  ///< Set once its pages have been requested.
+        std::vector<ColumnChunk> columns;
     };
 
     struct Ordering {
@@ -79,22 +94,32 @@ private:
     };
 
     void RequestStatistics(RowGroup& row_group);
-    std::optional<ColumnBounds> AwaitBounds(const RowGroup& row_group, const Column& column);
+    std::optional<ColumnBounds> AwaitBounds(RowGroup& row_group, const Column& column);
     void SortCandidates(const Ordering& ordering);
     /// Moves row groups from `candidates_` to `row_groups_`, unless they are pruned.
     void SelectRowGroups();
     /// Sets `needs_filtering`. Returns false if no row can pass the filters.
     bool ApplyStatistics(RowGroup& row_group);
+    void FinishRowGroup();
+    /// Once most of the pages that were requested ahead are used, requests those of further row groups.
+    void PrefetchRowGroups();
+    /// Returns the bytes of the requested pages, or nullopt if a column's head is not in memory yet.
+    std::optional<uint64_t> TryPrefetchRowGroup(RowGroup& row_group);
+    /// Returns the rows that the run indexes will select, or none if finding them is costly. Rebinds the filters.
+    std::vector<RowRun> PredictRuns(RowGroup& row_group);
     void RequestColumns(bool includes_unfiltered_columns);
-    std::unique_ptr<ColumnRequest> RequestColumn(const RowGroup& row_group, const Column& column);
+    void RequestColumn(RowGroup& row_group, size_t column_index);
 
     ScanTask& task_;
     CacheClient cache_client_;
     ScanPosition position_;
+    RequestedColumn statistics_column_{.chunk_id = {.column_id = kStatisticsColumnId, .type = kStatisticsType}};
     std::vector<Column> columns_;
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
     std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.
     std::optional<Ordering> ordering_;
+    uint64_t finished_row_count_ = 0;  ///< Of the finished row groups that had candidates.
+    uint32_t request_version_ = 1;     ///< Incremented when another column turns out to be read after the filters.
     bool uses_statistics_ = false;
     bool has_read_unfiltered_column_ = false;
 };

@@ -42,22 +42,6 @@ void KeepRows(const std::vector<uint32_t>& rows, std::vector<RowRun>& runs) {
     }
 }
 
-void KeepSlice(const proto::RowSlice& slice, uint32_t row_count, std::vector<RowRun>& runs) {
-    if (slice.count() <= 1) {
-        return;
-    }
-    const auto get_boundary = [&](uint64_t index) {
-        return static_cast<uint32_t>(std::min<uint64_t>(row_count, row_count * index / slice.count()));
-    };
-    const uint32_t begin = get_boundary(slice.index());
-    const uint32_t end = get_boundary(slice.index() + uint64_t{1});
-    for (RowRun& run : runs) {
-        run.begin = std::max(run.begin, begin);
-        run.end = std::min(run.end, end);
-    }
-    std::erase_if(runs, [](const RowRun& run) { return run.begin >= run.end; });
-}
-
 /// A filter on a dictionary of up to this size is cheap to bind, and can rule out the row group.
 constexpr double kMaxEagerEntryCount = 1024;
 /// From this length, the rows of a run are filtered by themselves, because consecutive codes unpack faster.
@@ -147,6 +131,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
     ChooseRunFilter();
     const auto indexed_rows = task_.options.use_secondary_indexes ? TryUseSecondaryIndex() : std::nullopt;
     if (indexed_rows && indexed_rows->empty()) {
+        position_.run_row_count = CountRows(runs_);
         return;
     }
     if (!indexed_rows && !deferred_filters_.empty()) {
@@ -165,6 +150,7 @@ void RowSelector::SelectRuns(uint32_t row_count) {
         SplitRunsByKey(row_count);
     }
     KeepSlice(task_.slice, row_count, runs_);
+    position_.run_row_count = CountRows(runs_);
     if (indexed_rows) {
         deferred_filters_.clear();
         KeepRows(*indexed_rows, runs_);

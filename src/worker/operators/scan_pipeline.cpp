@@ -179,6 +179,7 @@ bool ScanPipeline::ReadChunk(const std::vector<Slot>& output_slots, duckdb::Data
             return false;
         }
     }
+    cursor_.PrefetchRows(output_slots, {batch_.GetRows(RowSelector::kRowGroupSource), batch_.GetRowCount()});
     for (size_t index = 0; index < output_slots.size(); ++index) {
         chunk.data[index].Reference(batch_.GetVector(output_slots[index]));
     }

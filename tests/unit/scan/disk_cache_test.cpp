@@ -14,7 +14,7 @@ namespace {
 TEST(DiskCacheTest, MutatedFileIsAMiss) {
     const auto directory = std::filesystem::temp_directory_path() / GenerateRandomId();
     const ColumnImage image(EncodeHex(ComputeDigest("image")));
-    DiskCache(directory, 1 << 20).WriteImage("key", image, /*head_bytes=*/8);
+    DiskCache(directory, 1 << 20).WriteImage(CacheKey::HashName("key"), image, /*head_bytes=*/8);
     const std::filesystem::path path = *std::filesystem::directory_iterator(directory);
     const std::string original = ReadFile(path);
     std::mt19937 random(GTEST_FLAG_GET(random_seed));
@@ -22,7 +22,7 @@ TEST(DiskCacheTest, MutatedFileIsAMiss) {
         std::string content = iteration == 0 ? original : MutateBytes(original, random);
         content.resize(iteration % 10 == 1 ? random() % content.size() : content.size());
         std::ofstream(path, std::ios::binary) << content;
-        const auto file = DiskCache(directory, 1 << 20).OpenImage("key");
+        const auto file = DiskCache(directory, 1 << 20).OpenImage(CacheKey::HashName("key"));
         EXPECT_EQ(file ? file->ReadImage() : std::nullopt, content == original ? std::optional(image) : std::nullopt);
     }
     std::filesystem::remove_all(directory);
@@ -33,16 +33,16 @@ TEST(DiskCacheTest, FullCachePrefetchesOnlyInPlaceOfUnusedFiles) {
     DiskCache cache(directory, 1 << 20);
     const auto access_files = [&](int file_count) {
         for (int index = 0; index < 10000; ++index) {
-            cache.RecordAccess(std::to_string(index % file_count));
+            cache.RecordAccess(CacheKey::HashName(std::to_string(index % file_count)));
         }
     };
     for (int index = 0; index < 8; ++index) {
-        cache.WriteImage(std::to_string(index), ColumnImage(120000, 'a'), /*head_bytes=*/8);
+        cache.WriteImage(CacheKey::HashName(std::to_string(index)), ColumnImage(120000, 'a'), /*head_bytes=*/8);
     }
     access_files(8);
-    EXPECT_FALSE(cache.ShouldPrefetchImage("new"));
+    EXPECT_FALSE(cache.ShouldPrefetchImage(CacheKey::HashName("new")));
     access_files(4);
-    EXPECT_TRUE(cache.ShouldPrefetchImage("new"));
+    EXPECT_TRUE(cache.ShouldPrefetchImage(CacheKey::HashName("new")));
     std::filesystem::remove_all(directory);
 }
 
@@ -51,10 +51,10 @@ TEST(DiskCacheTest, ThrashesOnlyDuringSustainedOverflow) {
     const auto start_time = std::chrono::steady_clock::now();
     const ColumnImage image(10 << 20, 'a');
     DiskCache cache(directory, 1 << 20);
-    cache.WriteImage("key", image, /*head_bytes=*/8);
+    cache.WriteImage(CacheKey::HashName("key"), image, /*head_bytes=*/8);
     EXPECT_FALSE(cache.IsThrashing());
     for (int index = 0; index < 100; ++index) {
-        cache.WriteImage("key", image, /*head_bytes=*/8);
+        cache.WriteImage(CacheKey::HashName("key"), image, /*head_bytes=*/8);
     }
     EXPECT_TRUE(cache.IsThrashing(start_time));
     EXPECT_FALSE(cache.IsThrashing(std::chrono::steady_clock::now() + std::chrono::minutes(2)));

@@ -12,13 +12,13 @@ protected:
     int AccessKeys(int first_key, int key_count) {
         int hit_count = 0;
         for (int number = first_key; number < first_key + key_count; ++number) {
-            const std::string key = std::to_string(number);
+            const CacheKey key = CacheKey::HashName(std::to_string(number));
             policy_.RecordAccess(key);
             if (!resident_keys_.insert(key).second) {
                 ++hit_count;
                 continue;
             }
-            for (const std::string& evicted_key : policy_.AdmitEntry(key, 1)) {
+            for (const CacheKey evicted_key : policy_.AdmitEntry(key, 1)) {
                 EXPECT_EQ(resident_keys_.erase(evicted_key), 1);
             }
         }
@@ -29,7 +29,7 @@ protected:
 
 private:
     EvictionPolicy policy_{100};
-    std::set<std::string> resident_keys_;
+    std::set<CacheKey> resident_keys_;
 };
 
 TEST_F(EvictionPolicyTest, RetainsFrequentEntriesDuringRepeatedLargeScans) {
@@ -51,20 +51,20 @@ TEST_F(EvictionPolicyTest, RepeatedScanOfMoreThanTheCapacityHitsEveryResidentEnt
 TEST(EvictionOrderTest, SmallEntryDisplacesAMoreFrequentLargeOne) {
     EvictionPolicy policy(4 << 20);
     for (const char* key : {"large", "large", "large", "small"}) {
-        policy.RecordAccess(key);
+        policy.RecordAccess(CacheKey::HashName(key));
     }
-    EXPECT_TRUE(policy.AdmitEntry("large", 4 << 20).empty());
-    EXPECT_EQ(policy.AdmitEntry("small", 20'000), std::vector<std::string>{"large"});
+    EXPECT_TRUE(policy.AdmitEntry(CacheKey::HashName("large"), 4 << 20).empty());
+    EXPECT_EQ(policy.AdmitEntry(CacheKey::HashName("small"), 20'000), std::vector{CacheKey::HashName("large")});
 }
 
 TEST(EvictionOrderTest, LeastRecentIgnoresAccessCounts) {
     EvictionPolicy policy(2, EvictionOrder::kLeastRecent);
     for (const char* key : {"frequent", "frequent", "frequent", "recent"}) {
-        policy.RecordAccess(key);
-        EXPECT_TRUE(policy.AdmitEntry(key, 1).empty());
+        policy.RecordAccess(CacheKey::HashName(key));
+        EXPECT_TRUE(policy.AdmitEntry(CacheKey::HashName(key), 1).empty());
     }
-    policy.RecordAccess("new");
-    EXPECT_EQ(policy.AdmitEntry("new", 1), std::vector<std::string>{"frequent"});
+    policy.RecordAccess(CacheKey::HashName("new"));
+    EXPECT_EQ(policy.AdmitEntry(CacheKey::HashName("new"), 1), std::vector{CacheKey::HashName("frequent")});
 }
 
 TEST_F(EvictionPolicyTest, AdaptsToANewWorkingSet) {

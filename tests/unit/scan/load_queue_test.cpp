@@ -16,15 +16,16 @@ TEST(LoadQueueTest, OrdersLoadsByPriorityAndThenBySubmission) {
     std::string order;
     {
         LoadQueue queue(1);
-        queue.SubmitLoad("first", high_priority, [&](LoadPriority) { submitted.wait(); });
+        queue.SubmitLoad(CacheKey::HashName("first"), high_priority, [&](LoadPriority) { submitted.wait(); });
         for (const std::string key : {"a", "b", "c", "d"}) {
-            queue.SubmitLoad(key, key == "d" ? high_priority : low_priority, [&, key](LoadPriority) {
-                order += key;
-                finished.count_down();
-            });
+            queue.SubmitLoad(CacheKey::HashName(key), key == "d" ? high_priority : low_priority,
+                             [&, key](LoadPriority) {
+                                 order += key;
+                                 finished.count_down();
+                             });
         }
-        queue.RaisePriority("b", high_priority);
-        queue.RaisePriority("d", low_priority);
+        queue.RaisePriority(CacheKey::HashName("b"), high_priority);
+        queue.RaisePriority(CacheKey::HashName("d"), low_priority);
         submitted.count_down();
         finished.wait();
     }

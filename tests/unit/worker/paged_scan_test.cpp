@@ -92,6 +92,33 @@ TEST_F(PagedScanTest, ReadsOnlyThePagesOfSelectedRows) {
                 IsBetween(kRunBytes, 300 * kKibibyte));
 }
 
+TEST_F(PagedScanTest, ReadsAheadOnlyThePagesOfLaterRowGroupsThatItNeeds) {
+    RunSql(reference, R"(
+        CREATE TABLE days AS
+        SELECT i AS id, (i % 102400 // 5120 * 7919 + i // 5120 % 2)::INTEGER AS k, 'key-' || k AS name,
+               (hash(i) % 1000000)::INTEGER AS amount, md5(i::VARCHAR) AS token,
+               if(i % 102400 = 6000, '', i || repeat('x', if(amount < 100, 9000, amount % 30))) AS note
+        FROM range(819200) numbers(i))");
+    harness = std::make_unique<ScanHarness>(database, "days", 409'600, 102'400);
+    harness->RestartCache(/*memory_capacity_bytes=*/1 << 18);
+    constexpr uint64_t kRunBytes = 5120 * 20 / 8;
+    for (const std::string predicate : {"k IN (0, 23758, 5, 6, 7, 8)", "name IN ('key-0', 'key-23758')"}) {
+        EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM days WHERE " + predicate),
+                    IsBetween(16 * kRunBytes, 16 * (kRunBytes + (2 * kImagePageBytes))));
+    }
+    std::mt19937 random(GTEST_FLAG_GET(random_seed));
+    for (int iteration = 0; iteration < 20; ++iteration) {
+        const std::string rows = std::format("FROM days WHERE k IN (7920, {}, 1, 2, 3) AND (amount < {} OR id = 6000)",
+                                             random() % 10 * 15838, 100 << (random() % 10));
+        ExpectCorrectResult("SELECT id, token, note, name " + rows + " ORDER BY id");
+        ExpectCorrectResult("SELECT token, note, k " + rows + " ORDER BY amount DESC, id LIMIT 30");
+        ExpectCorrectResult("SELECT sum(id), max(token) " + rows);
+        for (const auto& entry : std::filesystem::directory_iterator(harness->GetCacheDirectory())) {
+            File(entry.path(), O_WRONLY).WriteAt(random() % (entry.file_size() + 1), "x");
+        }
+    }
+}
+
 TEST_F(PagedScanTest, SkipsZonesOutsideARange) {
     const std::string sql = "SELECT count(*), sum(amount) FROM facts WHERE moment >= TIMESTAMP '2026-01-05'";
     const uint64_t byte_count = MeasurePageBytes(sql);
