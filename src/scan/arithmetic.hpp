@@ -1,7 +1,7 @@
 // Vectorized arithmetic on IntegerVectors, for batches in which it provably equals DuckDB's.
 #pragma once
 
-#include "scan/integer_vector.hpp"
+#include "scan/kernels.hpp"
 
 namespace splitplan {
 
@@ -42,5 +42,10 @@ void EvaluateOperation(const Operation& operation, const IntegerVector& left, co
 /// unless the operands' magnitudes exclude an overflow and a difference in rounding.
 bool TryEvaluateOperation(const Operation& operation, const IntegerVector& left, const IntegerVector& right,
                           size_t row_count, IntegerVector& output);
+
+/// Equals DecodeValidCodes, kToDouble with `divisor`, and kMultiplyDoubles by `factor`, in one pass. It writes whole
+/// vectors. The magnitudes of the values must be below kMaxDividendMagnitude.
+void DecodeScaledDoubles(std::span<const uint32_t> codes, FrameOfReference frame, int64_t divisor, double factor,
+                         IntegerVector& output);
 
 }  // namespace splitplan

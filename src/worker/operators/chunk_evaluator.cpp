@@ -136,13 +136,35 @@ const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
                           *column.integers);
     } else if (column.storage != nullptr) {
         DecodeValidCodes(GetCodes(slot), column.storage->GetFrame(), column.integers->values.data());
-    } else {
-        slot = batch_.GetUncastSlot(slot);
+    } else if (slot = batch_.GetUncastSlot(slot); !TryDecodeScaledDoubles(slot, *column.integers)) {
         const auto& operands = batch_.GetOperandSlots(slot);
         EvaluateOperation(*batch_.GetOperation(slot), ComputeIntegers(operands.front()),
                           ComputeIntegers(operands.back()), row_count_, *column.integers);
     }
     return *column.integers;
+}
+
+bool ChunkEvaluator::TryDecodeScaledDoubles(Slot slot, IntegerVector& output) {
+    double factor = 1;
+    if (const auto& operands = batch_.GetOperandSlots(slot);
+        batch_.GetOperation(slot)->opcode == Opcode::kMultiplyDoubles) {
+        const size_t factor_index = GetColumn(operands[0]).is_constant ? 0 : 1;
+        if (!GetColumn(operands[factor_index]).is_constant) {
+            return false;
+        }
+        factor = std::bit_cast<double>(GetConstant(operands[factor_index]));
+        slot = operands[1 - factor_index];
+    }
+    const std::optional<Operation>& cast = batch_.GetOperation(slot);
+    if (!cast || cast->opcode != Opcode::kToDouble) {
+        return false;
+    }
+    const Slot stored_slot = batch_.GetOperandSlots(slot)[0];
+    const EncodedColumn* storage = GetColumn(stored_slot).storage;
+    if (storage != nullptr) {
+        DecodeScaledDoubles(GetCodes(stored_slot), storage->GetFrame(), cast->constant, factor, output);
+    }
+    return storage != nullptr;
 }
 
 void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {

@@ -51,6 +51,8 @@ private:
     Column& GetColumn(Slot slot) { return *columns_[slot]; }
     Column& AddColumn(Slot slot);
     const IntegerVector& ComputeIntegers(Slot slot);
+    /// Evaluates a stored number that is cast to DOUBLE, or its product with a constant.
+    bool TryDecodeScaledDoubles(Slot slot, IntegerVector& output);
     int64_t GetConstant(Slot slot) { return batch_.GetIntegers(slot).values[batch_index_]; }
     /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`.
     void MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask);

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "scan/arithmetic.hpp"
 #include "scan/integer_key_set.hpp"
 #include "scan/mask_kernels.hpp"
 
@@ -59,6 +60,24 @@ TEST_P(KernelsTest, ReducesMaskedRows) {
         ASSERT_EQ(SumMaskedDoubles({doubles.data(), count}, mask), integer_sum);
         const auto [minimum, maximum] = FindMaskedExtremes({integers.values.data(), count}, mask);
         ASSERT_EQ(std::pair(minimum, maximum), extremes);
+    }
+}
+
+TEST_P(KernelsTest, RoundsScaledDoublesLikeADivision) {
+    for (int64_t divisor = 1; divisor <= 100'000'000'000'000'000; divisor *= 10) {
+        for (uint32_t iteration = 0; iteration < 50; ++iteration) {
+            const FrameOfReference frame{.base = static_cast<int64_t>(random()) >> (13 + iteration),
+                                         .step = 1 + (random() % 1000),
+                                         .null_code = UINT32_MAX};
+            const double factor = iteration % 2 == 0 ? 1 : static_cast<double>(random() % 2000) / -1000;
+            std::ranges::generate(rows, [&] { return (random() % UINT32_MAX) >> (iteration % 32); });
+            IntegerVector doubles;
+            DecodeScaledDoubles({rows.data(), RowMask::kMaxRowCount}, frame, divisor, factor, doubles);
+            for (size_t index = 0; index < RowMask::kMaxRowCount; ++index) {
+                const auto value = static_cast<double>(frame.DecodeValue(rows[index]));
+                ASSERT_EQ(doubles.values[index], std::bit_cast<int64_t>(value / static_cast<double>(divisor) * factor));
+            }
+        }
     }
 }
 
