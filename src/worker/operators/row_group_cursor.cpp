@@ -22,6 +22,12 @@ constexpr uint64_t kPrefetchGrowth = 8;
 /// A filter is bound twice only to a dictionary with at least this many rows per entry.
 constexpr uint64_t kMinRowsPerPredictedEntry = 256;
 
+std::vector<RowRun> MakeSingleRowRuns(std::span<const uint32_t> rows) {
+    std::vector<RowRun> runs(rows.size());
+    std::ranges::transform(rows, runs.begin(), [](uint32_t row) { return RowRun{.begin = row, .end = row + 1}; });
+    return runs;
+}
+
 }  // namespace
 
 void KeepSlice(const proto::RowSlice& slice, uint32_t row_count, std::vector<RowRun>& runs) {
@@ -89,6 +95,29 @@ void RowGroupCursor::OrderRowGroups(size_t column_index, RankBound find_lowest_r
     }
 }
 
+void RowGroupCursor::EnableRevisits(std::function<std::vector<Revisit>()> list_revisits) {
+    list_revisits_ = std::move(list_revisits);
+    for (Column& column : columns_) {
+        column.is_read_after_filters = false;
+    }
+}
+
+void RowGroupCursor::StartRevisits() {
+    row_groups_.resize(1);
+    candidates_.clear();
+    for (auto& [row_group, rows] : std::exchange(list_revisits_, nullptr)()) {
+        std::ranges::sort(rows);
+        candidates_.push_back(
+            {row_group, row_group.segment->row_group_row_counts(static_cast<int>(row_group.row_group_index))});
+        candidates_.back().revisited_rows = std::move(rows);
+    }
+    for (Column& column : columns_) {
+        column.filters.clear();
+        column.is_read_after_filters = false;
+    }
+    SelectRowGroups();
+}
+
 void RowGroupCursor::RequestStatistics(RowGroup& row_group) {
     if (row_group.statistics || row_group.pending_statistics.valid()) {
         return;
@@ -139,7 +168,10 @@ std::optional<uint32_t> RowGroupCursor::AdvanceRowGroup() {
         SortCandidates(*ordering_);
     }
     SelectRowGroups();
-    if (row_groups_.size() == 1 || (ordering_ && row_groups_[1].lowest_rank > ordering_->get_max_rank())) {
+    if (!HasNextRowGroup() && list_revisits_) {
+        StartRevisits();
+    }
+    if (!HasNextRowGroup()) {
         return std::nullopt;
     }
     row_groups_.pop_front();
@@ -181,7 +213,7 @@ std::optional<uint64_t> RowGroupCursor::TryPrefetchRowGroup(RowGroup& row_group)
             if (result == nullptr) {
                 return std::nullopt;
             }
-            if (result->file && columns_[index].IsReadDensely()) {
+            if (result->file && (columns_[index].IsReadDensely() || !row_group.revisited_rows.empty())) {
                 requests.push_back(&*request);
             }
         }
@@ -195,6 +227,9 @@ std::optional<uint64_t> RowGroupCursor::TryPrefetchRowGroup(RowGroup& row_group)
 }
 
 std::vector<RowRun> RowGroupCursor::PredictRuns(RowGroup& row_group) {
+    if (!row_group.revisited_rows.empty()) {
+        return MakeSingleRowRuns(row_group.revisited_rows);
+    }
     std::vector<RowRun> runs = {{.end = row_group.row_count}};
     for (size_t index = 0; index < columns_.size(); ++index) {
         auto& request = row_group.columns[index].request;
@@ -224,20 +259,18 @@ std::vector<RowRun> RowGroupCursor::PredictRuns(RowGroup& row_group) {
 }
 
 void RowGroupCursor::PrefetchRows(std::span<const size_t> column_indexes, std::span<const uint32_t> rows) {
-    std::vector<RowRun> runs;
     for (const size_t index : column_indexes) {
         if (index >= columns_.size()) {
             continue;
         }
-        auto& request = row_groups_.front().columns[index].request;
-        const CachedColumn* result = request ? request->FindResult() : nullptr;
-        if (result == nullptr || !result->file || columns_[index].IsReadDensely() || !std::ranges::is_sorted(rows)) {
-            continue;
+        ColumnRequest& request = UseColumn(index);
+        const CachedColumn* result = request.FindResult();
+        if (result != nullptr && result->file && !columns_[index].IsReadDensely() && std::ranges::is_sorted(rows)) {
+            request.PrefetchRows(MakeSingleRowRuns(rows));
         }
-        for (const uint32_t row : rows.subspan(runs.size())) {
-            runs.push_back({.begin = row, .end = row + 1});
-        }
-        request->PrefetchRows(runs);
+    }
+    if (IsRevisiting()) {
+        PrefetchRowGroups();
     }
     cache_client_.SubmitReads();
 }
@@ -276,6 +309,10 @@ bool RowGroupCursor::ApplyStatistics(RowGroup& row_group) {
 }
 
 std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_index) {
+    return UseColumn(column_index).AwaitView(position_);
+}
+
+ColumnRequest& RowGroupCursor::UseColumn(size_t column_index) {
     if (DoAllRowsPass(column_index)) {
         const bool is_new_use = !std::exchange(columns_[column_index].is_read_after_filters, true);
         request_version_ += is_new_use ? 1 : 0;
@@ -284,7 +321,7 @@ std::shared_ptr<const EncodedColumn> RowGroupCursor::GetColumn(size_t column_ind
         }
     }
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access): RequestColumns covers the current row group.
-    return row_groups_.front().columns[column_index].request->AwaitView(position_);
+    return *row_groups_.front().columns[column_index].request;
 }
 
 std::optional<std::vector<uint32_t>> RowGroupCursor::TryLookUpRows(size_t column_index,

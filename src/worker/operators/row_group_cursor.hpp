@@ -33,6 +33,19 @@ public:
     using RankBound = std::function<int64_t(const std::optional<ColumnBounds>& bounds)>;
     /// Visits the row groups in ascending order of `find_lowest_rank`, until that exceeds `get_max_rank()`.
     void OrderRowGroups(size_t column_index, RankBound find_lowest_rank, std::function<int64_t()> get_max_rank);
+    struct Revisit {
+        RequestedRowGroup row_group;
+        std::vector<uint32_t> rows;  ///< Those that will be read.
+    };
+    /// After the last row group, visits those that `list_revisits` then returns again, in that order and without
+    /// filters. Defers the loads of each column until its values are first read.
+    void EnableRevisits(std::function<std::vector<Revisit>()> list_revisits);
+    [[nodiscard]] bool IsRevisiting() const { return !row_groups_.front().revisited_rows.empty(); }
+    [[nodiscard]] const RequestedRowGroup& GetRowGroup() const { return row_groups_.front(); }
+    /// Returns false if at most revisits follow the current row group.
+    [[nodiscard]] bool HasNextRowGroup() const {
+        return row_groups_.size() > 1 && (!ordering_ || row_groups_[1].lowest_rank <= ordering_->get_max_rank());
+    }
     /// Releases the current row group. Returns the row count of the next one, or nullopt after the last.
     std::optional<uint32_t> AdvanceRowGroup();
     /// Returns true if the statistics show that all rows of the current row group pass the column's filters.
@@ -50,8 +63,8 @@ public:
     [[nodiscard]] ScanPosition& GetPosition() { return position_; }
     /// Waits for a column of the current row group. It can be read until AdvanceRowGroup.
     std::shared_ptr<const EncodedColumn> GetColumn(size_t column_index);
-    /// Starts one batch of reads for `rows` of the current row group, in those columns of which few rows are needed.
-    /// It ignores indexes that name no column.
+    /// Requests the columns, and starts one batch of reads for `rows` of the current row group in those of which few
+    /// rows are needed. It ignores indexes that name no column.
     void PrefetchRows(std::span<const size_t> column_indexes, std::span<const uint32_t> rows);
     /// See LookUpRows. Returns nullopt if the column of the current row group has no secondary index yet.
     std::optional<std::vector<uint32_t>> TryLookUpRows(size_t column_index, std::span<const uint32_t> fingerprints);
@@ -84,6 +97,7 @@ private:
         uint32_t request_version = 0;  ///< The `request_version_` for which all needed columns are requested.
         std::optional<uint64_t> prefetched_bytes;  ///< Set once its pages have been requested.
         std::vector<ColumnChunk> columns;
+        std::vector<uint32_t> revisited_rows;  ///< Ascending.
     };
 
     struct Ordering {
@@ -101,6 +115,9 @@ private:
     /// Sets `needs_filtering`. Returns false if no row can pass the filters.
     bool ApplyStatistics(RowGroup& row_group);
     void FinishRowGroup();
+    void StartRevisits();
+    /// Returns the request for a column of the current row group, which is about to be read.
+    ColumnRequest& UseColumn(size_t column_index);
     /// Once most of the pages that were requested ahead are used, requests those of further row groups.
     void PrefetchRowGroups();
     /// Returns the bytes of the requested pages, or nullopt if a column's head is not in memory yet.
@@ -118,6 +135,7 @@ private:
     std::deque<RowGroup> row_groups_{1};  ///< Starts with the current one, which is initially a placeholder.
     std::deque<RowGroup> candidates_;     ///< Those that follow `row_groups_`.
     std::optional<Ordering> ordering_;
+    std::function<std::vector<Revisit>()> list_revisits_;
     uint64_t finished_row_count_ = 0;  ///< Of the finished row groups that had candidates.
     uint32_t request_version_ = 1;     ///< Incremented when another column turns out to be read after the filters.
     bool uses_statistics_ = false;

@@ -159,9 +159,24 @@ void RowSelector::SelectRuns(uint32_t row_count) {
         std::erase_if(active_filters_, [&](const Filter* filter) {
             return PruneZones(batch_.GetStorage(filter->slot), *filter->predicate, runs_);
         });
+        ApplyZoneFilter();
     }
     RemoveDeletedRows(cursor_.ListDeletedRanges(), runs_);
     position_.remaining_runs = runs_;
+}
+
+void RowSelector::ApplyZoneFilter() {
+    const auto range = find_zone_range_ && !runs_.empty() ? find_zone_range_() : std::nullopt;
+    if (!range) {
+        return;
+    }
+    const EncodedColumn& column = batch_.GetStorage(zone_filter_slot_);
+    const auto filter = CreateRangeFilter(range->minimum, range->maximum);
+    if (const FilterOutcome outcome = filter->BindColumn(column); outcome == FilterOutcome::kNoRows) {
+        runs_.clear();
+    } else if (outcome == FilterOutcome::kSomeRows) {
+        PruneZones(column, *filter, runs_);
+    }
 }
 
 bool RowSelector::BindFilter(Filter& filter) {

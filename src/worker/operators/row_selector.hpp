@@ -38,6 +38,12 @@ public:
     const FilterOutcome& AddRangeFilter(Slot slot, ValueRange range);
     /// Removes most rows outside the ascending `ranges`, unless the filters that `slot` has do so already.
     void AddOptionalRanges(Slot slot, std::vector<ValueRange> ranges);
+    /// At the start of each row group, removes the zones of `slot` outside the range that `find_range` returns, and
+    /// possibly its NULLs. A later step must test the other rows.
+    void SetZoneFilter(Slot slot, std::function<std::optional<ValueRange>()> find_range) {
+        zone_filter_slot_ = slot;
+        find_zone_range_ = std::move(find_range);
+    }
     /// Like AddFilter, but adds each filter once. Returns nullptr if key filters are disabled.
     const FilterOutcome* AddKeyFilter(Slot slot, const KeyIndex& index);
     /// Removes no rows, but lets FindKeyIds use the run index of `slot` if no filter uses a run index.
@@ -83,6 +89,7 @@ private:
     /// Binds those that pay off if `row_count` of `candidate_count` rows reach them. Returns false as BindFilter does.
     bool BindDeferredFilters(double row_count, double candidate_count);
     void ChooseRunFilter();
+    void ApplyZoneFilter();
     /// Returns ascending rows that include all that pass one filter, or nullopt if no secondary index pays off.
     std::optional<std::vector<uint32_t>> TryUseSecondaryIndex();
     /// Sets `candidate_runs_`.
@@ -106,6 +113,8 @@ private:
     std::optional<bool> reads_chunks_;  ///< Unset until the row group's first batch.
     std::vector<RunChunk> chunks_;
     std::vector<const RunChunk*> batch_chunks_;
+    Slot zone_filter_slot_ = 0;
+    std::function<std::optional<ValueRange>()> find_zone_range_;
     Filter key_id_filter_;
     const Filter* run_filter_ = nullptr;
     std::vector<RowRun> runs_;

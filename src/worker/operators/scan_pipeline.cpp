@@ -200,7 +200,9 @@ bool ScanPipeline::StartNextRowGroup() {
     for (const auto& reset_cache : cache_resets_) {
         reset_cache();
     }
-    selector_.SelectRuns(*row_count);
+    if (!cursor_.IsRevisiting()) {
+        selector_.SelectRuns(*row_count);
+    }
     for (const auto& step : steps_) {
         step->StartRowGroup();
     }

@@ -35,11 +35,24 @@ public:
                       : INT64_MIN;
     }
 
-    /// Removes most rows by their codes. Requires a scanned, integer-ordered column.
-    size_t SelectCandidates(uint32_t* indexes) {
+    // The next three methods require a scanned, integer-ordered column.
+
+    [[nodiscard]] ValueRange GetPassingRange() const {
         const int64_t bound = GetThreshold() ^ inversion_mask_;
-        const auto filter =
-            inversion_mask_ == 0 ? CreateRangeFilter(INT64_MIN, bound) : CreateRangeFilter(bound, INT64_MAX);
+        return inversion_mask_ == 0 ? ValueRange{.maximum = bound} : ValueRange{.minimum = bound};
+    }
+
+    /// Returns nullopt if NULLs of the current row group pass too, or every row does.
+    [[nodiscard]] std::optional<ValueRange> FindZoneRange() const {
+        if (GetThreshold() == INT64_MAX || (null_rank_ <= GetThreshold() && batch_.GetStorage(slot_).HasNulls())) {
+            return std::nullopt;
+        }
+        return GetPassingRange();
+    }
+
+    /// Removes most rows by their codes.
+    size_t SelectCandidates(uint32_t* indexes) {
+        const auto filter = CreateRangeFilter(GetPassingRange().minimum, GetPassingRange().maximum);
         const EncodedColumn& column = batch_.GetStorage(slot_);
         const bool passes_nulls = column.HasNulls() && null_rank_ <= GetThreshold();
         const FilterOutcome outcome = passes_nulls ? FilterOutcome::kNotApplicable : filter->BindColumn(column);
@@ -85,21 +98,36 @@ private:
     VectorArray<int64_t> passed_ranks_{};
 };
 
-/// Holds the rows that pass the threshold until the row group ends or they fill a batch, and tests them again. So the
-/// other columns are read once, and for fewer rows.
+/// Holds the rows that pass the threshold until the scan ends, and then revisits the row groups of those that still
+/// pass. So the other columns are read only for about `row_limit` rows. If too many rows tie, it holds the further ones
+/// only until they fill a batch.
 class DeferringStep final : public ScanStep {
 public:
-    DeferringStep(ScanStep& child, ScanBatch& batch, std::shared_ptr<const ThresholdPredicate> predicate)
-        : child_(child), batch_(batch), predicate_(std::move(predicate)), source_count_(batch.GetSourceCount()) {}
+    DeferringStep(ScanPipeline& pipeline, std::shared_ptr<const ThresholdPredicate> predicate, size_t row_limit)
+        : child_(pipeline.GetLastStep()),
+          batch_(pipeline.GetBatch()),
+          cursor_(pipeline.GetCursor()),
+          predicate_(std::move(predicate)),
+          max_held_row_count_(4 * (row_limit + kVectorSize)) {
+        cursor_.EnableRevisits(std::bind_front(&DeferringStep::ListRevisits, this));
+    }
+
+    void StartRowGroup() override {
+        if (cursor_.IsRevisiting()) {
+            current_ = std::move(held_row_groups_.front());
+            held_row_groups_.pop_front();
+            next_index_ = 0;
+        }
+    }
 
     bool ReadBatch() override {
         size_t row_count = 0;
-        while (row_count == 0 && (next_index_ < ranks_.size() || CollectRows())) {
-            for (; next_index_ < ranks_.size() && row_count < kVectorSize; ++next_index_) {
+        while (row_count == 0 && (next_index_ < current_.ranks.size() || CollectRows())) {
+            for (; next_index_ < current_.ranks.size() && row_count < kVectorSize; ++next_index_) {
                 for (size_t source = 0; source < source_count_; ++source) {
-                    batch_.GetRows(source)[row_count] = rows_[(next_index_ * source_count_) + source];
+                    batch_.GetRows(source)[row_count] = current_.rows[(next_index_ * source_count_) + source];
                 }
-                row_count += ranks_[next_index_] <= predicate_->GetThreshold() ? 1 : 0;
+                row_count += current_.ranks[next_index_] <= predicate_->GetThreshold() ? 1 : 0;
             }
         }
         batch_.SetRowCount(row_count);
@@ -107,29 +135,83 @@ public:
     }
 
 private:
-    /// Returns false at the end of the row group.
+    struct HeldRows {
+        RequestedRowGroup row_group;
+        std::vector<int64_t> ranks;
+        std::vector<uint32_t> rows;  ///< For each of `ranks`, its row in every source.
+    };
+
+    /// Returns false if the row group has no further rows to output now.
     bool CollectRows() {
-        ranks_.clear();
-        rows_.clear();
+        current_ = {.row_group = cursor_.GetRowGroup()};
         next_index_ = 0;
-        while (ranks_.size() < kVectorSize && child_.ReadBatch()) {
+        while (!cursor_.IsRevisiting() && (holds_rows_ || current_.ranks.size() < kVectorSize) && child_.ReadBatch()) {
             for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
-                ranks_.push_back(predicate_->GetPassedRank(index));
+                current_.ranks.push_back(predicate_->GetPassedRank(index));
                 for (size_t source = 0; source < source_count_; ++source) {
-                    rows_.push_back(batch_.GetRows(source)[index]);
+                    current_.rows.push_back(batch_.GetRows(source)[index]);
                 }
             }
+            held_row_count_ += batch_.GetRowCount();
+            if (holds_rows_ && held_row_count_ > max_held_row_count_) {
+                RemoveFailingRows();
+                holds_rows_ = held_row_count_ <= max_held_row_count_ / 2;
+            }
         }
-        return !ranks_.empty();
+        if (holds_rows_ && !current_.ranks.empty() && cursor_.HasNextRowGroup()) {
+            held_row_groups_.push_back(std::exchange(current_, {}));
+        }
+        return !current_.ranks.empty();
+    }
+
+    void RemoveFailingRows() {
+        held_row_count_ = KeepPassingRows(current_);
+        for (HeldRows& held : held_row_groups_) {
+            held_row_count_ += KeepPassingRows(held);
+        }
+        std::erase_if(held_row_groups_, [](const HeldRows& held) { return held.ranks.empty(); });
+    }
+
+    /// Returns their count.
+    size_t KeepPassingRows(HeldRows& held) const {
+        size_t row_count = 0;
+        for (size_t index = 0; index < held.ranks.size(); ++index) {
+            held.ranks[row_count] = held.ranks[index];
+            for (size_t source = 0; source < source_count_; ++source) {
+                held.rows[(row_count * source_count_) + source] = held.rows[(index * source_count_) + source];
+            }
+            row_count += held.ranks[index] <= predicate_->GetThreshold() ? 1 : 0;
+        }
+        held.ranks.resize(row_count);
+        held.ranks.shrink_to_fit();
+        held.rows.resize(row_count * source_count_);
+        held.rows.shrink_to_fit();
+        return row_count;
+    }
+
+    std::vector<RowGroupCursor::Revisit> ListRevisits() {
+        RemoveFailingRows();
+        std::vector<RowGroupCursor::Revisit> revisits;
+        for (const HeldRows& held : held_row_groups_) {
+            revisits.push_back({.row_group = held.row_group});
+            for (size_t index = RowSelector::kRowGroupSource; index < held.rows.size(); index += source_count_) {
+                revisits.back().rows.push_back(held.rows[index]);
+            }
+        }
+        return revisits;
     }
 
     ScanStep& child_;
     ScanBatch& batch_;
+    RowGroupCursor& cursor_;
     std::shared_ptr<const ThresholdPredicate> predicate_;
-    size_t source_count_;
-    std::vector<int64_t> ranks_;
-    std::vector<uint32_t> rows_;  ///< For each of `ranks_`, its row in every source.
-    size_t next_index_ = 0;
+    size_t max_held_row_count_;
+    size_t source_count_ = batch_.GetSourceCount();
+    bool holds_rows_ = true;
+    size_t held_row_count_ = 0;
+    std::deque<HeldRows> held_row_groups_;
+    HeldRows current_;
+    size_t next_index_ = 0;  ///< In `current_`.
 };
 
 }  // namespace
@@ -147,9 +229,10 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
                                                                     top_n.limit + top_n.offset);
         if (pipeline.IsScannedColumn(slot) && IsIntegerOrdered(key.return_type)) {
             pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectCandidates, predicate));
+            pipeline.GetSelector().SetZoneFilter(slot, std::bind_front(&ThresholdPredicate::FindZoneRange, predicate));
         }
         pipeline.AddPredicate(std::bind_front(&ThresholdPredicate::SelectRows, predicate));
-        pipeline.AddStep(std::make_unique<DeferringStep>(pipeline.GetLastStep(), pipeline.GetBatch(), predicate));
+        pipeline.AddStep(std::make_unique<DeferringStep>(pipeline, predicate, top_n.limit + top_n.offset));
         if (pipeline.IsScannedColumn(slot)) {
             pipeline.GetCursor().OrderRowGroups(slot, std::bind_front(&ThresholdPredicate::FindLowestRank, predicate),
                                                 std::bind_front(&ThresholdPredicate::GetThreshold, predicate));

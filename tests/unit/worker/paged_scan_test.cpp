@@ -106,6 +106,11 @@ TEST_F(PagedScanTest, ReadsAheadOnlyThePagesOfLaterRowGroupsThatItNeeds) {
         EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM days WHERE " + predicate),
                     IsBetween(16 * kRunBytes, 16 * (kRunBytes + (2 * kImagePageBytes))));
     }
+    EXPECT_LE(MeasurePageBytes("SELECT token FROM days ORDER BY amount, id LIMIT 50"),
+              MeasurePageBytes("SELECT id FROM days ORDER BY amount, id LIMIT 50") + (80 * kImagePageBytes));
+    for (const std::string key : {"k", "amount // 100000", "amount % 50", "id // 150000 DESC", "-id"}) {
+        ExpectCorrectResult("SELECT id, token FROM days ORDER BY " + key + ", amount, id LIMIT 3000 OFFSET 5");
+    }
     std::mt19937 random(GTEST_FLAG_GET(random_seed));
     for (int iteration = 0; iteration < 20; ++iteration) {
         const std::string rows = std::format("FROM days WHERE k IN (7920, {}, 1, 2, 3) AND (amount < {} OR id = 6000)",
