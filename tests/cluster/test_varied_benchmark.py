@@ -23,12 +23,12 @@ def test_peak_round_has_right_answers_beside_a_writer(tmp_path):
     assert cluster_summary["checked_count"] == peer_summary["request_count"] == 60
 
 
-@pytest.mark.parametrize("half", ["tuning", "validation"])
-def test_templates_run_on_plain_duckdb_and_four_fifths_are_short(tmp_path, half):
+@pytest.mark.parametrize(("half", "template_count"), [("tuning", 72), ("validation", 36)])
+def test_templates_run_on_plain_duckdb_and_four_fifths_are_short(tmp_path, half, template_count):
     workload = VariedWorkload(tmp_path, ROW_COUNT, seed=1, half=half)
     reference = ReferenceDatabase(workload)
     queries = workload.list_queries()
     results = [reference.compute_result(workload.create_warm_up_request(query, 0), ROW_COUNT) for query in queries]
-    assert len(queries) == 36
-    assert sum(bool(result.rows) for result in results) >= 30
+    assert len(queries) == template_count
+    assert sum(bool(result.rows) for result in results) >= template_count * 5 / 6
     assert sum(query.weight for query in queries if query.is_short) == 0.8 * sum(query.weight for query in queries)

@@ -1,207 +1,193 @@
 -- The validation half: run it only for reported figures, and do not read it while tuning. After a change that one of
 -- these templates prompted, move the template to the tuning half and write a new one.
 
--- v01_playback_lookup: short
-SELECT p.*, d.maker FROM wh.playbacks p LEFT JOIN wh.devices d USING (device_id) WHERE p.playback_id = {playback};
+-- v37_payment_history: short
+SELECT m.paid_at, m.kind, m.amount, t.name, sum(m.amount) OVER (ORDER BY m.paid_at, m.payment_reference) AS balance
+FROM wh.payments m LEFT JOIN wh.titles t USING (title_code) WHERE m.account_id = {account} ORDER BY m.paid_at, m.payment_reference;
 
--- v02_account_summary: short
-SELECT a.email, a.plan,
-       (SELECT count(*) FROM wh.playbacks p WHERE p.account_id = a.account_id) AS playback_count,
-       (SELECT max(paid_at) FROM wh.payments m WHERE m.account_id = a.account_id AND m.status = 'settled') AS last_payment
-FROM wh.accounts a WHERE a.account_id IN ({account}, {account2}, {account3}) ORDER BY a.email;
+-- v38_email_lookup: short
+SELECT a.account_id, a.plan, c.region FROM wh.accounts a JOIN wh.countries c USING (country_code)
+WHERE lower(a.email) = '{word}.{number}{number2}{number3}@mail.example' ORDER BY 1;
 
--- v03_week_over_week: short
-SELECT country_code, count(*) FILTER (started_at >= {day} - 7) AS this_week, count(*) FILTER (started_at < {day} - 7) AS last_week,
-       this_week / nullif(last_week, 0) - 1 AS growth
-FROM wh.playbacks WHERE started_at >= {day} - 14 AND started_at < {day} GROUP BY country_code ORDER BY country_code;
+-- v39_error_rate_by_hour: short
+SELECT date_trunc('hour', started_at) AS hour, avg((error_code IS NOT NULL)::INTEGER) AS error_rate, max(stall_count) AS most_stalls
+FROM wh.playbacks WHERE started_at >= {day} - 2 AND started_at < {day} AND country_code <> '{country}' GROUP BY 1 ORDER BY 1;
 
--- v04_newest_rows: short
-SELECT playback_id, started_at, title_code, country_code FROM wh.playbacks ORDER BY started_at DESC, playback_id DESC LIMIT {number}0;
+-- v40_largest_payments: short
+SELECT payment_reference, account_id, amount FROM wh.payments
+WHERE country_code = '{country}' AND status = 'chargeback' ORDER BY amount DESC, payment_reference LIMIT 25;
 
--- v05_rating_histogram: short
-SELECT rating, count(*) AS playback_count FROM wh.playbacks WHERE country_code = '{country}' GROUP BY rating ORDER BY rating NULLS FIRST;
+-- v41_plan_mix: short
+SELECT country_code, plan, count(*) AS account_count, round(100 * count(*) / sum(count(*)) OVER (PARTITION BY country_code), 1) AS percent
+FROM wh.accounts WHERE cancel_date IS NULL OR cancel_date > {day} GROUP BY country_code, plan ORDER BY 1, 2;
 
--- v06_title_trend: short
-SELECT time_bucket(INTERVAL 1 WEEK, p.started_at) AS week, count(*) AS playback_count, count(DISTINCT p.account_id) AS viewer_count
-FROM wh.playbacks p
-WHERE p.title_code IN (SELECT title_code FROM wh.titles WHERE name = '{word} {word2} {word3}') AND p.started_at >= {day} - 120
+-- v42_studio_week: short
+SELECT t.format, t.release_year // 10 * 10 AS decade, count(*) AS playback_count, sum(p.ad_revenue_usd) AS revenue_usd
+FROM wh.playbacks p JOIN wh.titles t USING (title_code)
+WHERE t.studio_id = {number} AND p.started_at >= {day} - 7 AND p.started_at < {day} GROUP BY ALL ORDER BY 1, 2;
+
+-- v43_cohort_devices: short
+SELECT c.arm, d.device_type, sum(p.watch_seconds) // 60 AS minutes
+FROM wh.playbacks p JOIN 'cohort.csv' c USING (account_id) JOIN wh.devices d USING (device_id)
+WHERE date_trunc('month', p.started_at) = {month} AND c.churn_score > {number}00 GROUP BY ALL ORDER BY 1, 2;
+
+-- v44_slate_rentals: short
+SELECT s.campaign, count(DISTINCT m.account_id) AS renter_count, min(m.paid_at) AS first_rental
+FROM 'slate.csv' s JOIN wh.payments m USING (title_code)
+WHERE m.paid_at >= s.launch_date AND m.status = 'settled' AND m.paid_at < {day} GROUP BY 1 ORDER BY 1;
+
+-- v45_version_adoption: short
+SELECT started_at::DATE AS day, count(*) AS playback_count, count_if(app_version LIKE '%.0.%') AS base_count,
+       count(DISTINCT app_version) AS version_count
+FROM wh.playbacks WHERE started_at BETWEEN {day} - 10 AND {day} GROUP BY 1 ORDER BY 1;
+
+-- v46_top_searches: short
+SELECT search_text, count(*) AS search_count, avg(CASE WHEN watch_seconds < 60 THEN 1 ELSE 0 END) AS bounce_rate
+FROM wh.playbacks WHERE search_text LIKE '%{word}%' AND started_at >= {day} - 30 AND started_at < {day}
+GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15;
+
+-- v47_long_series: short
+SELECT t.name, t.title_code, count(DISTINCT e.season_number) AS season_count, sum(e.runtime_minutes) AS minutes
+FROM wh.titles t JOIN wh.episodes e USING (title_code) WHERE t.genre = '{genre}'
+GROUP BY ALL HAVING max(e.air_date) > DATE '2021-01-01' ORDER BY minutes DESC, t.title_code LIMIT 20;
+
+-- v48_bitrate_histogram: short
+SELECT floor(bitrate_mbps / 2) * 2 AS bucket, count(*) AS playback_count, avg(stall_count) AS mean_stall_count
+FROM wh.playbacks WHERE started_at >= {day} - 21 AND started_at < {day} AND NOT is_download GROUP BY 1 ORDER BY 1;
+
+-- v49_cohort_without_payment: short
+SELECT c.account_id, c.arm FROM 'cohort.csv' c
+LEFT JOIN wh.payments m ON m.account_id = c.account_id AND m.paid_at >= {day} - 180
+WHERE m.account_id IS NULL ORDER BY c.churn_score DESC, c.account_id LIMIT 50;
+
+-- v50_expiring_licenses: short
+SELECT l.licensor, count(*) AS playback_count FROM wh.playbacks p JOIN 'licenses.parquet' l USING (title_code, country_code)
+WHERE l.valid_to BETWEEN {day} AND {day} + 30 AND p.started_at >= {day} - 7 AND p.started_at < {day}
+GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+
+-- v51_payment_profile: short
+SELECT kind, count(*) AS payment_count, min(amount), median(amount), max(amount), count(DISTINCT method) AS method_count
+FROM wh.payments WHERE country_code = '{country}' AND paid_at >= {month} AND paid_at < {month} + INTERVAL 1 MONTH GROUP BY 1 ORDER BY 1;
+
+-- v52_new_account_activity: short
+SELECT a.channel, count(DISTINCT a.account_id) AS signup_count, count(DISTINCT p.account_id) AS viewer_count
+FROM wh.accounts a LEFT JOIN wh.playbacks p ON p.account_id = a.account_id AND p.started_at >= {day} - 45 AND p.started_at < {day}
+WHERE a.signup_date BETWEEN {day} - 45 AND {day} - 31 GROUP BY 1 ORDER BY 1;
+
+-- v53_best_rated: short
+SELECT title_code, avg(rating) AS mean_rating, count(rating) AS rating_count FROM wh.playbacks
+WHERE rating IS NOT NULL AND started_at >= {day} - 60 AND started_at < {day}
+GROUP BY 1 HAVING count(rating) >= {number}0 ORDER BY mean_rating DESC, title_code LIMIT 20;
+
+-- v54_daily_leader: short
+SELECT started_at::DATE AS day, title_code, count(*) AS playback_count FROM wh.playbacks
+WHERE country_code = '{country}' AND started_at >= {day} - 14 AND started_at < {day} GROUP BY 1, 2
+QUALIFY rank() OVER (PARTITION BY day ORDER BY playback_count DESC) = 1 ORDER BY ALL;
+
+-- v55_ticket_accounts: short
+SELECT k.ticket_id, a.email, a.plan FROM 'tickets.parquet' k JOIN wh.accounts a USING (account_id)
+WHERE k.topic = 'cancellation' AND k.satisfaction <= 2 AND k.opened_at::DATE = {day} AND a.cancel_date IS NULL ORDER BY 1;
+
+-- v56_old_devices: short
+SELECT country_code, count(*) AS playback_count, quantile_cont(startup_ms, 0.9) AS p90 FROM wh.playbacks
+WHERE device_id IN (SELECT device_id FROM wh.devices WHERE model_year < 2017 AND device_type = '{device_type}')
+  AND started_at >= {day} - 30 AND started_at < {day} GROUP BY 1 ORDER BY 1;
+
+-- v57_month_to_date: short
+SELECT c.region, sum(m.amount * r.usd_per_unit) AS revenue_usd
+FROM wh.payments m JOIN wh.countries c USING (country_code)
+JOIN (SELECT currency, arg_max(usd_per_unit, rate_date) AS usd_per_unit FROM 'exchange_rates.csv' WHERE rate_date <= {day} GROUP BY 1) r
+  ON r.currency = m.currency
+WHERE m.paid_at >= date_trunc('month', {day}) AND m.paid_at < {day} + 1 GROUP BY ROLLUP (c.region) ORDER BY 1;
+
+-- v58_repeated_declines: short
+SELECT account_id, count(*) AS decline_count, list(method ORDER BY paid_at, payment_reference) AS methods FROM wh.payments
+WHERE status = 'declined' AND paid_at >= {day} - 30 AND paid_at < {day} GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 DESC, 1 LIMIT 30;
+
+-- v59_daily_events: short
+SELECT day, sum(playback_count), sum(payment_count) FROM (
+    SELECT started_at::DATE AS day, 1 AS playback_count, 0 AS payment_count FROM wh.playbacks WHERE country_code = '{country}'
+    UNION ALL SELECT paid_at::DATE, 0, 1 FROM wh.payments WHERE country_code = '{country}')
+WHERE day BETWEEN {day} - 13 AND {day} GROUP BY 1 ORDER BY 1;
+
+-- v60_rising_titles: short
+WITH recent AS (SELECT title_code, count(*) AS playback_count FROM wh.playbacks WHERE started_at::DATE = {day} GROUP BY 1),
+     earlier AS (SELECT title_code, count(*) AS playback_count FROM wh.playbacks WHERE started_at::DATE = {day} - 7 GROUP BY 1)
+SELECT title_code, recent.playback_count - coalesce(earlier.playback_count, 0) AS gain
+FROM recent LEFT JOIN earlier USING (title_code) ORDER BY gain DESC, title_code LIMIT 10;
+
+-- v61_travelers: long
+SELECT a.country_code, a.plan, count(DISTINCT p.account_id) AS traveler_count, count(DISTINCT p.country_code) AS destination_count,
+       sum(p.watch_seconds) AS seconds
+FROM wh.playbacks p JOIN wh.accounts a ON a.account_id = p.account_id AND a.country_code <> p.country_code
+WHERE p.started_at >= {day} - 365 GROUP BY ALL ORDER BY 1, 2;
+
+-- v62_catalog_concentration: long
+WITH totals AS (SELECT title_code, sum(watch_seconds) AS seconds FROM wh.playbacks WHERE started_at >= {day} - 365 GROUP BY 1),
+     shares AS (
+    SELECT t.genre, sum(seconds) OVER (PARTITION BY t.genre ORDER BY seconds DESC, title_code) / sum(seconds) OVER (PARTITION BY t.genre) AS share
+    FROM totals JOIN wh.titles t USING (title_code))
+SELECT genre, count(*) AS title_count, count(*) FILTER (share <= 0.8) AS head_count FROM shares GROUP BY 1 ORDER BY 1;
+
+-- v63_viewing_streaks: long
+WITH days AS (
+    SELECT DISTINCT account_id, started_at::DATE AS day FROM wh.playbacks
+    WHERE account_id IS NOT NULL AND started_at >= {day} - 90 AND started_at < {day}),
+     islands AS (SELECT account_id, day - (row_number() OVER (PARTITION BY account_id ORDER BY day))::INTEGER AS island FROM days)
+SELECT day_count, count(*) AS streak_count FROM (SELECT count(*) AS day_count FROM islands GROUP BY account_id, island) GROUP BY 1 ORDER BY 1;
+
+-- v64_lifetime_value: long
+SELECT year(a.signup_date) AS signup_year, a.channel, sum(m.amount * r.usd_per_unit) / count(DISTINCT a.account_id) AS value_usd
+FROM wh.accounts a JOIN wh.payments m USING (account_id)
+JOIN 'exchange_rates.csv' r ON r.currency = m.currency AND r.rate_date = date_trunc('week', m.paid_at)
+WHERE m.status = 'settled' AND m.paid_at < {day} GROUP BY ALL ORDER BY 1, 2;
+
+-- v65_first_title: long
+SELECT t.genre, count(*) AS account_count, avg((a.cancel_date IS NOT NULL)::INTEGER) AS churn_rate
+FROM (SELECT account_id, arg_min(title_code, playback_id) AS title_code FROM wh.playbacks WHERE started_at >= {day} - 300 GROUP BY 1) f
+JOIN wh.titles t USING (title_code) JOIN wh.accounts a USING (account_id) GROUP BY 1 ORDER BY 1;
+
+-- v66_retried_payments: long
+SELECT d.method, count(*) AS decline_count,
+       count(*) FILTER (EXISTS (SELECT 1 FROM wh.payments s WHERE s.account_id = d.account_id AND s.status = 'settled'
+                                  AND s.paid_at > d.paid_at AND s.paid_at <= d.paid_at + INTERVAL {number} DAY)) AS recovered_count
+FROM wh.payments d WHERE d.status = 'declined' AND d.paid_at >= {day} - 365 GROUP BY 1 ORDER BY 1;
+
+-- v67_completion_by_season: long
+SELECT t.genre, e.season_number, count(*) AS playback_count, avg((p.watch_seconds >= 54 * e.runtime_minutes)::INTEGER) AS completion_rate,
+       median(p.started_at::DATE - e.air_date) AS median_age_days
+FROM wh.playbacks p JOIN wh.episodes e USING (title_code, season_number, episode_number) JOIN wh.titles t USING (title_code)
+WHERE p.started_at >= {day} - 270 GROUP BY ALL ORDER BY 1, 2;
+
+-- v68_startup_outliers: long
+SELECT app_version, count(*) AS outlier_count FROM (
+    SELECT app_version, startup_ms, avg(startup_ms) OVER (PARTITION BY device_id, country_code) AS mean_ms
+    FROM wh.playbacks WHERE started_at >= {day} - 90 AND started_at < {day})
+WHERE startup_ms > 4 * mean_ms GROUP BY 1 ORDER BY 1;
+
+-- v69_monthly_churn: long
+WITH active AS (
+    SELECT DISTINCT account_id, date_trunc('month', started_at) AS month FROM wh.playbacks
+    WHERE account_id IS NOT NULL AND started_at >= {month} - INTERVAL 6 MONTH AND started_at < {month})
+SELECT earlier.month, count(*) AS active_count, count(later.account_id) AS retained_count
+FROM active earlier LEFT JOIN active later ON later.account_id = earlier.account_id AND later.month = earlier.month + INTERVAL 1 MONTH
 GROUP BY 1 ORDER BY 1;
 
--- v07_cohort_payments: short
-SELECT c.arm, m.kind, count(*) AS payment_count, count(*) FILTER (m.status <> 'settled') AS failure_count
-FROM wh.payments m JOIN 'cohort.csv' c ON c.account_id = m.account_id
-WHERE m.paid_at >= c.enrolled_on AND m.paid_at < c.enrolled_on + {number} * 7 GROUP BY ALL ORDER BY ALL;
+-- v70_campaign_overlap: long
+WITH viewers AS (
+    SELECT DISTINCT s.campaign, p.account_id FROM wh.playbacks p JOIN 'slate.csv' s USING (title_code) WHERE p.started_at >= {day} - 240)
+SELECT x.campaign, y.campaign, count(*) AS viewer_count
+FROM viewers x JOIN viewers y ON x.account_id = y.account_id AND x.campaign < y.campaign GROUP BY ALL ORDER BY 1, 2;
 
--- v08_slate_launch_week: short
-SELECT s.campaign, count(*) AS playback_count, sum(p.watch_seconds) // 3600 AS hours
-FROM 'slate.csv' s, wh.playbacks p
-WHERE p.title_code = s.title_code AND p.started_at::DATE - s.launch_date BETWEEN 0 AND 6
-  AND p.started_at >= {day} - 60 AND p.started_at < {day}
-GROUP BY s.campaign ORDER BY s.campaign;
+-- v71_licensor_reach: long
+SELECT l.licensor, quarter(p.started_at) AS quarter, count(DISTINCT p.account_id) AS viewer_count, avg(p.rating) AS mean_rating
+FROM wh.playbacks p LEFT JOIN 'licenses.parquet' l USING (title_code, country_code)
+WHERE year(p.started_at) = year({day}) AND p.watch_seconds > {number}00 GROUP BY ALL ORDER BY 1, 2;
 
--- v09_version_pivot: short
-PIVOT (SELECT split_part(app_version, '.', 2) AS minor_version, entry_point, stall_count FROM wh.playbacks
-       WHERE started_at >= {day} - 3 AND started_at < {day})
-ON entry_point IN ('home', 'search', 'autoplay') USING avg(stall_count) GROUP BY minor_version ORDER BY minor_version;
-
--- v10_refunds_in_usd: short
-SELECT m.payment_reference, m.paid_at, m.amount * r.usd_per_unit AS amount_usd
-FROM wh.payments m ASOF JOIN 'exchange_rates.csv' r ON r.currency = m.currency AND r.rate_date <= m.paid_at
-WHERE m.kind = 'refund' AND m.paid_at >= {day} - 10 AND m.paid_at < {day} ORDER BY amount_usd, m.payment_reference LIMIT 40;
-
--- v11_email_search: short
-SELECT account_id, email, coalesce(cancel_date::VARCHAR, 'active') AS state FROM wh.accounts
-WHERE email LIKE '{word}.{number}{number2}%' ORDER BY email LIMIT 30 OFFSET 10;
-
--- v12_duration_buckets: short
-SELECT CASE WHEN watch_seconds IS NULL THEN 'unknown' WHEN watch_seconds < 120 THEN 'bounce' WHEN watch_seconds < 1800 THEN 'partial'
-            ELSE 'full' END AS bucket, dayname(started_at) AS weekday, count(*) AS playback_count, avg(bitrate_mbps) AS mean_mbps
-FROM wh.playbacks WHERE strftime(started_at, '%Y-%m') = strftime({month}, '%Y-%m') GROUP BY ALL ORDER BY 1, 2;
-
--- v13_unwatched_slate: short
-SELECT title_code FROM 'slate.csv'
-EXCEPT SELECT title_code FROM wh.playbacks WHERE country_code = '{country}' AND started_at >= {day} - 14 AND started_at < {day}
-ORDER BY 1;
-
--- v14_unlicensed_playbacks: short
-SELECT p.country_code, count(*) AS playback_count, count(DISTINCT p.title_code) AS title_count
-FROM wh.playbacks p ANTI JOIN 'licenses.parquet' l ON l.title_code = p.title_code AND l.country_code = p.country_code
-WHERE p.started_at >= {day} AND p.started_at < {day} + 1 AND p.country_code IN ('{country}', '{country2}') GROUP BY ALL ORDER BY ALL;
-
--- v15_null_counts: short
-SELECT count(*) AS row_count, count(*) - count(account_id) AS anonymous_count, count(*) - count(watch_seconds) AS unfinished_count,
-       count(rating) AS rated_count
-FROM wh.playbacks WHERE year(started_at) = year({day}) AND quarter(started_at) = quarter({day});
-
--- v16_referrers: short
-SELECT r.account_id, r.email, count(*) AS referral_count, min(a.signup_date) AS first_referral
-FROM wh.accounts a JOIN wh.accounts r ON r.account_id = a.referrer_id
-WHERE a.country_code = '{country}' AND a.signup_date >= {day} - 365 GROUP BY ALL ORDER BY referral_count DESC, r.account_id LIMIT 15;
-
--- v17_tagged_originals: short
-SELECT t.studio_id, count(*) AS playback_count, arg_max(t.name, p.playback_id) AS latest_title
-FROM wh.titles t JOIN wh.playbacks p USING (title_code)
-WHERE list_contains(t.tags, '{word}') AND t.is_original AND p.started_at BETWEEN {day} - 10 AND {day}
-GROUP BY ALL HAVING count(*) >= 3 ORDER BY playback_count DESC, t.studio_id LIMIT 20;
-
--- v18_calendar_fill: short
-SELECT calendar.day::DATE AS day, count(m.payment_reference) AS chargeback_count, sum(chargeback_count) OVER (ORDER BY calendar.day)
-FROM generate_series({day} - 30, {day}, INTERVAL 1 DAY) calendar(day)
-LEFT JOIN wh.payments m ON m.paid_at::DATE = calendar.day AND m.status = 'chargeback' AND m.country_code = '{country}'
-GROUP BY calendar.day ORDER BY 1;
-
--- v19_last_seen: short
-SELECT DISTINCT ON (p.account_id) p.account_id, c.churn_score, p.started_at, p.title_code
-FROM wh.playbacks p JOIN 'cohort.csv' c USING (account_id)
-WHERE c.churn_score >= 99{number} AND p.started_at >= {day} - 90 ORDER BY p.account_id, p.started_at DESC, p.playback_id;
-
--- v20_device_errors: short
-SELECT d.maker, string_agg(DISTINCT p.error_code, ',' ORDER BY p.error_code) AS error_codes, count(*) AS error_count
-FROM wh.playbacks p JOIN wh.devices d USING (device_id) JOIN wh.countries c USING (country_code)
-WHERE d.device_type = '{device_type}' AND (c.region = 'Europe' OR p.country_code = '{country}') AND p.error_code IS NOT NULL
-  AND p.started_at >= {day} - 30 AND p.started_at < {day}
-GROUP BY d.maker ORDER BY d.maker;
-
--- v21_tickets_by_plan: short
-SELECT a.plan, k.topic, count(*) AS ticket_count, avg(k.satisfaction) AS mean_satisfaction
-FROM 'tickets.parquet' k LEFT JOIN wh.accounts a USING (account_id)
-WHERE k.opened_at >= {day} - 14 AND k.opened_at < {day} GROUP BY GROUPING SETS ((a.plan, k.topic), (k.topic)) ORDER BY 1, 2, 3, 4;
-
--- v22_heavy_viewers: short
-SELECT account_id, count(*) AS playback_count, count(DISTINCT country_code) AS country_count, rank() OVER (ORDER BY count(*) DESC)
-FROM wh.playbacks WHERE started_at >= {day} - 5 AND started_at < {day} AND account_id IS NOT NULL
-GROUP BY account_id HAVING count(DISTINCT device_id) > 1 ORDER BY playback_count DESC, account_id LIMIT 25;
-
--- v23_dashboard_tiles: short
-SELECT (SELECT count(DISTINCT account_id) FROM wh.playbacks WHERE started_at::DATE = {day}) AS viewer_count,
-       (SELECT count(*) FROM wh.payments WHERE paid_at::DATE = {day} AND status = 'settled') AS payment_count,
-       (SELECT count(*) FROM wh.accounts WHERE signup_date <= {day} AND coalesce(cancel_date, DATE '9999-01-01') > {day}) AS active_count,
-       (SELECT sum(target_hours) FROM 'targets.csv' WHERE target_month = date_trunc('month', {day})) AS target_hours;
-
--- v24_net_revenue: short
-SELECT v.label, date_trunc('month', m.paid_at) AS month, sum(m.amount * (1 - c.tax_rate)) AS net_amount
-FROM wh.payments m JOIN wh.countries c USING (country_code)
-JOIN (VALUES ('card', 'direct'), ('debit', 'direct'), ('wallet', 'partner'), ('app_store', 'partner')) v(method, label) USING (method)
-WHERE c.currency = 'EUR' AND m.paid_at >= {month} - INTERVAL 3 MONTH AND m.paid_at < {month} GROUP BY ALL ORDER BY ALL;
-
--- v25_reach_by_genre: long
-SELECT t.genre, (2026 - a.birth_year) // 10 * 10 AS age_group, count(DISTINCT p.account_id) AS viewer_count,
-       count(DISTINCT p.title_code) AS title_count
-FROM wh.playbacks p JOIN wh.titles t USING (title_code) JOIN wh.accounts a USING (account_id)
-WHERE p.started_at >= {day} - 365 AND p.started_at < {day} GROUP BY ALL ORDER BY 1, 2;
-
--- v26_license_utilization: long
-WITH usage AS (
-    SELECT title_code, country_code, sum(watch_seconds) AS seconds FROM wh.playbacks WHERE started_at >= {day} - 180 GROUP BY ALL)
-SELECT l.licensor, count(*) AS license_count, count(u.seconds) AS used_count, sum(u.seconds) AS seconds
-FROM 'licenses.parquet' l LEFT JOIN usage u USING (title_code, country_code) WHERE l.valid_from < {day} GROUP BY ALL ORDER BY ALL;
-
--- v27_usage_deciles: long
-WITH totals AS (
-    SELECT account_id, sum(watch_seconds) AS seconds, sum(ad_revenue_usd) AS revenue_usd FROM wh.playbacks
-    WHERE account_id IS NOT NULL AND started_at < {day} GROUP BY ALL)
-SELECT decile, min(seconds), max(seconds), sum(revenue_usd)
-FROM (SELECT *, ntile(10) OVER (ORDER BY seconds, account_id) AS decile FROM totals) GROUP BY ALL ORDER BY decile;
-
--- v28_genre_transitions: long
-WITH steps AS (
-    SELECT t.genre, lead(t.genre) OVER (PARTITION BY p.account_id ORDER BY p.started_at, p.playback_id) AS next_genre
-    FROM wh.playbacks p JOIN wh.titles t USING (title_code)
-    WHERE p.account_id IS NOT NULL AND p.started_at >= {day} - 75 AND p.started_at < {day})
-SELECT genre, next_genre, count(*) AS step_count FROM steps WHERE next_genre IS NOT NULL GROUP BY ALL ORDER BY ALL;
-
--- v29_paying_but_idle: long
-SELECT a.country_code, a.plan, count(*) AS account_count FROM wh.accounts a
-WHERE EXISTS (SELECT 1 FROM wh.payments m WHERE m.account_id = a.account_id AND m.kind = 'subscription' AND m.paid_at >= {day} - 120)
-  AND a.account_id NOT IN (SELECT account_id FROM wh.playbacks WHERE account_id IS NOT NULL AND started_at >= {day} - 240)
-GROUP BY ALL ORDER BY ALL;
-
--- v30_next_episode: long
-SELECT first.season_number, first.episode_number, count(DISTINCT first.account_id) AS viewer_count
-FROM wh.playbacks first JOIN wh.playbacks second
-  ON second.account_id = first.account_id AND second.title_code = first.title_code AND second.season_number = first.season_number
- AND second.episode_number = first.episode_number + 1 AND second.started_at > first.started_at
-WHERE first.started_at >= {day} - 120 AND first.started_at < {day} AND second.started_at >= {day} - 120 GROUP BY ALL ORDER BY ALL;
-
--- v31_startup_by_month: long
-SELECT date_trunc('month', p.started_at) AS month, d.device_type, quantile_disc(p.startup_ms, [0.5, 0.9, 0.99]) AS percentiles,
-       mode(p.entry_point) AS common_entry_point
-FROM wh.playbacks p JOIN wh.devices d USING (device_id)
-WHERE p.started_at >= {month} - INTERVAL 9 MONTH AND p.started_at < {month} GROUP BY ALL ORDER BY 1, 2;
-
--- v32_before_and_after: long
-WITH periods AS (
-    SELECT c.arm, c.account_id, count(*) FILTER (p.started_at < c.enrolled_on) AS before_count,
-           count(*) FILTER (p.started_at >= c.enrolled_on) AS after_count
-    FROM 'cohort.csv' c JOIN wh.playbacks p USING (account_id) WHERE p.watch_seconds > {number} * 20 GROUP BY ALL)
-SELECT arm, avg(after_count - before_count) AS mean_change, var_samp(after_count - before_count) AS variance,
-       regr_slope(after_count, before_count) AS slope
-FROM periods GROUP BY arm ORDER BY arm;
-
--- v33_duplicate_payments: long
-SELECT currency, count(*) AS group_count, sum(payment_count - 1) AS duplicate_count
-FROM (SELECT account_id, currency, amount, date_trunc('week', paid_at), count(*) AS payment_count FROM wh.payments
-      WHERE status = 'settled' AND paid_at < {day} GROUP BY ALL HAVING count(*) > 1)
-GROUP BY ALL ORDER BY ALL;
-
--- v34_shared_audience: long
-SELECT a.plan, count(*) AS account_count
-FROM (SELECT account_id FROM wh.playbacks JOIN wh.titles USING (title_code) WHERE genre = '{genre}' AND started_at >= {day} - 300
-      INTERSECT
-      SELECT account_id FROM wh.payments WHERE kind = 'rental' AND paid_at >= {day} - 300) JOIN wh.accounts a USING (account_id)
-GROUP BY ALL ORDER BY ALL;
-
--- v35_year_over_year: long
-WITH monthly AS (
-    SELECT t.studio_id, date_trunc('month', p.started_at) AS month, sum(p.watch_seconds) AS seconds
-    FROM wh.playbacks p JOIN wh.titles t USING (title_code) WHERE p.entry_point <> 'autoplay' AND t.genre <> '{genre}' GROUP BY ALL)
-SELECT this_year.studio_id, this_year.month, this_year.seconds - last_year.seconds AS change
-FROM monthly this_year JOIN monthly last_year
-  ON last_year.studio_id = this_year.studio_id AND last_year.month = this_year.month - INTERVAL 1 YEAR
-ORDER BY abs(change) DESC, 1, 2 LIMIT 50;
-
--- v36_errors_before_tickets: long
-SELECT k.topic, count(DISTINCT k.ticket_id) AS ticket_count, count(p.error_code) AS error_count, avg(p.stall_count) AS mean_stall_count
-FROM 'tickets.parquet' k JOIN wh.playbacks p
-  ON p.account_id = k.account_id AND p.started_at BETWEEN k.opened_at - INTERVAL {number} DAY AND k.opened_at
-WHERE k.opened_at >= {day} - 200 GROUP BY ALL ORDER BY ALL;
+-- v72_usage_of_complainants: long
+WITH complaints AS (SELECT account_id, count(*) AS ticket_count FROM 'tickets.parquet' WHERE opened_at < {day} GROUP BY 1),
+     usage AS (
+    SELECT account_id, count(DISTINCT started_at::DATE) AS day_count, sum(stall_count) AS stall_count FROM wh.playbacks
+    WHERE started_at >= {day} - 180 AND started_at < {day} GROUP BY 1)
+SELECT least(coalesce(ticket_count, 0), 5) AS tickets, count(*) AS account_count, median(day_count), avg(stall_count)
+FROM usage LEFT JOIN complaints USING (account_id) GROUP BY 1 ORDER BY 1;
