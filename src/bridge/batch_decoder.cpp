@@ -34,6 +34,18 @@ bool IsAscii(std::string_view text) {
     return bits <= INT8_MAX;
 }
 
+template <size_t kWidth = 16>
+void ScatterValues(const char* values, size_t width, std::span<const uint32_t> rows, uint8_t* output) {
+    if constexpr (kWidth > 1) {
+        if (width < kWidth) {
+            return ScatterValues<kWidth / 2>(values, width, rows, output);
+        }
+    }
+    for (const uint32_t row : rows) {
+        std::memcpy(output + (row * kWidth), std::exchange(values, values + kWidth), kWidth);
+    }
+}
+
 /// Holds the decoded streams of one column and copies them, in order, into vectors.
 /// Rejects values that DuckDB would use as an index or length without a bounds check.
 class ColumnReader {
@@ -110,7 +122,10 @@ private:
         strings_ = duckdb::make_buffer<StringBuffer>(reader.ReadBytes(byte_count));
         accepts_all_strings_ = type_.id() == LogicalTypeId::VARCHAR && IsAscii(strings_->bytes);
         if (entry_count) {
-            std::generate_n(std::back_inserter(dictionary_), *entry_count, [this] { return ReadString(); });
+            std::vector<uint32_t> codes;
+            AppendIndexRange(codes, 0, *entry_count);
+            dictionary_.resize(codes.size());
+            ReadPlainStrings(codes, dictionary_.data());
             CheckValue(!dictionary_.empty() && std::ranges::all_of(dictionary_, &duckdb::string_t::IsInlined));
             values_ = reader.ReadValues(valid_count_, sizeof(uint8_t));
         }
@@ -139,14 +154,29 @@ private:
         if (validity_.empty()) {
             return rows;
         }
-        const size_t vector_width = duckdb::GetTypeIdSize(type_.InternalType());
-        valid_rows_.clear();
-        for (const uint32_t row : rows) {
-            if (validity_[row_offset_++] != 0) {
-                valid_rows_.push_back(row);
+        valid_rows_.resize(rows.size());
+        null_rows_.resize(rows.size());
+        uint32_t* valid_end = valid_rows_.data();
+        uint32_t* null_end = null_rows_.data();
+        for (const char* flags = validity_.data() + row_offset_; const uint32_t row : rows) {
+            const auto is_valid = static_cast<size_t>(*flags++ != 0);
+            *valid_end = *null_end = row;
+            valid_end += is_valid;
+            null_end += 1 - is_valid;
+        }
+        row_offset_ += rows.size();
+        valid_rows_.resize(valid_end - valid_rows_.data());
+        null_rows_.resize(null_end - null_rows_.data());
+        if (!null_rows_.empty()) {
+            const size_t vector_width = duckdb::GetTypeIdSize(type_.InternalType());
+            std::fill(FlatVector::GetData(vector) + (null_rows_.front() * vector_width),
+                      FlatVector::GetData(vector) + ((null_rows_.back() + 1) * vector_width), 0);
+        }
+        for (const uint32_t row : null_rows_) {
+            if (children_.empty()) {
+                FlatVector::Validity(vector).SetInvalid(row);
             } else {
                 FlatVector::SetNull(vector, row, true);
-                std::fill_n(FlatVector::GetData(vector) + row * vector_width, vector_width, 0);
             }
         }
         return valid_rows_;
@@ -159,15 +189,7 @@ private:
         }
         std::string values(rows.size() * width_, '\0');
         values_.ReadValues(rows.size(), values.data());
-        for (const char* next_value = values.data(); !rows.empty();) {
-            size_t run_length = 1;
-            while (run_length < rows.size() && rows[run_length] == rows.front() + run_length) {
-                ++run_length;
-            }
-            std::memcpy(output + (rows.front() * width_), next_value, run_length * width_);
-            next_value += run_length * width_;
-            rows = rows.subspan(run_length);
-        }
+        ScatterValues(values.data(), width_, rows, output);
     }
 
     void CheckString(const char* bytes, uint32_t length) const {
@@ -180,22 +202,25 @@ private:
         }
     }
 
-    duckdb::string_t ReadString() {
-        const uint32_t length = ReadLength();
-        const char* bytes = &strings_->bytes[string_offset_];
-        string_offset_ += length;
-        if (!accepts_all_strings_) {
-            CheckString(bytes, length);
+    void ReadPlainStrings(std::span<const uint32_t> rows, duckdb::string_t* output) {
+        const uint32_t* lengths = lengths_.data() + std::exchange(length_index_, length_index_ + rows.size());
+        const char* bytes = strings_->bytes.data() + string_offset_;
+        const char* const end = std::to_address(strings_->bytes.end());
+        for (const bool needs_check = !accepts_all_strings_; const uint32_t row : rows) {
+            const uint32_t length = *lengths++;
+            if (needs_check) {
+                CheckString(bytes, length);
+            }
+            output[row] = MakeString(bytes, length, end);
+            bytes += length;
         }
-        return MakeString(bytes, length, std::to_address(strings_->bytes.end()));
+        string_offset_ = bytes - strings_->bytes.data();
     }
 
     void ReadStrings(duckdb::Vector& vector, std::span<const uint32_t> rows) {
         auto* output = FlatVector::GetData<duckdb::string_t>(vector);
         if (dictionary_.empty()) {
-            for (const uint32_t row : rows) {
-                output[row] = ReadString();
-            }
+            ReadPlainStrings(rows, output);
             duckdb::StringVector::AddBuffer(vector, strings_);
             return;
         }
@@ -234,6 +259,7 @@ private:
     size_t length_index_ = 0;
     size_t string_offset_ = 0;
     std::vector<uint32_t> valid_rows_;
+    std::vector<uint32_t> null_rows_;
 };
 
 uint32_t ReadRowCount(ByteStreamReader& reader) {

@@ -124,15 +124,17 @@ private:
             return valid_indexes_;
         }
         validity_.resize(row_count_, 1);
-        valid_indexes_.clear();
-        for (size_t position = 0; position < rows.size(); ++position) {
-            const auto index = format.sel->get_index(rows[position]);
-            if (format.validity.RowIsValid(index)) {
-                valid_indexes_.push_back(index);
-            } else {
-                validity_[offset + position] = 0;
-            }
+        valid_indexes_.resize(rows.size());
+        const uint64_t* valid_bits = format.validity.GetData();
+        const duckdb::sel_t* selection = format.sel->data();
+        uint32_t* output = valid_indexes_.data();
+        for (char* flags = validity_.data() + offset; const uint32_t row : rows) {
+            const uint32_t index = *output = selection != nullptr ? selection[row] : row;
+            const uint64_t is_valid = (valid_bits[index / 64] >> (index % 64)) & 1;
+            *flags++ = static_cast<char>(is_valid);
+            output += is_valid;
         }
+        valid_indexes_.resize(output - valid_indexes_.data());
         return valid_indexes_;
     }
 

@@ -1,8 +1,9 @@
 #include "worker/output_writer.hpp"
 
+#include <numeric>
 #include "base/error.hpp"
-#include "bridge/column_layout.hpp"
 #include "bridge/unit_checksum.hpp"
+#include "scan/kernels.hpp"
 #include "worker/task_profiler.hpp"
 
 namespace splitplan {
@@ -10,6 +11,8 @@ namespace {
 
 /// Bounds the unencoded rows of a task with many partitions.
 constexpr uint64_t kMaxPendingRowCount = 512 << 10;
+/// With few partitions, this keeps the unencoded rows of all of them in the CPU cache.
+constexpr uint64_t kMaxPartitionBatchRowCount = 8 << 10;
 
 constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
 
@@ -61,8 +64,7 @@ OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
       partition_column_indexes_(request_.stage().partition_column_indexes().begin(),
                                 request_.stage().partition_column_indexes().end()),
       output_(std::make_shared<TaskOutput>(stage.worker.batch_storage, partition_count_)),
-      encoders_(partition_count_),
-      row_indexes_(partition_count_) {
+      encoders_(partition_count_) {
     for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
         proto::Unit& unit = *units_.Add();
         unit.mutable_unit_id()->set_stage_id(request_.stage().stage_id());
@@ -78,8 +80,9 @@ OutputWriter::OutputWriter(const StageContext& stage, const proto::Task& task)
 void OutputWriter::AppendChunk(duckdb::DataChunk& chunk) {
     const TaskProfiler::Scope scope(TaskProfiler::FindOutputProfile());
     if (partition_count_ == 1) {
-        AppendIndexRange(row_indexes_[0], 0, chunk.size());
-        AppendToPartition(0, chunk);
+        VectorArray<uint32_t> rows;
+        FillSequence(0, chunk.size(), rows.data());
+        AppendToPartition(0, chunk, {rows.data(), chunk.size()});
     } else {
         ScatterChunk(chunk);
     }
@@ -119,25 +122,35 @@ void OutputWriter::ScatterChunk(duckdb::DataChunk& chunk) {
         HashKeys(chunk, partition_column_indexes_, hashed_positions.data());
     }
     // Multiplying the partition count by k divides each partition into k consecutive ones, as a two-hop shuffle needs.
-    for (duckdb::sel_t row_index = 0; row_index < chunk.size(); ++row_index) {
-        row_indexes_[(uint64_t{positions[row_index]} * partition_count_) >> 32].push_back(row_index);
+    VectorArray<uint32_t> partitions;
+    std::vector<uint32_t> offsets(partition_count_);
+    const size_t row_count = chunk.size();
+    for (size_t row = 0; row < row_count; ++row) {
+        partitions[row] = (positions[row] * offsets.size()) >> 32;
+        ++offsets[partitions[row]];
     }
-    for (uint32_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
-        if (!row_indexes_[partition_index].empty()) {
-            AppendToPartition(partition_index, chunk);
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    VectorArray<uint32_t> rows;
+    for (size_t row = 0; row < row_count; ++row) {
+        rows[offsets[partitions[row]]++] = row;
+    }
+    for (uint32_t partition_index = 0, begin = 0; begin < row_count; begin = offsets[partition_index++]) {
+        if (begin < offsets[partition_index]) {
+            AppendToPartition(partition_index, chunk, {rows.data() + begin, rows.data() + offsets[partition_index]});
         }
     }
 }
 
-void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk) {
+void OutputWriter::AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk,
+                                     std::span<const uint32_t> rows) {
     if (!encoders_[partition_index]) {
         encoders_[partition_index] = std::make_unique<BatchEncoder>(
             chunk.GetTypes(), request_.is_client_output() ? BatchCompression::kCompact : BatchCompression::kFast);
     }
     BatchEncoder& encoder = *encoders_[partition_index];
-    encoder.AppendRows(chunk, row_indexes_[partition_index]);
-    row_indexes_[partition_index].clear();
-    if (encoder.IsFull() || encoder.GetRowCount() >= kMaxPendingRowCount / partition_count_) {
+    encoder.AppendRows(chunk, rows);
+    const uint64_t max_row_count = std::min(kMaxPartitionBatchRowCount, kMaxPendingRowCount / partition_count_);
+    if (encoder.IsFull() || (partition_count_ > 1 && encoder.GetRowCount() >= max_row_count)) {
         FlushPartition(partition_index);
     }
 }

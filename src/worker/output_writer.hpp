@@ -24,7 +24,7 @@ public:
 
 private:
     void ScatterChunk(duckdb::DataChunk& chunk);
-    void AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk);
+    void AppendToPartition(uint32_t partition_index, duckdb::DataChunk& chunk, std::span<const uint32_t> rows);
     void FlushPartition(uint32_t partition_index);
     void CheckDiskCapacity() const;
 
@@ -35,7 +35,6 @@ private:
     std::shared_ptr<TaskOutput> output_;
     google::protobuf::RepeatedPtrField<proto::Unit> units_;
     std::vector<std::unique_ptr<BatchEncoder>> encoders_;  ///< Null for a partition without rows.
-    std::vector<std::vector<duckdb::sel_t>> row_indexes_;  ///< For each partition, its rows in the current chunk.
 };
 
 }  // namespace splitplan

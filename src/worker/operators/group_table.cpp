@@ -10,6 +10,7 @@
 
 #include "containment/allocation_hooks.hpp"
 #include "planner/value_summaries.hpp"
+#include "worker/operators/compact_sum.hpp"
 
 namespace splitplan {
 namespace {
@@ -34,14 +35,6 @@ size_t CountStateWords(const duckdb::AggregateFunction& function) {
     return duckdb::AlignValue(function.state_size(function)) / sizeof(uint64_t);
 }
 
-size_t CountStateWords(const duckdb::PhysicalHashAggregate& aggregate) {
-    size_t word_count = 0;
-    for (const duckdb::BoundAggregateExpression* call : aggregate.grouped_aggregate_data.bindings) {
-        word_count += CountStateWords(call->function);
-    }
-    return word_count;
-}
-
 }  // namespace
 
 bool GroupTable::SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregate) {
@@ -54,29 +47,37 @@ bool GroupTable::SupportsAggregate(const duckdb::PhysicalHashAggregate& aggregat
            std::ranges::all_of(data.group_types, HasBitwiseEquality);
 }
 
-GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
-    : aggregate_(aggregate),
-      key_columns_(GetExpandedKeyColumns(aggregate)),
-      groups_(context, GetKeyTypes(aggregate), CountStateWords(aggregate)),
-      task_limit_bytes_(duckdb::BufferManager::GetBufferManager(context).GetMaxMemory()),
-      initial_row_(groups_.GetRowWordCount()),
-      state_memory_(duckdb::BufferAllocator::Get(context)) {
-    size_t state_offset = groups_.GetKeyWordCount();
+std::vector<GroupTable::Call> GroupTable::ListCalls(duckdb::ClientContext& context,
+                                                    const duckdb::PhysicalHashAggregate& aggregate) {
+    std::vector<Call> calls;
+    size_t state_offset = 0;
     for (const auto& expression : aggregate.grouped_aggregate_data.aggregates) {
         const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
         auto copy = duckdb::unique_ptr_cast<duckdb::Expression, duckdb::BoundAggregateExpression>(call.Copy());
-        calls_.push_back({.expression = std::move(copy), .state_offset = state_offset});
+        UseCompactSumState(copy->function);
+        calls.push_back({.expression = std::move(copy), .state_offset = state_offset});
         if (call.filter) {
-            calls_.back().filter_column = aggregate.filter_indexes.at(call.filter.get());
+            calls.back().filter_column = aggregate.filter_indexes.at(call.filter.get());
         }
         if (call.IsDistinct()) {
-            duckdb::vector<duckdb::LogicalType> types{duckdb::LogicalTypeId::POINTER};
+            duckdb::vector<duckdb::LogicalType> types{duckdb::LogicalTypeId::UINTEGER};
             std::ranges::transform(call.children, std::back_inserter(types), &duckdb::Expression::return_type);
-            calls_.back().seen_arguments = std::make_unique<GroupIndex>(context, types, /*value_word_count=*/0);
+            calls.back().seen_arguments = std::make_unique<GroupIndex>(context, types, /*value_word_count=*/0);
         }
-        state_offset += CountStateWords(call.function);
-        calls_.back().state_end = state_offset;
+        state_offset += CountStateWords(calls.back().expression->function);
+        calls.back().state_end = state_offset;
     }
+    return calls;
+}
+
+GroupTable::GroupTable(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate)
+    : aggregate_(aggregate),
+      key_columns_(GetExpandedKeyColumns(aggregate)),
+      calls_(ListCalls(context, aggregate)),
+      groups_(context, GetKeyTypes(aggregate), GetStateWordCount()),
+      task_limit_bytes_(duckdb::BufferManager::GetBufferManager(context).GetMaxMemory()),
+      initial_row_(GetStateWordCount()),
+      state_memory_(duckdb::BufferAllocator::Get(context)) {
     for (const Call& call : calls_) {
         if (const duckdb::AggregateFunction& function = call.expression->function; function.destructor == nullptr) {
             function.initialize(function, duckdb::data_ptr_cast(initial_row_.data() + call.state_offset));
@@ -97,10 +98,11 @@ GroupTable::~GroupTable() {
 
 size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) {
     VectorArray<uint64_t*> rows;
-    FindRows(input, rows.data());
+    VectorArray<uint32_t> groups;
+    FindRows(input, groups.data(), rows.data());
     const int64_t initial_heap_bytes = GetThreadHeapBytes();
     for (const Call& call : calls_) {
-        UpdateStates(call, input, rows.data());
+        UpdateStates(call, input, groups.data(), rows.data());
     }
     size_t skipped_count = 0;
     for (size_t index = 0; is_full_ && index < input.size(); ++index) {
@@ -123,10 +125,10 @@ void GroupTable::AddAllRows(duckdb::DataChunk& input) {
 
 void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output) {
     const size_t row_count = input.size();
-    temporary_rows_.resize(kVectorSize * groups_.GetRowWordCount());
+    temporary_rows_.resize(kVectorSize * GetStateWordCount());
     VectorArray<uint64_t*> rows;
     for (size_t index = 0; index < row_count; ++index) {
-        rows[index] = temporary_rows_.data() + (index * groups_.GetRowWordCount());
+        rows[index] = temporary_rows_.data() + (index * GetStateWordCount());
     }
     size_t column_index = 0;
     for (const duckdb::idx_t key_column : key_columns_) {
@@ -147,7 +149,7 @@ void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output
                 function.destructor(states_, data, row_count);
             }
         };
-        UpdateStates(call, input, rows.data());
+        UpdateStates(call, input, /*groups=*/nullptr, rows.data());
         select_states();
         function.finalize(states_, data, output.data[column_index++], row_count, 0);
     }
@@ -166,12 +168,13 @@ void GroupTable::AddGrandTotals() {
     ExpandGroupingSets(aggregate_, input, [this](const duckdb::GroupingSet& set, duckdb::DataChunk& keys) {
         if (set.empty()) {
             uint64_t* row = nullptr;
-            FindRows(keys, &row);
+            uint32_t group = 0;
+            FindRows(keys, &group, &row);
         }
     });
 }
 
-void GroupTable::FindRows(duckdb::DataChunk& input, uint64_t** rows) {
+void GroupTable::FindRows(duckdb::DataChunk& input, uint32_t* groups, uint64_t** rows) {
     const size_t row_count = input.size();
     duckdb::DataChunk keys;
     for (const duckdb::idx_t column : key_columns_) {
@@ -179,7 +182,9 @@ void GroupTable::FindRows(duckdb::DataChunk& input, uint64_t** rows) {
     }
     keys.SetCardinality(row_count);
     const uint32_t initial_group_count = group_count_;
-    const size_t run_count = groups_.FindRows(keys, !is_full_, rows);
+    const size_t run_count = groups_.FindGroups(keys, !is_full_, groups);
+    std::transform(groups, groups + row_count, rows,
+                   [&](uint32_t group) { return group == kNoMatch ? nullptr : groups_.GetRow(group); });
     const size_t added_count = groups_.GetGroupCount() - initial_group_count;
     VectorArray<uint64_t*> added_rows;
     for (size_t index = 0; index < added_count; ++index) {
@@ -210,52 +215,54 @@ void GroupTable::InitializeStates(const Call& call, std::span<uint64_t* const> r
     }
 }
 
-size_t GroupTable::KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* indexes, size_t count) {
+size_t GroupTable::KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* groups, uint32_t* indexes,
+                                    size_t count) const {
     duckdb::DataChunk keys;
-    keys.data.emplace_back(states_);
+    keys.data.emplace_back(duckdb::LogicalTypeId::UINTEGER, duckdb::data_ptr_cast(groups));
     for (const auto& argument : call.expression->children) {
         keys.data.emplace_back(input.data[GetColumnIndex(*argument)]);
-        if (count < input.size()) {
-            keys.data.back().Slice(duckdb::SelectionVector(indexes), count);
-        }
+    }
+    if (count < input.size()) {
+        keys.Slice(duckdb::SelectionVector(indexes), count);
     }
     keys.SetCardinality(count);
     GroupIndex& table = *call.seen_arguments;
-    uint32_t next_group = table.GetGroupCount();
-    VectorArray<uint64_t*> rows;
-    table.FindRows(keys, /*adds_groups=*/true, rows.data());
+    const uint32_t initial_count = table.GetGroupCount();
+    VectorArray<uint32_t> numbers;
+    table.FindGroups(keys, /*adds_groups=*/true, numbers.data());
     if (table.GetMemoryBytes() * aggregate_.distinct_filter.size() > task_limit_bytes_ / 2) {
         throw duckdb::OutOfMemoryException("the arguments of a DISTINCT aggregate do not fit in memory");
     }
-    auto* states = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_);
     size_t new_count = 0;
-    for (size_t position = 0; next_group < table.GetGroupCount(); ++position) {
-        const auto is_new = static_cast<uint32_t>(rows[position] == table.GetRow(next_group));
+    for (size_t position = 0; position < count; ++position) {
         indexes[new_count] = indexes[position];
-        states[new_count] = states[position];
-        new_count += is_new;
-        next_group += is_new;
+        new_count += static_cast<size_t>(numbers[position] == initial_count + new_count);
     }
     return new_count;
 }
 
-void GroupTable::UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows) {
+void GroupTable::UpdateStates(const Call& call, duckdb::DataChunk& input, uint32_t* groups, uint64_t* const* rows) {
     const size_t row_count = input.size();
-    IntegerVector filter;
-    const bool has_filter = call.filter_column && TryWidenVector(input.data[*call.filter_column], row_count, filter);
     VectorArray<uint32_t> indexes;
-    auto* states = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_);
     size_t count = 0;
-    for (size_t index = 0; index < row_count; ++index) {
-        if (rows[index] != nullptr) {
+    IntegerVector filter;
+    if (const bool has_filter =
+            call.filter_column && TryWidenVector(input.data[*call.filter_column], row_count, filter);
+        has_filter || is_full_) {
+        for (size_t index = 0; index < row_count; ++index) {
             indexes[count] = index;
-            states[count] = duckdb::data_ptr_cast(rows[index] + call.state_offset);
-            count += static_cast<size_t>(!has_filter || filter.values[index] != 0);
+            count += static_cast<size_t>(rows[index] != nullptr) &
+                     static_cast<size_t>(!has_filter || filter.values[index] != 0);
         }
+    } else {
+        FillSequence(0, count = row_count, indexes.data());
     }
     if (call.seen_arguments && count > 0) {
-        count = KeepNewArguments(call, input, indexes.data(), count);
+        count = KeepNewArguments(call, input, groups, indexes.data(), count);
     }
+    std::transform(
+        indexes.data(), indexes.data() + count, duckdb::FlatVector::GetData<duckdb::data_ptr_t>(states_),
+        [rows, offset = call.state_offset](uint32_t index) { return duckdb::data_ptr_cast(rows[index] + offset); });
     std::vector<duckdb::Vector> arguments;
     for (const auto& argument : call.expression->children) {
         arguments.emplace_back(input.data[GetColumnIndex(*argument)]);
@@ -285,7 +292,7 @@ bool GroupTable::ReadGroups(duckdb::DataChunk& output) {
     }
     size_t column_index = 0;
     for (; column_index < aggregate_.grouped_aggregate_data.groups.size(); ++column_index) {
-        groups_.ReadKeys(column_index, read_group_count_, count, output.data[column_index]);
+        groups_.ReadKeys(column_index, read_group_count_, output.data[column_index]);
     }
     for (const Call& call : calls_) {
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
@@ -295,7 +302,7 @@ bool GroupTable::ReadGroups(duckdb::DataChunk& output) {
     output.SetCardinality(count);
     if (HasGroupingSets(aggregate_)) {
         duckdb::Vector set_indexes(duckdb::LogicalTypeId::UINTEGER);
-        groups_.ReadKeys(key_columns_.size() - 1, read_group_count_, count, set_indexes);
+        groups_.ReadKeys(key_columns_.size() - 1, read_group_count_, set_indexes);
         WriteGroupingValues(aggregate_, set_indexes, output);
     }
     read_group_count_ += count;

@@ -51,24 +51,27 @@ private:
         std::optional<size_t> filter_column;
         size_t state_offset = 0;  ///< In words from the start of a row.
         size_t state_end = 0;
-        /// For a DISTINCT aggregate: the combinations of a group's address and the arguments that have occurred.
+        /// For a DISTINCT aggregate: the combinations of a group's number and the arguments that have occurred.
         std::unique_ptr<GroupIndex> seen_arguments;
     };
 
-    /// Writes the row of each key, or nullptr if the table is full and lacks the key.
-    void FindRows(duckdb::DataChunk& input, uint64_t** rows);
+    static std::vector<Call> ListCalls(duckdb::ClientContext& context, const duckdb::PhysicalHashAggregate& aggregate);
+    [[nodiscard]] size_t GetStateWordCount() const { return calls_.empty() ? 0 : calls_.back().state_end; }
+    /// Writes the group and the row of each key, or kNoMatch and nullptr if the table is full and lacks the key.
+    void FindRows(duckdb::DataChunk& input, uint32_t* groups, uint64_t** rows);
     void InitializeStates(const Call& call, std::span<uint64_t* const> rows) const;
-    /// Keeps those of the first `count` `indexes` and `states_` whose arguments are new. Returns their count.
-    size_t KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* indexes, size_t count);
+    /// Keeps those of the first `count` `indexes` whose arguments are new in their group. Returns their count.
+    size_t KeepNewArguments(const Call& call, duckdb::DataChunk& input, uint32_t* groups, uint32_t* indexes,
+                            size_t count) const;
     [[nodiscard]] int64_t GetMemoryBytes() const;
-    void UpdateStates(const Call& call, duckdb::DataChunk& input, uint64_t* const* rows);
+    void UpdateStates(const Call& call, duckdb::DataChunk& input, uint32_t* groups, uint64_t* const* rows);
     /// Sets `states_` to the states of up to kVectorSize groups. Returns their count.
     size_t SelectStates(const Call& call, uint32_t first_group);
 
     const duckdb::PhysicalHashAggregate& aggregate_;
     duckdb::vector<duckdb::idx_t> key_columns_;
-    GroupIndex groups_;  ///< The values of a row are the states.
     std::vector<Call> calls_;
+    GroupIndex groups_;  ///< The values of a row are the states. Like DuckDB, it moves them with memcpy.
     uint64_t task_limit_bytes_;
     int64_t state_heap_bytes_ = 0;
     bool is_full_ = false;

@@ -58,7 +58,8 @@ void WriteGroupingValues(const duckdb::PhysicalHashAggregate& aggregate, const d
         const uint32_t set_index = duckdb::FlatVector::GetData<uint32_t>(set_indexes)[row];
         const auto& values = aggregate.groupings[set_index].table_data.grouping_values;
         for (size_t index = 0; index < values.size(); ++index) {
-            output.SetValue(output.ColumnCount() - values.size() + index, row, values[index]);
+            duckdb::FlatVector::GetData<int64_t>(output.data[output.ColumnCount() - values.size() + index])[row] =
+                duckdb::BigIntValue::Get(values[index]);
         }
     }
 }

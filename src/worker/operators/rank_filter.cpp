@@ -177,17 +177,9 @@ private:
         }
         keys.SetCardinality(partitions.size());
         if (!partitions_) {
-            partitions_ = std::make_unique<GroupIndex>(context_, keys.GetTypes(), /*value_word_count=*/1);
+            partitions_ = std::make_unique<GroupIndex>(context_, keys.GetTypes(), /*value_word_count=*/0);
         }
-        VectorArray<uint64_t*> rows;
-        partitions_->FindRows(keys, /*adds_groups=*/true, rows.data());
-        const size_t number_offset = partitions_->GetKeyWordCount();
-        for (size_t group = heaps_.size(); group < partitions_->GetGroupCount(); ++group) {
-            partitions_->GetRow(group)[number_offset] = group;
-        }
-        for (size_t index = 0; index < partitions.size(); ++index) {
-            partitions[index] = rows[index][number_offset];
-        }
+        partitions_->FindGroups(keys, /*adds_groups=*/true, partitions.data());
         heaps_.resize(partitions_->GetGroupCount());
     }
 
