@@ -13,7 +13,10 @@ constexpr double kOutputRowNanoseconds = 30;
 constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
 constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
-constexpr uint64_t kMaxTaskMilliseconds = 25;
+/// Bounds the work that a retry repeats. Tasks are preemptible, so it does not affect other queries.
+constexpr uint64_t kMaxTaskMilliseconds = 1000;
+/// Bounds the time to the first rows, and the work beyond a LIMIT.
+constexpr uint64_t kMaxIncrementalTaskMilliseconds = 25;
 constexpr uint64_t kMaxTasksPerThread = 64;
 constexpr uint32_t kMaxSliceCount = 8;  ///< Each slice repeats the cost of opening its row groups.
 constexpr double kMaxAggregatedShare = 0.25;
@@ -92,13 +95,13 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
     const uint64_t batch_count = 1 + (segments.GetSegmentCount() / query.batch_segment_count);
     const double output_share = std::min(
         1.0, static_cast<double>(stage.estimated_row_count()) / static_cast<double>(segments.GetRowCount() + 1));
+    // Units that stream to the client, or that a LIMIT bounds, do not accumulate on the coordinator.
+    const bool is_incremental = stage.has_row_limit() || std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size());
     // Tasks usually share the index of a broadcast, so the cost of building it limits only the tasks per thread.
     const uint64_t min_milliseconds = kMinWorkPerFixedCost * kTaskStartMilliseconds;
     const uint64_t max_milliseconds = std::max(
-        kMaxTaskMilliseconds,
+        is_incremental ? kMaxIncrementalTaskMilliseconds : kMaxTaskMilliseconds,
         2 * kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond)));
-    // Units that stream to the client, or that a LIMIT bounds, do not accumulate on the coordinator.
-    const bool is_incremental = stage.has_row_limit() || std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size());
     // The output spreads a scan over more threads, but adds no further tasks, which would aggregate less.
     return {.min_weight = min_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), output_share),
             .max_weight = max_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), /*output_share=*/0),
