@@ -153,7 +153,8 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
         }
     }
     const size_t key_count = IsMembershipTest(join) ? 1 : GetKeyConditions(join).size();
-    if (key_count == 0 || is_small(smaller_side)) {
+    // One task would probe a small side with every row of a large upload, so the costs decide that case.
+    if (key_count == 0 || (is_small(smaller_side) && sides[1 - smaller_side].is_distributed)) {
         return smaller_side;
     }
     double lowest_cost = 0;

@@ -117,8 +117,16 @@ TEST_F(StageShapesTest, PartitioningIsReused) {
               "SPLITS SPLITS PARTITIONS");
 }
 
-TEST_F(StageShapesTest, LargeUploadReachesScansAsDistinctKeys) {
+TEST_F(StageShapesTest, FewWorkersJoinLargeUploadInTheScan) {
     options.max_gather_rows = 100;
+    const std::string sql = "SELECT a.id, b.id FROM dimensions a JOIN local_wide b USING (k, day)";
+    EXPECT_EQ(DescribeStages(sql), "SPLITS");
+    ExpectCorrectResult(sql);
+}
+
+TEST_F(StageShapesTest, LargeUploadReachesManyWorkersAsDistinctKeys) {
+    options.max_gather_rows = 100;
+    options.worker_count = 40;
     const std::string sql = "SELECT a.id, b.id FROM dimensions a JOIN local_wide b USING (k, day)";
     const std::string plan_bytes = PlanQuery(sql);
     options.uploads.at(0).mutable_distinct_counts()->resize(3, 20);
