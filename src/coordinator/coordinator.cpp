@@ -92,11 +92,16 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                          .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
                              environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
                          }});
+    const WorkerAccess workers{.directory = worker_directory,
+                               .channels = channels,
+                               .pool = worker_pool,
+                               .result_storage = environment.result_storage,
+                               .planner_options = limits.planner_options};
     const auto write_service =
-        CreateWriteService(config, tokens, database, *object_store, worker_directory, channels, committer,
+        CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));
-    ViewService view_service(config.maintenance(), tokens, committer, worker_directory, channels);
-    ViewAdviceService advice_service(tokens, history_service, database, worker_directory, channels);
+    ViewService view_service(config.maintenance(), tokens, committer, workers);
+    ViewAdviceService advice_service(tokens, history_service, database, workers);
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
     const auto internal_server = StartInternalServer(config.internal_address(), config.security(),

@@ -1,7 +1,5 @@
 #include "ingest/row_group_reader.hpp"
 
-#include <duckdb/common/type_visitor.hpp>
-
 #include <cmath>
 #include <ranges>
 #include <span>
@@ -26,11 +24,7 @@ std::string BuildLayoutQuery(IngestSession& session, const proto::TableSchema& t
     }
     for (const size_t column_index : sort_key.GetColumnIndexes()) {
         const proto::ColumnSchema& column = table.columns(static_cast<int>(column_index));
-        // DuckDB restores a column that is itself a sort key from that key, which lacks the sign of zero and of NaN.
-        const bool has_floats = duckdb::TypeVisitor::Contains(ParseTypeName(session, column.type()),
-                                                              std::mem_fn(&duckdb::LogicalType::IsFloating));
-        const size_t position = column_index + 1;
-        sort_keys.push_back(has_floats ? std::format("row(#{})", position) : std::to_string(position));
+        sort_keys.push_back(FormatSortKey(ParseTypeName(session, column.type()), column_index + 1));
     }
     return std::format("SELECT *, {} FROM ({}) {} {}", partition_expression, source_sql,
                        sort_keys.empty() ? "" : "ORDER BY", JoinSqlList(sort_keys));

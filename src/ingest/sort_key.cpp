@@ -1,5 +1,6 @@
 #include "ingest/sort_key.hpp"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/function/create_sort_key.hpp>
 
 #include "ingest/row_expression.hpp"
@@ -33,6 +34,12 @@ duckdb::Vector RunSortKey::EncodeKeys(duckdb::DataChunk& rows) const {
     duckdb::Vector keys(duckdb::LogicalTypeId::BLOB, rows.size());
     duckdb::CreateSortKeyHelpers::CreateSortKey(key_columns, modifiers, keys);
     return keys;
+}
+
+std::string FormatSortKey(const duckdb::LogicalType& type, size_t position) {
+    // DuckDB restores a column that is itself a sort key from that key, which lacks the sign of zero and of NaN.
+    const bool has_floats = duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating));
+    return has_floats ? std::format("row(#{})", position) : std::to_string(position);
 }
 
 }  // namespace splitplan

@@ -21,4 +21,7 @@ private:
     std::vector<size_t> column_indexes_;
 };
 
+/// Returns the item of ORDER BY for the output column at `position`, which counts from 1.
+std::string FormatSortKey(const duckdb::LogicalType& type, size_t position);
+
 }  // namespace splitplan

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kMaxBuildBytes = uint64_t{1} << 30;
 constexpr size_t kMaxInputCount = 256;
+constexpr size_t kMaxBuildInputCount = 4096;
 
 struct MergeLimits {
     uint64_t row_count = 0;
@@ -90,7 +91,7 @@ double GetPosition(const proto::Bound& bound, size_t prefix_size) {
 struct Candidate {
     const proto::Segment* segment = nullptr;
     size_t part_index = 0;
-    std::optional<std::pair<int64_t, int64_t>> periods;
+    PeriodRange periods;
     std::string_view partition_value;  ///< Of the first base segment of the part.
     // The positions of the bounds of the first sort column.
     double first_key = 0;
@@ -220,8 +221,7 @@ private:
         }
         LinkedParts links = links_;
         const auto can_link = [&](const Candidate& left, const Candidate& right) {
-            return (left.periods && left.periods == right.periods && left.periods->first == left.periods->second) ||
-                   links.CanLinkParts(left.part_index, right.part_index);
+            return AreOnePeriod(left.periods, right.periods) || links.CanLinkParts(left.part_index, right.part_index);
         };
         std::vector<Candidates> groups;
         MergeLimits size;
@@ -252,10 +252,36 @@ private:
     SegmentGroups merges_;
 };
 
+/// A build fails if compaction replaces one of its inputs meanwhile, which soon happens to some small run of many
+/// partitions. So those runs get a task of their own.
+void SeparateSmallRuns(SegmentGroups& groups) {
+    for (auto& group : std::exchange(groups, {})) {
+        std::map<std::pair<std::string, uint64_t>, uint64_t> run_row_counts;
+        const auto get_run_row_count = [&](const proto::Segment& segment) -> uint64_t& {
+            return run_row_counts[{segment.partition_value(),
+                                   segment.has_run() ? segment.run().run_id() : segment.segment_id()}];
+        };
+        for (const proto::Segment& segment : group) {
+            get_run_row_count(segment) += segment.row_count();
+        }
+        const bool has_one_partition = group.front().partition_value() == group.back().partition_value();
+        std::map<bool, std::vector<proto::Segment>> subgroups;
+        for (proto::Segment& segment : group) {
+            const bool is_small = !has_one_partition && get_run_row_count(segment) < kViewSegmentRowCount;
+            subgroups[is_small].push_back(std::move(segment));
+        }
+        std::ranges::move(std::views::values(subgroups), std::back_inserter(groups));
+    }
+}
+
 }  // namespace
 
-SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const SegmentList& parts) {
-    LinkedParts links(parts);
+uint64_t GetMaxPartRowCount(size_t worker_count) {
+    return std::min(kMaxViewBuildRowCount * worker_count, kMaxLinkedBaseRowCount);
+}
+
+SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const ViewBuildLayout& layout) {
+    LinkedParts links(layout.parts);
     uint64_t total_row_count = 0;
     for (const proto::Segment& segment : segments) {
         links.AddPartition(links.AddPart(segment.row_count()), segment.partition_value());
@@ -264,16 +290,25 @@ SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const 
     SegmentGroups groups;
     uint64_t row_count = 0;
     uint64_t byte_count = 0;
-    for (size_t part_index = parts.size(); const proto::Segment& segment : segments) {
+    const auto can_extend_group = [&](const proto::Segment& segment, size_t part_index) {
+        if (groups.empty() || groups.back().size() == kMaxBuildInputCount ||
+            row_count > GetMaxPartRowCount(layout.worker_count) || byte_count > kMaxBuildBytes * layout.worker_count) {
+            return false;
+        }
+        const proto::Segment& previous = groups.back().back();
+        const auto periods = layout.find_periods(segment);
+        if (previous.partition_value() == segment.partition_value() ||
+            (layout.merges_rows && AreOnePeriod(periods, layout.find_periods(previous)))) {
+            return true;
+        }
+        // A task for each partition of a small commit would consist of its fixed cost.
+        const bool is_small = total_row_count <= kMaxViewBuildRowCount && row_count <= kViewSegmentRowCount;
+        return (is_small || (layout.merges_rows && !periods)) && links.CanLinkParts(part_index - 1, part_index);
+    };
+    for (size_t part_index = layout.parts.size(); const proto::Segment& segment : segments) {
         row_count += segment.row_count();
         byte_count += segment.byte_count();
-        // A task for each partition of a small commit would consist of its fixed cost.
-        const bool can_mix_partitions = !groups.empty() && total_row_count <= kMaxViewBuildRowCount &&
-                                        row_count <= kViewSegmentRowCount &&
-                                        links.CanLinkParts(part_index - 1, part_index);
-        if (!groups.empty() && groups.back().size() < kMaxInputCount && row_count <= kMaxViewBuildRowCount &&
-            byte_count <= kMaxBuildBytes &&
-            (can_mix_partitions || groups.back().back().partition_value() == segment.partition_value())) {
+        if (can_extend_group(segment, part_index)) {
             links.LinkParts(part_index - 1, part_index);
         } else {
             groups.emplace_back();
@@ -283,6 +318,7 @@ SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const 
         groups.back().push_back(segment);
         ++part_index;
     }
+    SeparateSmallRuns(groups);
     return groups;
 }
 

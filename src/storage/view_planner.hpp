@@ -11,22 +11,40 @@ namespace splitplan {
 
 using SegmentGroups = std::vector<std::vector<proto::Segment>>;
 
-/// The most rows that one task reads to build a part.
+/// The most rows that one task reads per worker.
 inline constexpr uint64_t kMaxViewBuildRowCount = uint64_t{32} << 20;
 
 /// A view segment is one row group, so that a merge can select a narrow range of keys from each of many parts.
 inline constexpr uint64_t kViewSegmentRowCount = uint64_t{1} << 20;
 
-/// Divides uncovered base segments, in which those of a partition are adjacent, into the inputs of new parts.
-SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const SegmentList& parts);
+/// The first and last period of the view's time key in some rows, if it has that key.
+using PeriodRange = std::optional<std::pair<int64_t, int64_t>>;
+using PeriodFinder = std::function<PeriodRange(const proto::Segment&)>;
+
+inline bool AreOnePeriod(const PeriodRange& left, const PeriodRange& right) {
+    return left && left == right && left->first == left->second;
+}
+
+/// Returns the most base rows of a new part.
+uint64_t GetMaxPartRowCount(size_t worker_count);
+
+struct ViewBuildLayout {
+    SegmentList parts;  ///< The entries of ViewState.part_root.
+    bool merges_rows = false;
+    PeriodFinder find_periods;  ///< Of a base segment.
+    size_t worker_count = 1;
+};
+
+/// Divides uncovered base segments, in which those of a partition are adjacent, into the inputs of new parts. If the
+/// view merges rows, a part covers a whole period if it can, so that each of its rows is written once.
+SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const ViewBuildLayout& layout);
 
 struct ViewLayout {
     SegmentList parts;  ///< The entries of ViewState.part_root.
     SegmentList segments;
     uint32_t key_column_id = 0;  ///< The first sort column, if there is one.
     bool merges_rows = false;    ///< False if a merge can only concatenate.
-    /// Returns the first and last period of the view's time key in a segment, if it has that key.
-    std::function<std::optional<std::pair<int64_t, int64_t>>(const proto::Segment&)> find_periods;
+    PeriodFinder find_periods;
 };
 
 /// Returns disjoint groups of two or more view segments. Repeated merging ends with an empty plan.

@@ -266,6 +266,9 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
 
 proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
     TaskProfiler profiler(stage.request, stage.input_wait);
+    if (stage.request.is_background()) {
+        scheduled_task.MarkQueryLarge();
+    }
     ClearUnusedStack();
     proto::TaskResult result;
     try {

@@ -23,6 +23,8 @@ public:
     virtual void ReportProgress(const QueryProgress& progress) = 0;
     /// Called for each profile in a task result, when it arrives.
     virtual void RecordTask(const proto::TaskProfile& profile) {}
+    /// Offers the output of one task in place of AppendResult. The workers retain it while the executor exists.
+    virtual bool TryTakeUnits(const proto::FetchBatchesRequest& units) { return false; }
     /// Announces the size of the next AppendResult, before the batches are fetched.
     virtual void CheckResultSize(uint64_t byte_count) = 0;
     /// Delivers the complete, verified output of one task. No new task starts while this call blocks.

@@ -181,7 +181,7 @@ grpc::Status ViewAdviceService::SuggestViews(grpc::ServerContext* context, const
             }
         }
         const auto head = database_.PinHead();
-        const RewriteClient rewrites(workers_, channels_, context);
+        const RewriteClient rewrites(workers_, context);
         for (const proto::TableDescription& table : head->ListTables()) {
             const std::string& name = table.schema().name();
             if (table.row_count() > 0 && scans_by_table.contains(name) && principal.HasTableGrant(name)) {

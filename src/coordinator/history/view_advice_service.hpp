@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/history/history_service.hpp"
+#include "coordinator/write/rewrite_client.hpp"
 #include "proto/view_advice.grpc.pb.h"
 
 namespace splitplan {
@@ -9,9 +10,8 @@ namespace splitplan {
 /// The arguments must outlive it. Thread-safe.
 class ViewAdviceService final : public proto::ViewAdviceService::Service {
 public:
-    ViewAdviceService(TokenRegistry& tokens, HistoryService& history, Database& database, const NodeDirectory& workers,
-                      ChannelPool& channels)
-        : tokens_(tokens), history_(history), database_(database), workers_(workers), channels_(channels) {}
+    ViewAdviceService(TokenRegistry& tokens, HistoryService& history, Database& database, const WorkerAccess& workers)
+        : tokens_(tokens), history_(history), database_(database), workers_(workers) {}
 
     grpc::Status SuggestViews(grpc::ServerContext* context, const proto::SuggestViewsRequest* request,
                               proto::SuggestViewsResponse* response) override;
@@ -20,8 +20,7 @@ private:
     TokenRegistry& tokens_;
     HistoryService& history_;
     Database& database_;
-    const NodeDirectory& workers_;
-    ChannelPool& channels_;
+    const WorkerAccess& workers_;
 };
 
 }  // namespace splitplan

@@ -36,14 +36,18 @@ bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) 
     return std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
 }
 
-std::vector<TaskState> CreateScanTasks(std::span<const RowGroupReference> scanned_row_groups,
+std::vector<TaskState> CreateScanTasks(const ExecutableQuery& query,
+                                       std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
                                        bool has_fixed_placement, SchedulerTime now) {
     const auto loads = has_fixed_placement ? std::vector<WorkerLoad>(workers.size()) : EstimateLoads(workers, now);
     // Balancing caches row groups on several workers, which costs more than it gains if even one copy does not fit.
     const bool is_thrashing =
         2 * std::ranges::count_if(workers, &WorkerStatus::IsCacheThrashing) >= std::ssize(workers);
-    const auto shares = is_thrashing && !has_fixed_placement ? std::vector<double>() : ComputeShares(loads);
+    // A background scan reads its rows once, so it would not use the second copies again.
+    const bool is_background = query.request_prototype.is_background();
+    const auto shares =
+        is_background || (is_thrashing && !has_fixed_placement) ? std::vector<double>() : ComputeShares(loads);
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
     const auto placement = PlaceRowGroups(scanned_row_groups, ListNameHashes(workers), shares);
@@ -182,7 +186,7 @@ std::vector<TaskState> CreateTasks(const StagePlacement& placement, std::span<co
         return CreateMergeTasks(placement);
     }
     const ScanTaskLimits limits = ChooseScanTaskLimits(query, stage, CountBroadcastRows(query, graph, stage));
-    auto scan_tasks = CreateScanTasks(row_groups, limits, workers, HasFixedPlacement(query, stage), now);
+    auto scan_tasks = CreateScanTasks(query, row_groups, limits, workers, HasFixedPlacement(query, stage), now);
     if (&stage != &*query.plan.stages().rbegin()) {
         scan_tasks = AvoidUnresponsiveWorkers(std::move(scan_tasks), placement);
     }

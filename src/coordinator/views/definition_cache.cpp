@@ -31,11 +31,8 @@ public:
             if (const auto cached = definitions_.find(key); cached != definitions_.end()) {
                 return cached->second;
             }
-            if (!instance_ || duckdb::ValidChecker::IsInvalidated(*instance_->instance)) {
-                instance_ = CreatePlanDatabase(kAnalysisMemoryBytes, /*spill_directory=*/"");
-            }
-            bound->instance = instance_;
         }
+        bound->instance = GetInstance();
         duckdb::Connection connection(*bound->instance);
         connection.context->transaction.BeginTransaction();
         bound->definition = views::AnalyzeView(*connection.context, query, table);
@@ -46,6 +43,14 @@ public:
         return definitions_.emplace(std::move(key), std::move(bound)).first->second;
     }
 
+    std::shared_ptr<duckdb::DuckDB> GetInstance() {
+        const MutexLock lock(mutex_);
+        if (!instance_ || duckdb::ValidChecker::IsInvalidated(*instance_->instance)) {
+            instance_ = CreatePlanDatabase(kAnalysisMemoryBytes, /*spill_directory=*/"");
+        }
+        return instance_;
+    }
+
 private:
     Mutex mutex_;
     std::shared_ptr<duckdb::DuckDB> instance_ ABSL_GUARDED_BY(mutex_);
@@ -53,12 +58,18 @@ private:
         ABSL_GUARDED_BY(mutex_);
 };
 
+DefinitionCache& GetCache() {
+    static absl::NoDestructor<DefinitionCache> cache;
+    return *cache;
+}
+
 }  // namespace
+
+std::shared_ptr<duckdb::DuckDB> GetViewDatabase() { return GetCache().GetInstance(); }
 
 std::shared_ptr<const views::ViewDefinition> GetViewDefinition(const std::string& query,
                                                                const proto::TableSchema& base_table) {
-    static absl::NoDestructor<DefinitionCache> cache;
-    const auto bound = cache->GetDefinition(query, base_table);
+    const auto bound = GetCache().GetDefinition(query, base_table);
     return {bound, &bound->definition};
 }
 

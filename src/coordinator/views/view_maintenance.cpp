@@ -15,11 +15,10 @@ constexpr std::chrono::minutes kFailedUpdateDelay(5);
 
 }  // namespace
 
-ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& committer, const NodeDirectory& workers,
-                                 ChannelPool& channels)
+ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers)
     : interval_(interval),
       committer_(committer),
-      rewrites_(workers, channels, nullptr, stop_source_.get_token()),
+      rewrites_(workers, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "views"),
       task_("view maintenance", kPollInterval, [this] { RunPass(); }) {}
 

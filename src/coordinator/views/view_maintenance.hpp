@@ -13,8 +13,7 @@ namespace splitplan {
 /// Runs on the one coordinator that wins an election, which only avoids duplicate work.
 class ViewMaintenance {
 public:
-    ViewMaintenance(std::chrono::seconds interval, Committer& committer, const NodeDirectory& workers,
-                    ChannelPool& channels);
+    ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers);
     ~ViewMaintenance() { stop_source_.request_stop(); }
 
 private:

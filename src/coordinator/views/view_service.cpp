@@ -57,15 +57,14 @@ proto::ViewState DefineView(const proto::CreateViewRequest& request, const proto
 }  // namespace
 
 ViewService::ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
-                         const NodeDirectory& workers, ChannelPool& channels)
+                         const WorkerAccess& workers)
     : tokens_(tokens),
       committer_(committer),
       database_(committer.GetDatabase()),
       workers_(workers),
-      channels_(channels),
       discard_task_("discarding damaged view parts", kPollInterval, [this] { DiscardDamagedParts(committer_); }) {
     if (!config.is_disabled()) {
-        maintenance_.emplace(GetCompactionInterval(config), committer, workers, channels);
+        maintenance_.emplace(GetCompactionInterval(config), committer, workers);
     }
 }
 
@@ -110,7 +109,7 @@ grpc::Status ViewService::BuildView(grpc::ServerContext* context, const proto::B
         principal.RequireTableGrant(table.schema().name());
         response->set_last_segment_id(request->has_last_segment_id() ? request->last_segment_id()
                                                                      : table.last_segment_id());
-        const ViewUpdateResult result = RunViewUpdate(committer_, RewriteClient(workers_, channels_, context),
+        const ViewUpdateResult result = RunViewUpdate(committer_, RewriteClient(workers_, context),
                                                       {&request->name(), 1}, response->last_segment_id());
         if (result == ViewUpdateResult::kBusy) {
             std::this_thread::sleep_for(kPollInterval);

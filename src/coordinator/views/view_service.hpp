@@ -13,7 +13,7 @@ namespace splitplan {
 class ViewService final : public proto::ViewService::Service {
 public:
     ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
-                const NodeDirectory& workers, ChannelPool& channels);
+                const WorkerAccess& workers);
 
     grpc::Status CreateView(grpc::ServerContext* context, const proto::CreateViewRequest* request,
                             proto::ViewDescription* response) override;
@@ -30,8 +30,7 @@ private:
     TokenRegistry& tokens_;
     Committer& committer_;
     Database& database_;
-    const NodeDirectory& workers_;
-    ChannelPool& channels_;
+    const WorkerAccess& workers_;
     PeriodicTask discard_task_;
     std::optional<ViewMaintenance> maintenance_;
 };

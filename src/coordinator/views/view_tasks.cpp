@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
-#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_layout.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
 #include "storage/view_planner.hpp"
 
 namespace splitplan {
 namespace {
-
-/// See RewriteSegmentsRequest.view_query.
-constexpr const char* kInputRowsSql = "FROM input_rows";
 
 /// The outputs of a compaction inherit the parts of its inputs, so only its uncovered inputs need parts.
 std::vector<proto::Segment> SelectBuildInputs(ManifestStore& manifests, const proto::ViewState& view,
@@ -33,41 +30,45 @@ std::vector<proto::Segment> SelectBuildInputs(ManifestStore& manifests, const pr
 
 }  // namespace
 
-ViewTasks::Task& ViewTasks::AddTask(const proto::ViewState& view, ViewEdit::Kind kind,
-                                    std::vector<proto::Segment> inputs) {
+ViewQuery& ViewTasks::AddTask(const proto::ViewState& view, ViewEdit::Kind kind, std::vector<proto::Segment> inputs,
+                              const proto::TableSchema& source) {
     Task& task = tasks_.emplace_back();
-    task.rewrite.input_segments = inputs;
+    task.query = {.input_schema = source,
+                  .input_segments = inputs,
+                  .view_schema = view.schema(),
+                  .is_background = !view.was_built()};
+    std::ranges::transform(source.columns(), std::back_inserter(task.query.input_column_ids),
+                           &proto::ColumnSchema::column_id);
     task.edit = {.kind = kind, .view_id = view.schema().table_id(), .inputs = std::move(inputs)};
-    task.request.set_is_background(true);
-    *task.request.mutable_view_schema() = view.schema();
-    return task;
+    return task.query;
 }
 
 void ViewTasks::AddBuild(const proto::ViewState& view, std::vector<proto::Segment> base_segments, bool is_background) {
-    auto& request = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments)).request;
-    request.set_is_background(is_background);
-    *request.mutable_table() = table_.schema();
-    request.set_view_query(views::MakeBuildSql(*GetViewDefinition(view.query(), table_.schema()), kInputRowsSql));
+    const auto definition = GetDefinition(view);
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), table_.schema());
+    query.is_background = is_background;
+    query.input_column_ids = definition->base_column_ids;
+    query.make_sql = [definition](const std::string& rows_sql) { return views::MakeBuildSql(*definition, rows_sql); };
 }
 
 void ViewTasks::AddRollup(const proto::ViewState& view, std::vector<proto::Segment> base_segments,
                           const proto::ViewState& fine_view, std::vector<proto::Segment> fine_segments) {
-    Task& task = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments));
-    task.rewrite.input_segments = std::move(fine_segments);
-    *task.request.mutable_table() = fine_view.schema();
-    task.request.set_view_query(MakeRollupQuery(view, fine_view));
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kBuild, std::move(base_segments), fine_view.schema());
+    query.input_segments = std::move(fine_segments);
+    query.make_sql = [coarse = GetDefinition(view), fine = GetDefinition(fine_view)](const std::string& rows_sql) {
+        return views::MakeRollupSql(*coarse, *fine, rows_sql).value();
+    };
 }
 
 void ViewTasks::AddMerge(const proto::ViewState& view, std::vector<proto::Segment> view_segments) {
-    auto& request = AddTask(view, ViewEdit::Kind::kMerge, std::move(view_segments)).request;
-    *request.mutable_table() = view.schema();
-    request.set_view_query(views::MakeMergeSql(*GetViewDefinition(view.query(), table_.schema()), kInputRowsSql));
+    ViewQuery& query = AddTask(view, ViewEdit::Kind::kMerge, std::move(view_segments), view.schema());
+    query.make_sql = [definition = GetDefinition(view)](const std::string& rows_sql) {
+        return views::MakeMergeSql(*definition, rows_sql);
+    };
 }
 
-std::string ViewTasks::MakeRollupQuery(const proto::ViewState& view, const proto::ViewState& fine_view) const {
-    return views::MakeRollupSql(*GetViewDefinition(view.query(), table_.schema()),
-                                *GetViewDefinition(fine_view.query(), table_.schema()), kInputRowsSql)
-        .value_or("");
+bool ViewTasks::CanRollUp(const proto::ViewState& view, const proto::ViewState& fine_view) const {
+    return views::MakeRollupSql(*GetDefinition(view), *GetDefinition(fine_view), "").has_value();
 }
 
 std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId lease_id, TableChange& change) {
@@ -77,24 +78,20 @@ std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId le
     ReachFaultPoint("view.before_tasks");
     rewrites.DistributeTasks(tasks_.size(), [&](size_t index, size_t worker_index) {
         Task& task = tasks_[index];
-        task.request.set_lease_id(lease_id);
-        if (!task.rewrite.input_segments.empty()) {
-            rewrites.RunRewrite(task.request, worker_index, task.rewrite);
+        try {
+            if (!task.query.input_segments.empty()) {
+                task.edit.outputs = RunViewQuery(rewrites, task.query, lease_id, worker_index);
+            }
+        } catch (const Error& error) {
+            task.error = error;
         }
     });
     std::vector<Error> errors;
     for (Task& task : std::exchange(tasks_, {})) {
-        try {
-            if (task.rewrite.error) {
-                std::rethrow_exception(task.rewrite.error);
-            }
-            if (!task.rewrite.removed_segments.empty()) {
-                throw Error(ErrorCode::kVersionMismatch, "a worker ignored view_query; upgrade every worker");
-            }
-            task.edit.outputs = std::move(task.rewrite.output_segments);
+        if (task.error) {
+            errors.push_back(*task.error);
+        } else {
             change.view_edits.push_back(std::move(task.edit));
-        } catch (const Error& error) {
-            errors.push_back(error);
         }
     }
     ReachFaultPoint("view.before_commit");
@@ -111,9 +108,9 @@ std::optional<Error> CoverNewSegments(Database& database, const PinnedSnapshot& 
     ViewTasks tasks(*table);
     ManifestStore& manifests = database.GetManifests();
     for (const proto::ViewState& view : table->views()) {
-        for (auto& group :
-             PlanViewBuilds(SelectBuildInputs(manifests, view, change), SearchTree(manifests, view.part_root(), {}))) {
-            tasks.AddBuild(view, std::move(group), change.operation == TableOperation::kCompact);
+        for (auto& group : PlanViewBuilds(SelectBuildInputs(manifests, view, change),
+                                          ReadBuildLayout(manifests, *table, view, rewrites.CountWorkers()))) {
+            tasks.AddBuild(view, std::move(group), /*is_background=*/false);
         }
     }
     const std::vector<Error> errors = tasks.RunTasks(rewrites, lease_id, change);

@@ -1,7 +1,8 @@
 // Has the workers compute the segments of materialized views.
 #pragma once
 
-#include "coordinator/write/rewrite_client.hpp"
+#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_query.hpp"
 #include "storage/database.hpp"
 
 namespace splitplan {
@@ -17,9 +18,7 @@ public:
                    const proto::ViewState& fine_view, std::vector<proto::Segment> fine_segments);
     void AddMerge(const proto::ViewState& view, std::vector<proto::Segment> view_segments);
 
-    [[nodiscard]] bool CanRollUp(const proto::ViewState& view, const proto::ViewState& fine_view) const {
-        return !MakeRollupQuery(view, fine_view).empty();
-    }
+    [[nodiscard]] bool CanRollUp(const proto::ViewState& view, const proto::ViewState& fine_view) const;
     [[nodiscard]] size_t GetCount() const { return tasks_.size(); }
 
     /// Adds the edit of each task that succeeds to `change`, and returns the errors of the others.
@@ -28,12 +27,16 @@ public:
 private:
     struct Task {
         ViewEdit edit;
-        proto::RewriteSegmentsRequest request;
-        Rewrite rewrite;
+        ViewQuery query;
+        std::optional<Error> error;
     };
 
-    Task& AddTask(const proto::ViewState& view, ViewEdit::Kind kind, std::vector<proto::Segment> inputs);
-    [[nodiscard]] std::string MakeRollupQuery(const proto::ViewState& view, const proto::ViewState& fine_view) const;
+    /// The query reads all columns of `source`.
+    ViewQuery& AddTask(const proto::ViewState& view, ViewEdit::Kind kind, std::vector<proto::Segment> inputs,
+                       const proto::TableSchema& source);
+    [[nodiscard]] std::shared_ptr<const views::ViewDefinition> GetDefinition(const proto::ViewState& view) const {
+        return GetViewDefinition(view.query(), table_.schema());
+    }
 
     const proto::TableState& table_;
     std::vector<Task> tasks_;

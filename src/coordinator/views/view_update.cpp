@@ -4,7 +4,7 @@
 
 #include "base/digest.hpp"
 #include "catalog/leader_election.hpp"
-#include "coordinator/views/definition_cache.hpp"
+#include "coordinator/views/view_layout.hpp"
 #include "coordinator/views/view_tasks.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
@@ -13,33 +13,19 @@
 namespace splitplan {
 namespace {
 
-/// Bounds the work that a crash loses.
+// These bound the work that a crash or a concurrent compaction loses.
 constexpr size_t kTaskCountPerWorker = 8;
-
-std::optional<std::pair<int64_t, int64_t>> FindPeriods(const views::ViewDefinition& definition,
-                                                       const proto::Segment& segment) {
-    if (!definition.period) {
-        return std::nullopt;
-    }
-    const auto [column_id, grain] = *definition.period;
-    const proto::ColumnRange& range = GetRange(segment.column_ranges(), column_id);
-    const duckdb::LogicalType type =
-        duckdb::TransformStringToLogicalType(definition.part_schema.columns(static_cast<int>(column_id) - 1).type());
-    const auto find_period = [&](const proto::Bound& bound) {
-        return bound.has_integer() ? views::RoundTimeDown(bound.integer(), type, grain) : std::nullopt;
-    };
-    return std::pair(find_period(range.minimum()).value_or(INT64_MIN),
-                     find_period(range.maximum()).value_or(INT64_MAX));
-}
+constexpr uint64_t kLargePartCount = 2;
 
 /// Adds the tasks of one view to an update.
 class UpdatePlanner {
 public:
-    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t max_task_count, ViewTasks& tasks)
+    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t worker_count, ViewTasks& tasks)
         : manifests_(manifests),
           table_(*location.table),
           view_(*location.view),
-          max_task_count_(max_task_count),
+          worker_count_(worker_count),
+          max_part_row_count_(GetMaxPartRowCount(worker_count)),
           tasks_(tasks),
           initial_task_count_(tasks.GetCount()) {}
 
@@ -57,7 +43,10 @@ public:
 
 private:
     [[nodiscard]] size_t CountTasks() const { return tasks_.GetCount() - initial_task_count_; }
-    [[nodiscard]] bool IsFull() const { return CountTasks() >= max_task_count_; }
+    [[nodiscard]] bool IsFull() const {
+        return CountTasks() >= kTaskCountPerWorker * worker_count_ ||
+               input_row_count_ >= kLargePartCount * max_part_row_count_;
+    }
 
     /// Uses the smallest finer view that has a part of which this view covers nothing.
     void PlanRollups() {
@@ -69,25 +58,46 @@ private:
             }
         }
         for (const auto& [row_count, fine_view] : fine_views) {
-            for (const proto::Segment& entry : SearchTree(manifests_, fine_view->part_root(), {})) {
-                if (!IsFull()) {
-                    PlanRollup(*fine_view, entry.view_part());
-                }
-            }
+            PlanRollupsFrom(*fine_view);
             if (CountTasks() > 0) {
                 return;
             }
         }
     }
 
-    void PlanRollup(const proto::ViewState& fine_view, const proto::ViewPart& part) {
-        auto base_segments = FindSegmentsById(manifests_, view_.uncovered_root(), part.base_segments());
-        if (base_segments.empty() || SumRowCounts(base_segments) != part.base_row_count()) {
-            return;
+    /// One task reads the fine parts that lie in one period.
+    void PlanRollupsFrom(const proto::ViewState& fine_view) {
+        struct Rollup {
+            SegmentGroup base_segments;
+            SegmentGroup fine_segments;
+        };
+        const PeriodFinder find_periods = ReadBuildLayout(manifests_, table_, view_, worker_count_).find_periods;
+        std::map<PeriodRange, std::vector<Rollup>> rollups;  // The key is nullopt for a part with several periods.
+        for (const proto::Segment& entry : SearchTree(manifests_, fine_view.part_root(), {})) {
+            const proto::ViewPart& part = entry.view_part();
+            auto base_segments = FindSegmentsById(manifests_, view_.uncovered_root(), part.base_segments());
+            auto fine_segments = FindSegmentsById(manifests_, fine_view.segment_root(), part.view_segments());
+            const uint64_t fine_row_count = SumRowCounts(fine_segments);
+            if (base_segments.empty() || SumRowCounts(base_segments) != part.base_row_count() ||
+                fine_row_count > max_part_row_count_) {
+                continue;
+            }
+            const PeriodRange periods = find_periods(base_segments.front());
+            const bool has_one_period =
+                std::ranges::all_of(base_segments, std::bind_front(AreOnePeriod, periods), find_periods);
+            std::vector<Rollup>& group = rollups[has_one_period ? periods : std::nullopt];
+            if (group.empty() || !has_one_period ||
+                SumRowCounts(group.back().fine_segments) + fine_row_count > max_part_row_count_) {
+                group.emplace_back();
+            }
+            std::ranges::move(base_segments, std::back_inserter(group.back().base_segments));
+            std::ranges::move(fine_segments, std::back_inserter(group.back().fine_segments));
         }
-        auto fine_segments = FindSegmentsById(manifests_, fine_view.segment_root(), part.view_segments());
-        if (SumRowCounts(fine_segments) <= kMaxViewBuildRowCount) {
-            tasks_.AddRollup(view_, std::move(base_segments), fine_view, std::move(fine_segments));
+        for (Rollup& rollup : rollups | std::views::values | std::views::join) {
+            if (!IsFull()) {
+                input_row_count_ += SumRowCounts(rollup.fine_segments);
+                tasks_.AddRollup(view_, std::move(rollup.base_segments), fine_view, std::move(rollup.fine_segments));
+            }
         }
     }
 
@@ -95,7 +105,7 @@ private:
         std::vector<proto::Segment> segments;
         uint64_t row_count = 0;
         const auto enter_node = [&](const proto::NodeReference& /*node*/) {
-            return row_count <= (max_task_count_ + 1) * kMaxViewBuildRowCount;
+            return row_count <= (kLargePartCount + 1) * max_part_row_count_;
         };
         const auto visit_segment = [&](const proto::Segment& segment) {
             if (segment.segment_id() <= last_segment_id) {
@@ -104,21 +114,16 @@ private:
             }
         };
         VisitTree(manifests_, view_.uncovered_root(), {.enter_node = enter_node, .visit_segment = visit_segment});
-        for (auto& group : PlanViewBuilds(segments, SearchTree(manifests_, view_.part_root(), {}))) {
+        for (auto& group : PlanViewBuilds(segments, ReadBuildLayout(manifests_, table_, view_, worker_count_))) {
             if (!IsFull()) {
+                input_row_count_ += SumRowCounts(group);
                 tasks_.AddBuild(view_, std::move(group), /*is_background=*/!view_.was_built());
             }
         }
     }
 
     void PlanMerges() {
-        const auto definition = GetViewDefinition(view_.query(), table_.schema());
-        const auto& key_ids = view_.schema().cluster_column_ids();
-        for (auto& group : PlanViewMerges({.parts = SearchTree(manifests_, view_.part_root(), {}),
-                                           .segments = SearchTree(manifests_, view_.segment_root(), {}),
-                                           .key_column_id = key_ids.empty() ? 0 : key_ids[0],
-                                           .merges_rows = definition->kind != views::ViewKind::kProjection,
-                                           .find_periods = std::bind_front(FindPeriods, std::cref(*definition))})) {
+        for (auto& group : PlanViewMerges(ReadMergeLayout(manifests_, table_, view_))) {
             if (!IsFull()) {
                 tasks_.AddMerge(view_, std::move(group));
             }
@@ -128,7 +133,9 @@ private:
     ManifestStore& manifests_;
     const proto::TableState& table_;
     const proto::ViewState& view_;
-    size_t max_task_count_;
+    size_t worker_count_;
+    uint64_t max_part_row_count_;
+    uint64_t input_row_count_ = 0;
     ViewTasks& tasks_;
     size_t initial_task_count_;
 };
@@ -154,8 +161,7 @@ ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrit
                                uint64_t last_segment_id) {
     Database& database = committer.GetDatabase();
     const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
-        UpdatePlanner(database.GetManifests(), location, kTaskCountPerWorker * rewrites.CountWorkers(), tasks)
-            .PlanTasks(last_segment_id);
+        UpdatePlanner(database.GetManifests(), location, rewrites.CountWorkers(), tasks).PlanTasks(last_segment_id);
     };
     SnapshotPointer head = database.PinHead();
     const std::string table_name = LocateView(*head, names.front()).table->schema().name();

@@ -32,12 +32,12 @@ std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& confi
 }
 
 Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& committer, TableCompactor& compactor,
-                         const NodeDirectory& workers, ChannelPool& channels)
+                         const WorkerAccess& workers)
     : committer_(committer),
       compactor_(compactor),
       collection_options_(GetCollectionOptions(config)),
       collection_idle_factor_(config.collection_interval_seconds() == 0 ? kCollectionIdleFactor : 0),
-      rewrites_(workers, channels, nullptr, stop_source_.get_token()),
+      rewrites_(workers, nullptr, stop_source_.get_token()),
       election_(committer.GetDatabase().GetCatalog().GetClient(), "maintenance"),
       scrub_(config, committer.GetDatabase()),
       small_merge_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(MergeClass::kSmall); }),

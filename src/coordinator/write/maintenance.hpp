@@ -23,7 +23,7 @@ std::chrono::seconds GetCompactionInterval(const proto::MaintenanceConfig& confi
 class Maintenance {
 public:
     Maintenance(const proto::MaintenanceConfig& config, Committer& committer, TableCompactor& compactor,
-                const NodeDirectory& workers, ChannelPool& channels);
+                const WorkerAccess& workers);
     /// For shutdown: also stops the database from retrying catalog calls.
     ~Maintenance();
 

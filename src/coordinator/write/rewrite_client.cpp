@@ -25,9 +25,9 @@ void Rewrite::AddToChange(TableChange& change) const {
     absl::c_copy(updated_segments, std::back_inserter(change.updated_segments));
 }
 
-RewriteClient::RewriteClient(const NodeDirectory& workers, ChannelPool& channels,
-                             const grpc::ServerContext* parent_call, std::stop_token stop_token)
-    : workers_(workers), channels_(channels), parent_call_(parent_call), stop_token_(std::move(stop_token)) {}
+RewriteClient::RewriteClient(const WorkerAccess& workers, const grpc::ServerContext* parent_call,
+                             std::stop_token stop_token)
+    : workers_(workers), parent_call_(parent_call), stop_token_(std::move(stop_token)) {}
 
 std::vector<Rewrite> RewriteClient::RewriteGroups(const proto::RewriteSegmentsRequest& request,
                                                   std::span<const SegmentGroup> groups) const {
@@ -112,7 +112,7 @@ void RewriteClient::CallWithFailover(const WorkerCall& call, size_t worker_index
 
 void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index) const {
     CheckNotCancelled();
-    const auto workers = workers_.ListNodes();
+    const auto workers = workers_.directory.ListNodes();
     if (workers->empty()) {
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
@@ -120,7 +120,7 @@ void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index) cons
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();
     const std::stop_callback cancel_call(stop_token_, [&] { context->TryCancel(); });
-    proto::CompactionService::Stub stub(channels_.GetChannel(worker.address));
+    proto::CompactionService::Stub stub(workers_.channels.GetChannel(worker.address));
     call(worker, stub, *context);
 }
 

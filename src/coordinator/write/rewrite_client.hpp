@@ -7,13 +7,25 @@
 #include <stop_token>
 #include <vector>
 
+#include "bridge/batch_buffer.hpp"
 #include "catalog/membership.hpp"
+#include "coordinator/scheduler/worker_pool.hpp"
+#include "planner/stage_planner.hpp"
 #include "proto/compaction.grpc.pb.h"
 #include "rpc/channel.hpp"
 #include "storage/table_change.hpp"
 #include "storage/table_layout.hpp"
 
 namespace splitplan {
+
+/// What a coordinator needs to run rewrites and its own queries.
+struct WorkerAccess {
+    const NodeDirectory& directory;
+    ChannelPool& channels;
+    WorkerPool& pool;
+    BatchStorage& result_storage;
+    StagePlannerOptions planner_options;  ///< Only the size limits are set.
+};
 
 struct Rewrite {
     SegmentGroup input_segments;
@@ -28,8 +40,7 @@ struct Rewrite {
 /// Serves one operation, which ends early if `parent_call` is cancelled or `stop_token` is stopped. Thread-safe.
 class RewriteClient {
 public:
-    RewriteClient(const NodeDirectory& workers, ChannelPool& channels, const grpc::ServerContext* parent_call,
-                  std::stop_token stop_token = {});
+    RewriteClient(const WorkerAccess& workers, const grpc::ServerContext* parent_call, std::stop_token stop_token = {});
 
     /// Runs `request` once with each group as its segments, one at a time per worker. A retryable failure moves the
     /// group to another worker.
@@ -44,7 +55,8 @@ public:
     void DistributeTasks(size_t task_count,
                          const std::function<void(size_t task_index, size_t worker_index)>& run_task) const;
     /// Returns at least 1.
-    [[nodiscard]] size_t CountWorkers() const { return std::max<size_t>(workers_.ListNodes()->size(), 1); }
+    [[nodiscard]] size_t CountWorkers() const { return std::max<size_t>(workers_.directory.ListNodes()->size(), 1); }
+    [[nodiscard]] const WorkerAccess& GetWorkers() const { return workers_; }
     [[nodiscard]] const std::stop_token& GetStopToken() const { return stop_token_; }
     /// Throws CANCELLED if the operation must end.
     void CheckNotCancelled() const;
@@ -56,8 +68,7 @@ private:
     void CallWithFailover(const WorkerCall& call, size_t worker_index) const;
     void CallWorker(const WorkerCall& call, size_t worker_index) const;
 
-    const NodeDirectory& workers_;
-    ChannelPool& channels_;
+    const WorkerAccess& workers_;
     const grpc::ServerContext* parent_call_;
     std::stop_token stop_token_;
 };

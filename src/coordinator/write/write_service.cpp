@@ -55,19 +55,18 @@ void ValidateColumnTypes(const std::vector<proto::ColumnSchema>& columns) {
 class WriteService final : public proto::WriteService::Service {
 public:
     WriteService(proto::NodeConfig config, TokenRegistry& tokens, Database& database, ObjectStore& object_store,
-                 const NodeDirectory& workers, ChannelPool& channels, Committer& committer, WarmOutputs warm_outputs)
+                 const WorkerAccess& workers, Committer& committer, WarmOutputs warm_outputs)
         : config_(std::move(config)),
           tokens_(tokens),
           database_(database),
           catalog_(database.GetCatalog()),
           object_store_(object_store),
           workers_(workers),
-          channels_(channels),
           committer_(committer),
           compactor_(config_.maintenance(), committer, std::move(warm_outputs)) {
         CreatePrivateDirectory(config_.data_directory());
         if (!config_.maintenance().is_disabled()) {
-            maintenance_.emplace(config_.maintenance(), committer_, compactor_, workers, channels);
+            maintenance_.emplace(config_.maintenance(), committer_, compactor_, workers);
         }
     }
 
@@ -120,8 +119,8 @@ public:
             AddViewParts(*context, write, change);
             *response = MakeCommitResponse(request->replace_where().empty()
                                                ? committer_.CommitChange(write, change)
-                                               : ReplaceRows(committer_, RewriteClient(workers_, channels_, context),
-                                                             write, change, request->replace_where()));
+                                               : ReplaceRows(committer_, RewriteClient(workers_, context), write,
+                                                             change, request->replace_where()));
         });
     }
 
@@ -129,8 +128,8 @@ public:
         return HandleCall([&] {
             auto [write, change] = ValidateCommit(*context, request->commit());
             AddViewParts(*context, write, change);
-            *response = MakeCommitResponse(MergeRows(committer_, RewriteClient(workers_, channels_, context), write,
-                                                     change, request->key_column_ids()));
+            *response = MakeCommitResponse(
+                MergeRows(committer_, RewriteClient(workers_, context), write, change, request->key_column_ids()));
         });
     }
 
@@ -182,7 +181,7 @@ public:
                    proto::CompactResponse* response) override {
         return HandleCall([&] {
             AuthorizeTableWrite(*context, request->table_name());
-            *response = compactor_.CompactTable(RewriteClient(workers_, channels_, context), request->table_name());
+            *response = compactor_.CompactTable(RewriteClient(workers_, context), request->table_name());
         });
     }
 
@@ -224,8 +223,8 @@ public:
                      proto::ListFilesResponse* response) override {
         return HandleCall([&] {
             Authorize(*context, Role::kReader).RequireTableGrant(request->table_name());
-            *response = ListTableFiles(database_, RewriteClient(workers_, channels_, context),
-                                       config_.object_store().bucket(), *request);
+            *response =
+                ListTableFiles(database_, RewriteClient(workers_, context), config_.object_store().bucket(), *request);
         });
     }
 
@@ -283,8 +282,8 @@ private:
         if (config_.maintenance().builds_views_in_commits() &&
             std::ranges::all_of(change.added_segments, is_own_segment)) {
             ValidateSegments(change.table, change.added_segments);
-            CoverNewSegments(database_, *database_.PinHead(), RewriteClient(workers_, channels_, &context),
-                             write.lease_id, change);
+            CoverNewSegments(database_, *database_.PinHead(), RewriteClient(workers_, &context), write.lease_id,
+                             change);
         }
     }
 
@@ -307,8 +306,7 @@ private:
     Database& database_;
     Catalog& catalog_;
     ObjectStore& object_store_;
-    const NodeDirectory& workers_;
-    ChannelPool& channels_;
+    const WorkerAccess& workers_;
     Committer& committer_;
     TableCompactor compactor_;
     std::optional<Maintenance> maintenance_;
@@ -318,9 +316,9 @@ private:
 
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
-                                                  const NodeDirectory& workers, ChannelPool& channels,
-                                                  Committer& committer, WarmOutputs warm_outputs) {
-    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, channels, committer,
+                                                  const WorkerAccess& workers, Committer& committer,
+                                                  WarmOutputs warm_outputs) {
+    return std::make_unique<WriteService>(config, tokens, database, object_store, workers, committer,
                                           std::move(warm_outputs));
 }
 

@@ -19,7 +19,7 @@ namespace splitplan {
 /// The arguments must outlive it.
 std::unique_ptr<grpc::Service> CreateWriteService(const proto::NodeConfig& config, TokenRegistry& tokens,
                                                   Database& database, ObjectStore& object_store,
-                                                  const NodeDirectory& workers, ChannelPool& channels,
-                                                  Committer& committer, WarmOutputs warm_outputs = {});
+                                                  const WorkerAccess& workers, Committer& committer,
+                                                  WarmOutputs warm_outputs = {});
 
 }  // namespace splitplan

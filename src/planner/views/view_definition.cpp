@@ -66,13 +66,11 @@ public:
         }
         view_.period = FindPeriod();
         view_.base_column_ids.assign(column_ids_.begin(), column_ids_.end());
-        const std::string source = std::format(" FROM {} AS {}", kSourceName, QuoteName(statement_.GetTableAlias()));
-        view_.build_query = "SELECT " + absl::StrJoin(build_columns_, ", ") + source + where_sql + reduction_sql_;
-        view_.merge_query = "SELECT " + absl::StrJoin(merge_columns_, ", ") + source + reduction_sql_;
+        const std::string select_sql = std::format("AS {} SELECT ", QuoteName(statement_.GetTableAlias()));
+        view_.build_query = select_sql + absl::StrJoin(build_columns_, ", ") + where_sql + reduction_sql_;
+        view_.merge_query = select_sql + absl::StrJoin(merge_columns_, ", ") + reduction_sql_;
         return std::move(view_);
     }
-
-    static constexpr std::string_view kSourceName = "__view_source";
 
 private:
     [[nodiscard]] std::optional<ViewPeriod> FindPeriod() const {
@@ -83,6 +81,7 @@ private:
                 return ViewPeriod{.column_id = view_.kind == ViewKind::kAggregate
                                                    ? index + 1
                                                    : part_column_ids_.at(column->column_index),
+                                  .base_column_id = static_cast<uint32_t>(column->column_index),
                                   .grain = key.grain.value_or(TimeGrain::kDay)};
             }
         }
@@ -300,13 +299,11 @@ ViewDefinition AnalyzeView(duckdb::ClientContext& context, const std::string& sq
 }
 
 std::string MakeBuildSql(const ViewDefinition& view, const std::string& base_rows_sql) {
-    return std::format("WITH {} AS NOT MATERIALIZED ({}) {}", ViewAnalyzer::kSourceName, base_rows_sql,
-                       view.build_query);
+    return std::format("FROM ({}) {}", base_rows_sql, view.build_query);
 }
 
 std::string MakeMergeSql(const ViewDefinition& view, const std::string& part_rows_sql) {
-    return std::format("WITH {} AS NOT MATERIALIZED ({}) {}", ViewAnalyzer::kSourceName, part_rows_sql,
-                       view.merge_query);
+    return std::format("FROM ({}) {}", part_rows_sql, view.merge_query);
 }
 
 std::optional<std::string> MakeRollupSql(const ViewDefinition& coarse, const ViewDefinition& fine,

@@ -31,6 +31,7 @@ struct ViewKey {
 /// The rows of two parts can be merged only if their times lie in the same period.
 struct ViewPeriod {
     uint32_t column_id = 0;  ///< Of the part schema.
+    uint32_t base_column_id = 0;
     TimeGrain grain = TimeGrain::kDay;
 };
 

@@ -8,6 +8,7 @@
 #include "ingest/ingest_session.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/compaction.grpc.pb.h"
+#include "rpc/channel.hpp"
 #include "worker/operator_memory.hpp"
 
 namespace splitplan {
@@ -17,7 +18,8 @@ namespace splitplan {
 class CompactionService final : public proto::CompactionService::Service {
 public:
     /// Deletes the temporary files of an earlier process.
-    CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, OperatorMemory& memory);
+    CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, ChannelPool& channels,
+                      OperatorMemory& memory);
 
     grpc::Status RewriteSegments(grpc::ServerContext* context, const proto::RewriteSegmentsRequest* request,
                                  proto::RewriteSegmentsResponse* response) override;
@@ -46,6 +48,7 @@ private:
 
     const proto::NodeConfig& config_;
     ObjectStore& object_store_;
+    ChannelPool& channels_;
     OperatorMemory& memory_;
     std::filesystem::path directory_;
     JobQueue job_queue_;

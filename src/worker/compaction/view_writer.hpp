@@ -1,4 +1,4 @@
-// Computes segments of a materialized view.
+// Stores the result of a query as segments of a materialized view.
 #pragma once
 
 #include <stop_token>
@@ -6,11 +6,12 @@
 #include "ingest/ingest_session.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/compaction.pb.h"
+#include "rpc/channel.hpp"
 
 namespace splitplan {
 
-/// Stores the result of the request's view_query. The response has only added_segments.
-proto::RewriteSegmentsResponse WriteViewSegments(ObjectStore& object_store,
+/// Stores the request's view_rows. The response has only added_segments. Throws UNIT_LOST if they cannot be read.
+proto::RewriteSegmentsResponse WriteViewSegments(ObjectStore& object_store, ChannelPool& channels,
                                                  const proto::RewriteSegmentsRequest& request,
                                                  const IngestResources& resources, const std::stop_token& stop_token);
 

@@ -32,9 +32,13 @@ struct WriteServiceTest : DatabaseFixture {
     ReservedPort port;
     proto::NodeConfig config = MakeConfig();
     TokenRegistry tokens{config, server.GetChannels()};
-    NodeDirectory workers{config.catalog(), server.GetChannels(), NodeRole::kWorker};
+    NodeDirectory directory{config.catalog(), server.GetChannels(), NodeRole::kWorker};
+    WorkerPool pool{{.get_membership = [this] { return directory.ListNodes(); }}, SchedulerClock::now()};
+    BatchStorage result_storage{testing::TempDir(), UINT64_MAX};
+    WorkerAccess workers{
+        .directory = directory, .channels = server.GetChannels(), .pool = pool, .result_storage = result_storage};
     std::unique_ptr<grpc::Service> service =
-        CreateWriteService(config, tokens, node.database, store, workers, server.GetChannels(), node.committer);
+        CreateWriteService(config, tokens, node.database, store, workers, node.committer);
     std::unique_ptr<grpc::Server> client_server =
         StartClientServer(port.GetAddress(), config.security(), {service.get()});
     ClusterConnection connection{{.endpoints = port.GetAddress(), .token = SignToken(kRootTokenId, config.security())}};

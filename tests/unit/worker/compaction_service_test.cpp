@@ -38,10 +38,10 @@ TEST_F(CompactionServiceTest, LargeBackgroundMergeYieldsCpuAndMemory) {
     config.mutable_security()->set_cluster_secret("secret");
     BlockingObjectStore object_store;
     OperatorMemory memory(kMemoryBytes, 1);
-    CompactionService service(config, object_store, memory);
+    ChannelPool channels(config.security());
+    CompactionService service(config, object_store, channels, memory);
     const ReservedPort port;
     const auto server = StartInternalServer(port.GetAddress(), config.security(), {&service});
-    ChannelPool channels(config.security());
 
     const std::string input_query = "SELECT hash(range) AS n FROM range(500000)";
     DefineTable(input_query);

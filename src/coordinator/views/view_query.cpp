@@ -1,0 +1,147 @@
+#include "coordinator/views/view_query.hpp"
+
+#include <duckdb/main/connection.hpp>
+
+#include "base/digest.hpp"
+#include "coordinator/execution/query_executor.hpp"
+#include "coordinator/views/definition_cache.hpp"
+#include "ingest/sort_key.hpp"
+#include "planner/plan_codec.hpp"
+#include "planner/stage_planner.hpp"
+#include "planner/views/view_plan.hpp"
+#include "storage/segment_tree.hpp"
+#include "storage/view_planner.hpp"
+
+namespace splitplan {
+namespace {
+
+/// Workers share their CPU time between users, so all view queries together get the share of one.
+constexpr const char* kUserName = "(materialized views)";
+constexpr int kMaxAttemptCount = 3;
+
+std::string MakeSortedSql(duckdb::ClientContext& context, const ViewQuery& view_query, const std::string& rows_sql) {
+    std::string sql = std::format("FROM ({})", view_query.make_sql(rows_sql));
+    const proto::TableSchema& schema = view_query.view_schema;
+    for (const char* separator = " ORDER BY "; const uint32_t column_id : schema.cluster_column_ids()) {
+        const std::string& type_name = schema.columns(static_cast<int>(column_id) - 1).type();
+        sql += std::exchange(separator, ", ") +
+               FormatSortKey(duckdb::TransformStringToLogicalType(type_name, context), column_id);
+    }
+    return sql;
+}
+
+ExecutableQuery PlanViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query) try {
+    ExecutableQuery query;
+    proto::RunTasksRequest& request = query.request_prototype;
+    request.set_query_id("view." + GenerateRandomId());
+    request.set_exchange_version(kExchangeVersion);
+    request.set_user(kUserName);
+    request.set_is_background(view_query.is_background);
+    request.mutable_settings()->insert({{"TimeZone", "UTC"}, {"Calendar", "gregorian"}});
+
+    SegmentCover segments;
+    for (const proto::Segment& segment : view_query.input_segments) {
+        segments.AddSegment(segment, /*owner=*/nullptr);
+    }
+    StagePlannerOptions options = rewrites.GetWorkers().planner_options;
+    options.count_scan_rows = [&](const proto::StageScan& /*scan*/) { return segments.GetRowCount(); };
+    options.worker_count = rewrites.CountWorkers();
+
+    duckdb::Connection connection(*GetViewDatabase());
+    duckdb::ClientContext& context = *connection.context;
+    ApplyPlanSettings(context, request.settings());
+    context.transaction.BeginTransaction();
+    const auto plan = views::BindViewPlan(context, view_query.input_schema, view_query.input_column_ids,
+                                          std::bind_front(MakeSortedSql, std::ref(context), std::cref(view_query)));
+    query.plan = PlanStages(context, DeserializeClientPlan(context, SerializePlan(*plan)), options);
+    for (const proto::Stage& stage : query.plan.stages()) {
+        query.stage_segments.push_back(stage.has_scan() ? segments : SegmentCover());
+    }
+    return query;
+} catch (const duckdb::Exception& exception) {
+    throw Error(ErrorCode::kInvalidPlan, "{}", duckdb::ErrorData(exception).Message());
+}
+
+/// Leaves the result on the workers, and divides it into ranges of consecutive rows.
+class ResultRanges final : public QueryListener {
+public:
+    struct Range {
+        proto::FetchBatchesRequest units;
+        uint64_t row_count = 0;
+    };
+
+    explicit ResultRanges(const RewriteClient& rewrites) : rewrites_(rewrites) {}
+
+    [[nodiscard]] const std::vector<Range>& GetRanges() const { return ranges_; }
+
+    bool TryTakeUnits(const proto::FetchBatchesRequest& units) override {
+        if (ranges_.empty() || ranges_.back().row_count > kViewSegmentRowCount * 3 / 2) {
+            ranges_.emplace_back();
+        }
+        ranges_.back().units.MergeFrom(units);
+        for (const proto::Unit& unit : units.units()) {
+            ranges_.back().row_count += unit.row_count();
+        }
+        return true;
+    }
+
+    void ReportProgress(const QueryProgress& /*progress*/) override { rewrites_.CheckNotCancelled(); }
+    void CheckResultSize(uint64_t /*byte_count*/) override {}
+    void AppendResult(const BatchBuffer& /*batches*/) override {}
+    void RestartResult() override { ranges_.clear(); }
+
+private:
+    const RewriteClient& rewrites_;
+    std::vector<Range> ranges_;
+};
+
+SegmentGroup RunAttempt(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
+                        size_t worker_index) {
+    const ExecutableQuery query = PlanViewQuery(rewrites, view_query);
+    const WorkerAccess& workers = rewrites.GetWorkers();
+    ResultRanges result(rewrites);
+    // The workers retain the result for the lifetime of the executor.
+    QueryExecutor executor(query, workers.pool, workers.channels, workers.result_storage, result);
+    const uint64_t row_count = executor.RunQuery().row_count();
+
+    std::vector<Rewrite> writes(result.GetRanges().size());
+    rewrites.DistributeTasks(writes.size(), [&](size_t index, size_t /*worker_index*/) {
+        if (const ResultRanges::Range& range = result.GetRanges()[index]; range.row_count > 0) {
+            proto::RewriteSegmentsRequest request;
+            request.set_lease_id(lease_id);
+            request.set_is_background(view_query.is_background);
+            *request.mutable_table() = view_query.view_schema;
+            *request.mutable_view_rows() = range.units;
+            rewrites.RunRewrite(std::move(request), worker_index + index, writes[index]);
+        }
+    });
+    SegmentGroup segments;
+    for (Rewrite& write : writes) {
+        if (write.error) {
+            std::rethrow_exception(write.error);
+        }
+        std::ranges::move(write.output_segments, std::back_inserter(segments));
+    }
+    if (SumRowCounts(segments) != row_count) {
+        throw Error(ErrorCode::kVersionMismatch, "the workers stored {} of a view's row_count={}; upgrade every worker",
+                    SumRowCounts(segments), row_count);
+    }
+    return segments;
+}
+
+}  // namespace
+
+SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
+                          size_t worker_index) {
+    for (int attempt_count = 1;; ++attempt_count) {
+        try {
+            return RunAttempt(rewrites, view_query, lease_id, worker_index);
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kUnitLost || attempt_count == kMaxAttemptCount) {
+                throw;
+            }
+        }
+    }
+}
+
+}  // namespace splitplan
