@@ -167,6 +167,16 @@ public:
             small_value_counts_.resize(value + 1);
         }
     }
+    void AddValues(Integers values) {
+        for (std::span small_counts(small_value_counts_); const int64_t value : values) {
+            if (static_cast<uint64_t>(value) < small_counts.size()) [[likely]] {
+                ++small_counts[value];
+            } else {
+                AddCount(value, 1);
+                small_counts = small_value_counts_;
+            }
+        }
+    }
     void MergeList(Integers list) {
         for (size_t index = 1; index < list.size(); index += 2) {
             AddCount(list[index - 1], list[index]);
@@ -209,9 +219,7 @@ public:
             }
             return;
         }
-        for (ValueCounts& counts = *counts_; const int64_t value : values) {
-            counts.AddCount(value, 1);
-        }
+        counts_->AddValues(values);
     }
     void MergeList(Integers list) {
         if (FitsShortList(list.size())) {

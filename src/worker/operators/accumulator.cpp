@@ -132,31 +132,38 @@ void Accumulator::MergeState(uint32_t group, int64_t state, int64_t ignored_row_
 }
 
 void Accumulator::AppendListValues(const GroupAssignment& assignment) {
-    size_t value_count = list_values_.size();
-    list_values_.resize(value_count + batch_.GetRowCount());
-    list_groups_.resize(list_values_.size());
+    const size_t row_count = batch_.GetRowCount();
     const IntegerVector& input = *input_;
-    size_t run_index = 0;
-    for (size_t index = 0; run_index < assignment.groups.size(); ++index) {
-        list_values_[value_count] = input.values[index];
-        list_groups_[value_count] = assignment.groups[run_index];
-        value_count += static_cast<size_t>(!input.IsNull(index));
-        run_index += static_cast<size_t>(assignment.run_ends == nullptr || assignment.run_ends[run_index] == index + 1);
+    VectorArray<uint32_t> groups;
+    if (assignment.run_ends == nullptr) {
+        std::ranges::copy(assignment.groups, groups.begin());
+    } else {
+        for (uint32_t index = 0, begin = 0; index < assignment.groups.size(); begin = assignment.run_ends[index++]) {
+            std::fill(&groups[begin], &groups[assignment.run_ends[index]], assignment.groups[index]);
+        }
     }
-    list_values_.resize(value_count);
-    list_groups_.resize(value_count);
+    if (input.has_null_flags) {
+        for (size_t index = 0; index < row_count; ++index) {
+            groups[index] |= -uint32_t{input.null_flags[index]};
+        }
+    }
+    list_values_.insert(list_values_.end(), input.values.data(), input.values.data() + row_count);
+    list_groups_.insert(list_groups_.end(), groups.data(), groups.data() + row_count);
 }
 
-void Accumulator::SortListValues() {
-    for (const uint32_t group : list_groups_) {
-        ++states_[group];
+void Accumulator::SortListValues(std::span<const int64_t> row_counts) {
+    int64_t value_count = 0;
+    for (size_t group = 0; group < row_counts.size(); ++group) {
+        states_[group] = std::exchange(value_count, value_count + row_counts[group] - ignored_row_counts_[group]);
     }
-    std::exclusive_scan(states_.begin(), states_.end(), states_.begin(), int64_t{0});
-    std::vector<int64_t> sorted_values(list_values_.size());
-    for (size_t index = 0; index < list_values_.size(); ++index) {
-        sorted_values[states_[list_groups_[index]]++] = list_values_[index];
+    const auto null_group = static_cast<uint32_t>(row_counts.size());
+    states_.push_back(value_count);
+    sorted_list_values_.resize(std::max(sorted_list_values_.size(), list_values_.size()));
+    int64_t* const ends = states_.data();
+    int64_t* const sorted_values = sorted_list_values_.data();
+    for (const int64_t* value = list_values_.data(); const uint32_t group : list_groups_) {
+        sorted_values[ends[std::min(group, null_group)]++] = *value++;
     }
-    list_values_.swap(sorted_values);
 }
 
 void Accumulator::WriteLists(const int64_t* values, size_t list_count,
@@ -196,16 +203,17 @@ void Accumulator::WriteRows() {
     }
 }
 
-void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> row_counts) {
+void Accumulator::WriteGroups(size_t first_group, std::span<const int64_t> all_row_counts) {
+    const auto row_counts = all_row_counts.subspan(first_group, batch_.GetRowCount());
     const auto count_values = [&](size_t index) {
         return row_counts[index] - ignored_row_counts_[first_group + index];
     };
     if (definition_.kind == AccumulatorKind::kList) {
         if (first_group == 0) {
-            SortListValues();
+            SortListValues(all_row_counts);
         }
         const int64_t offset = first_group == 0 ? 0 : states_[first_group - 1];
-        return WriteLists(list_values_.data() + offset, row_counts.size(), count_values);
+        return WriteLists(sorted_list_values_.data() + offset, row_counts.size(), count_values);
     }
     const bool is_count = definition_.kind == AccumulatorKind::kCount;
     buffer_.has_null_flags = !is_count;

@@ -40,16 +40,16 @@ public:
     void MergeState(uint32_t group, int64_t state, int64_t ignored_row_count);
     /// Writes one partial result for each row of the loaded batch.
     void WriteRows();
-    /// Writes the partial results of the groups from `first_group`, which have `row_counts` rows.
-    void WriteGroups(size_t first_group, std::span<const int64_t> row_counts);
+    /// Writes the partial results of the groups from `first_group`, one for each row of the batch.
+    void WriteGroups(size_t first_group, std::span<const int64_t> all_row_counts);
     void ClearGroups();
 
 private:
     bool LoadArgument();
     void ApplyFilter(const IntegerVector& filter);
     void AppendListValues(const GroupAssignment& assignment);
-    /// Orders `list_values_` by group, and sets each state to the end of its group's values.
-    void SortListValues();
+    /// Fills `sorted_list_values_` by group, and sets each state to the end of its group's values.
+    void SortListValues(std::span<const int64_t> row_counts);
     /// Outputs consecutive lists of `values`. `get_length(index)` returns the length of each of the `list_count` lists.
     void WriteLists(const int64_t* values, size_t list_count, const std::function<size_t(size_t)>& get_length);
 
@@ -60,8 +60,9 @@ private:
     std::vector<int64_t> states_;
     std::vector<int64_t> ignored_row_counts_;
     std::vector<int64_t> list_values_;
-    std::vector<uint32_t> list_groups_;  ///< Parallel to `list_values_` until those are sorted.
-    double sum_bound_ = 0;               ///< At least the absolute value of every integer sum.
+    std::vector<uint32_t> list_groups_;  ///< Parallel to `list_values_`. kNoMatch for a NULL.
+    std::vector<int64_t> sorted_list_values_;
+    double sum_bound_ = 0;  ///< At least the absolute value of every integer sum.
 };
 
 }  // namespace splitplan

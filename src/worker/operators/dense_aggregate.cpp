@@ -245,7 +245,7 @@ private:
         }
         batch_.SetRowCount(group_count);
         for (Accumulator& accumulator : accumulators_) {
-            accumulator.WriteGroups(written_group_count_, {row_counts_.data() + written_group_count_, group_count});
+            accumulator.WriteGroups(written_group_count_, row_counts_);
         }
         written_group_count_ += group_count;
         return true;
