@@ -8,6 +8,8 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kPageBits = 8 * kImagePageBytes;
+/// Starting another read costs as much CPU time as reading and verifying this many further bits.
+constexpr uint64_t kReadOverheadBits = 8 * kPageBits;
 /// With this number of uniformly scattered rows per page, 95% of the pages hold one.
 constexpr uint64_t kMinReadAheadRowsPerPage = 3;
 /// Fewer rows do not show their density.
@@ -18,16 +20,16 @@ constexpr uint64_t kReadAheadWindowGrowth = 4;
 /// Copying the entries of rows this far apart costs less than the page faults of a buffer for the whole heap.
 constexpr uint64_t kMinScatteredRowDistance = 32;
 
-/// Estimates the bytes of the pages that hold the values at `indexes`, from a sample of the gaps between neighbors.
+/// Estimates the cost in bytes of reading the values at `indexes` after the first, from a sample of their gaps.
 uint64_t EstimatePageBytes(std::span<const uint32_t> indexes, uint64_t bits_per_value) {
     constexpr size_t kSampleCount = 16;
     const size_t stride = (indexes.size() / kSampleCount) + 1;
     uint64_t gap_bits = 0;
     for (size_t index = 1; index < indexes.size(); index += stride) {
         const auto [low, high] = std::minmax(indexes[index - 1], indexes[index]);
-        gap_bits += std::min((high - low) * bits_per_value, kPageBits);
+        gap_bits += std::min((high - low) * bits_per_value, kReadOverheadBits);
     }
-    return (gap_bits * stride / 8) + (indexes.empty() ? 0 : kImagePageBytes / 2);
+    return gap_bits * stride / 8;
 }
 
 }  // namespace
@@ -62,6 +64,9 @@ void ColumnPager::LoadCodes(RowSelection selection) {
         LoadCodes(std::span(&run, 1));
         return;
     }
+    if (selection.count > 0) {
+        CountGap(selection.rows[0], selection.rows[selection.count - 1] + 1);
+    }
     read_row_count_ += selection.count;
     used_code_bytes_ += EstimatePageBytes({selection.rows, selection.count}, header_.codes.bit_width);
     if (header_.codes.offset >= resident_bytes_) {
@@ -72,19 +77,23 @@ void ColumnPager::LoadCodes(RowSelection selection) {
 
 void ColumnPager::LoadCodes(std::span<const RowRun> runs) {
     uint64_t row_count = 0;
-    uint64_t gap_bits = 0;
-    uint32_t previous_end = runs.empty() ? 0 : runs.front().begin;
     for (const RowRun& run : runs) {
         row_count += run.end - run.begin;
-        gap_bits += std::min(uint64_t{run.begin - previous_end} * header_.codes.bit_width, kPageBits);
-        previous_end = run.end;
+        CountGap(run.begin, run.end);
         RequestValues(header_.codes, run.begin, run.end);
     }
     read_row_count_ += row_count;
-    used_code_bytes_ += (((row_count * header_.codes.bit_width) + gap_bits) / 8) + (kImagePageBytes / 2);
+    used_code_bytes_ += row_count * header_.codes.bit_width / 8;
     if (header_.codes.offset >= resident_bytes_) {
         FinishCodeLoad();
     }
+}
+
+void ColumnPager::CountGap(uint32_t begin_row, uint32_t end_row) {
+    const uint64_t gap_row_count = begin_row - std::min(begin_row, last_end_row_);
+    const uint64_t gap_bits = last_end_row_ == 0 ? kReadOverheadBits : gap_row_count * header_.codes.bit_width;
+    used_code_bytes_ += std::min(gap_bits, kReadOverheadBits) / 8;
+    last_end_row_ = end_row;
 }
 
 void ColumnPager::FinishCodeLoad() {
@@ -103,7 +112,7 @@ void ColumnPager::FinishCodeLoad() {
 
 void ColumnPager::LoadHeapOffsets(std::span<const uint32_t> codes) {
     const uint64_t entry_bits = 8 * header_.heap.value_count / header_.heap_offsets.value_count;
-    CountUsedBytes(EstimatePageBytes(codes, entry_bits + header_.heap_offsets.bit_width));
+    CountUsedBytes(kImagePageBytes + EstimatePageBytes(codes, entry_bits + header_.heap_offsets.bit_width));
     if (header_.heap_offsets.offset >= resident_bytes_) {
         RequestScatteredValues(header_.heap_offsets, codes, /*value_count=*/2);
         LoadPages(header_.heap_offsets);
@@ -130,7 +139,7 @@ void ColumnPager::CopyScatteredEntries(std::span<const uint32_t> rows,
     if (offsets.progression_step == 0) {
         LoadHeapOffsets(rows);
     } else {
-        CountUsedBytes(EstimatePageBytes(rows, uint64_t{8} * offsets.progression_step));
+        CountUsedBytes(kImagePageBytes + EstimatePageBytes(rows, uint64_t{8} * offsets.progression_step));
     }
     const auto get_offset = [&](uint64_t row) {
         return offsets.progression_step > 0

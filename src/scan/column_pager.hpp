@@ -58,6 +58,8 @@ public:
 private:
     /// Requests `value_count` values from each of `indexes`.
     void RequestScatteredValues(const ImageSection& section, std::span<const uint32_t> indexes, uint32_t value_count);
+    /// Counts the cost of moving from the previous rows to these.
+    void CountGap(uint32_t begin_row, uint32_t end_row);
     void FinishCodeLoad();
     /// Reads or computes the requested pages, which lie in `section`.
     void FillPages(const ImageSection& section);
@@ -69,6 +71,7 @@ private:
     std::unique_ptr<PageBuffer> pages_;
     const ScanPosition* position_ = nullptr;
     std::vector<uint64_t> loaded_section_offsets_;
+    uint32_t last_end_row_ = 0;
     uint64_t read_row_count_ = 0;
     uint64_t used_code_bytes_ = 0;
     uint64_t other_used_bytes_ = 0;

@@ -15,6 +15,8 @@ ColumnRequest::ColumnRequest(CacheClient& client, const RequestedRowGroup& row_g
       result_(client.GetCache().FindColumnOrFile(key_)) {
     if (!result_) {
         future_ = client.GetCache().RequestColumnOrFile(key_, segment_, MakeChunkId(), client.GetPrioritySource());
+    } else if (result_->column) {
+        result_->column->PrefetchHeader();
     }
 }
 

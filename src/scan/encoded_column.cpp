@@ -62,14 +62,14 @@ EncodedColumn::EncodedColumn(const std::shared_ptr<const EncodedColumn>& column)
       owner_(column),
       resident_image_(column->resident_image_),
       header_(column->header_),
-      pager_(std::make_unique<ColumnPager>(header_)) {}
+      pager_(std::in_place, header_) {}
 
 EncodedColumn::EncodedColumn(duckdb::LogicalType type, const std::shared_ptr<const ImageFile>& file,
                              PageReader read_pages, const ScanPosition& position)
     : type_(std::move(type)),
       owner_(file),
       resident_image_(file->GetHead()),
-      pager_(std::make_unique<ColumnPager>(header_, resident_image_.data(), std::move(read_pages), position)) {}
+      pager_(std::in_place, header_, resident_image_.data(), std::move(read_pages), position) {}
 
 void EncodedColumn::DecodeBatches(const duckdb::LogicalType& type) {
     flat_values_ = std::make_unique<duckdb::Vector>(type, header_.row_count + size_t{1});

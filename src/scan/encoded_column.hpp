@@ -32,7 +32,9 @@ public:
     [[nodiscard]] ColumnEncoding GetEncoding() const { return header_.encoding; }
     [[nodiscard]] bool HasNulls() const { return header_.has_nulls; }
     /// Returns true if the image has sections after its head that can be read by page.
-    [[nodiscard]] bool IsPageable() const { return !flat_values_ && header_.head_bytes < header_.image_bytes; }
+    [[nodiscard]] bool IsPageable() const {
+        return header_.encoding != ColumnEncoding::kBatches && header_.head_bytes < header_.image_bytes;
+    }
     /// Returns true for a view whose image is on disk.
     [[nodiscard]] bool IsPaged() const { return pager_ && resident_image_.size() < header_.image_bytes; }
     /// Returns the part of the image that is in memory. Empty for the encoding kBatches.
@@ -42,6 +44,14 @@ public:
     /// Returns the number of rows that a view has read, with repetitions.
     [[nodiscard]] std::optional<uint64_t> GetReadRowCount() const {
         return pager_ ? std::optional(pager_->GetReadRowCount()) : std::nullopt;
+    }
+
+    /// Starts to load this object into the CPU cache.
+    void PrefetchHeader() const {
+        for (const auto* line = reinterpret_cast<const char*>(this); line < reinterpret_cast<const char*>(&pager_);
+             line += 64) {
+            __builtin_prefetch(line);
+        }
     }
 
     /// Decodes the selected rows into `output`, which must be flat and have no NULLs. It keeps this column alive.
@@ -122,7 +132,7 @@ private:
     std::shared_ptr<const void> owner_;  ///< Of the `resident_image_` of a view.
     std::string_view resident_image_;
     ImageHeader header_ = ReadImageHeader(resident_image_);
-    std::unique_ptr<ColumnPager> pager_;           ///< Set in a view.
+    mutable std::optional<ColumnPager> pager_;     ///< Set in a view.
     std::unique_ptr<duckdb::Vector> flat_values_;  ///< Replaces the image of a kBatches column.
     uint64_t memory_bytes_ = sizeof(EncodedColumn);
 };

@@ -52,6 +52,24 @@ void UnpackContiguousCodes(PackedArray array, uint64_t first_row, size_t count, 
                            uint32_t* HWY_RESTRICT codes) {
     const auto lane_offsets = simd::Mul(simd::Iota(kLanes, 0), simd::Set(kLanes, array.bit_width));
     const auto mask = simd::Set(kLanes, static_cast<uint32_t>(array.GetMask()));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL  // These targets permute the bytes of a whole vector in one instruction.
+    if (array.bit_width <= kMaxOneWordBitWidth) {
+        const simd::Repartition<uint8_t, decltype(kLanes)> byte_lanes;
+        const auto offsets = simd::Add(lane_offsets, simd::Set(kLanes, first_row * array.bit_width % 8));
+        const auto word_bytes =
+            simd::MulAdd(simd::ShiftRight<3>(offsets), simd::Set(kLanes, 0x01010101), simd::Set(kLanes, 0x03020100));
+        const auto byte_indexes = simd::IndicesFromVec(byte_lanes, simd::BitCast(byte_lanes, word_bytes));
+        const auto shifts = simd::And(offsets, simd::Set(kLanes, 7));
+        const uint8_t* bytes = array.GetAddress(first_row);
+        for (size_t index = 0, byte_offset = 0; index < count; index += simd::Lanes(kLanes)) {
+            hwy::Prefetch(prefetch_address + byte_offset);
+            const auto words = simd::TableLookupLanes(simd::LoadU(byte_lanes, bytes + byte_offset), byte_indexes);
+            simd::StoreU(simd::And(simd::Shr(simd::BitCast(kLanes, words), shifts), mask), kLanes, codes + index);
+            byte_offset += simd::Lanes(kLanes) * array.bit_width / 8;
+        }
+        return;
+    }
+#endif
     // Eight codes fill whole bytes, so the vectors of one pass have the same bit offsets.
     const size_t stride = std::max<size_t>(8, simd::Lanes(kLanes));
     for (size_t first_index = 0; first_index < stride; first_index += simd::Lanes(kLanes)) {

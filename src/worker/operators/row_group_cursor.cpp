@@ -124,7 +124,9 @@ void RowGroupCursor::RequestStatistics(RowGroup& row_group) {
     }
     row_group.statistics = task_.column_cache.FindColumn(
         ColumnCache::CombineKeys(row_group.segment_key, row_group.row_group_index, statistics_column_.key));
-    if (!row_group.statistics) {
+    if (row_group.statistics) {
+        row_group.statistics->column->PrefetchHeader();
+    } else {
         ColumnChunkId chunk_id = statistics_column_.chunk_id;
         chunk_id.row_group_index = row_group.row_group_index;
         row_group.pending_statistics =
