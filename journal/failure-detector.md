@@ -62,6 +62,4 @@ part of the lost call's age. Carrying the attained service over would be exact, 
   probe answers by that wait. The ratios were then 7.2 and 10.9, so the change was dropped. The cause is not known.
 - **Restarting all workers with warm disks** still costs about 20 s of throughput, although they serve again after 2 to 4 s. Ten q08 failed with the retryable `UNIT_LOST`.
 - On saturated hosts, Garage nodes closed 35 connections in 7 minutes in which two of their hosts failed, so about half of the verdicts were wrong.
-- **64 busy Garage nodes of one core never became ready**, with no fault. They closed connections continually, and each reconnection starts a process.
-  Every node probes every other, so the cost grows with the square of their number. The monitor is therefore off above 12 nodes, just over the 10 that were tested.
-  Without the monitor, such a start also timed out once, so it is not proved to be the cause.
+- With 64 busy Garage nodes, the monitor closed connections continually. It now [backs off](object-store-start.md).

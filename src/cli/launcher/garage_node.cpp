@@ -25,8 +25,10 @@ constexpr size_t kMaxReplicationFactor = 3;
 constexpr size_t kEd25519KeyBytes = 32;
 /// Garage's command line waits forever if the node that it calls restarts.
 constexpr std::chrono::seconds kAdminCallTimeout{20};
-/// Garage uses capacities as relative weights, not as limits.
-constexpr uint64_t kNodeCapacityBytes = uint64_t{1} << 40;
+// Computing a layout takes one maximum flow per bit of the total capacity, in a graph that grows with the zones, and
+// Garage answers no call meanwhile. See journal/object-store-start.md.
+constexpr uint64_t kNodeCapacity = 4096;        ///< A relative weight, not a limit.
+constexpr const char* kZoneName = "splitplan";  ///< A host has one node, so further zones would add no constraint.
 /// These files in the node's directory exist from the server's start until it has caught up.
 constexpr const char* kCatchUpMarkerName = "catching_up";
 constexpr const char* kEmptyDiskMarkerName = "started_empty";
@@ -63,6 +65,15 @@ void WriteFileIfChanged(const std::filesystem::path& path, std::string_view cont
 
 bool ContainsId(const json& items, const std::string& id) {
     return std::ranges::any_of(items, [&](const json& item) { return item.at("id") == id; });
+}
+
+/// Returns false if `call` fails. A silent peer must not prevent a start, which checks the quorums that it needs.
+bool TryCallPeer(const std::function<bool()>& call) {
+    try {
+        return call();
+    } catch (const Error&) {
+        return false;
+    }
 }
 
 }  // namespace
@@ -110,10 +121,7 @@ Command GarageNode::PrepareServer() const {
                                    GetListenAddress(GetAddress(node_, PortKind::kMetrics))));
     Command command = CreateCommand({"server"});
     command.environment.push_back(PreparePreloadVariable());
-    // With fewer nodes, every quorum needs all of them. With more, the probes and reconnections between all pairs can
-    // overload busy nodes; see journal/failure-detector.md.
-    constexpr size_t kMaxMonitoredNodeCount = 12;
-    if (stores_.size() >= kMaxReplicationFactor && stores_.size() <= kMaxMonitoredNodeCount) {
+    if (stores_.size() > 1) {
         static_assert(static_cast<int>(PortKind::kMetrics) == static_cast<int>(PortKind::kPeer) + 1);
         command.environment.push_back(std::format("{}={}", kGaragePeersVariable, absl::StrJoin(ListOtherPeers(), " ")));
         command.environment.push_back("GARAGE_CONFIG_FILE=" + (directory_ / "garage.toml").string());
@@ -191,17 +199,27 @@ void GarageNode::ReconnectPeers() {
         std::erase_if(nodes.get_ref<json::array_t&>(), [](const json& item) { return !item.at("isUp").get<bool>(); });
         return nodes;
     };
-    const auto connect_node = [&](const proto::Node& source, const json& live_nodes, const proto::Node& target) {
-        return ContainsId(live_nodes, GetNodeId(target)) ||
-               CallAdminApi(source, "ConnectClusterNodes", json::array({GetPeerAddress(target)}))
-                   .at(0)
-                   .at("success")
-                   .get<bool>();
+    json live_nodes = list_live_nodes(node_);
+    json missing_peers = json::array();
+    for (const auto& store : stores_) {
+        if (store.name() != node_.name() && !ContainsId(live_nodes, GetNodeId(store))) {
+            missing_peers.push_back(GetPeerAddress(store));
+        }
+    }
+    if (!missing_peers.empty()) {
+        TryCallPeer([&] { return CallAdminApi(node_, "ConnectClusterNodes", missing_peers).is_array(); });
+        live_nodes = list_live_nodes(node_);
+    }
+    // Peers of this release reconnect by themselves. A new cluster has no others, and its nodes all start at once.
+    const bool is_new = std::filesystem::exists(directory_ / kEmptyDiskMarkerName);
+    const auto connect_from = [&](const proto::Node& store) {
+        return is_new || ContainsId(list_live_nodes(store), GetNodeId(node_)) ||
+               CallAdminApi(store, "ConnectClusterNodes", json::array({GetPeerAddress(node_)})).at(0).at("success") ==
+                   true;
     };
-    const json live_nodes = list_live_nodes(node_);
     for (const auto& store : stores_) {
         if (store.name() != node_.name() && !connected_peer_names_.contains(store.name()) &&
-            connect_node(node_, live_nodes, store) && connect_node(store, list_live_nodes(store), node_)) {
+            ContainsId(live_nodes, GetNodeId(store)) && TryCallPeer([&] { return connect_from(store); })) {
             connected_peer_names_.insert(store.name());
         }
     }
@@ -256,12 +274,15 @@ json GarageNode::CallAdminApi(const proto::Node& node, const std::string& method
 void GarageNode::UpdateLayout() const {
     const json layout = CallAdminApi(node_, "GetClusterLayout", nullptr);
     const uint64_t version = layout.at("version");
+    // New nodes must match those of earlier releases, which had a larger capacity and a zone per host.
+    const json first_role =
+        layout.at("roles").empty() ? json{{"zone", kZoneName}, {"capacity", kNodeCapacity}} : layout.at("roles").at(0);
     json new_roles = json::array();
     for (const auto& store : stores_) {
         if (!ContainsId(layout.at("roles"), GetNodeId(store))) {
             new_roles.push_back({{"id", GetNodeId(store)},
-                                 {"zone", store.host()},
-                                 {"capacity", kNodeCapacityBytes},
+                                 {"zone", first_role.at("zone") == kZoneName ? kZoneName : store.host()},
+                                 {"capacity", first_role.at("capacity")},
                                  {"tags", json::array()}});
         }
     }
