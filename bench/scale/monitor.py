@@ -17,6 +17,8 @@ def measure_process_tree(pid: int) -> Record:
     return {
         "time": round(time.time(), 2),
         "cpu_seconds": round(sum(sum(process.cpu_times()[:2]) for process in processes), 2),
+        "host_idle_seconds": psutil.cpu_times().idle + psutil.cpu_times().iowait,
+        "host_steal_seconds": psutil.cpu_times().steal,
         "disk_bytes": sum(process.io_counters().read_bytes for process in processes),
         "file_bytes": sum(process.io_counters().read_chars for process in processes),  # Includes page cache hits.
         "read_call_count": sum(process.io_counters().read_count for process in processes),

@@ -14,6 +14,7 @@ from harness.cluster import connect_warehouse, get_last_query
 from harness.results import fetch_result
 
 RECORDED_STATISTICS = (
+    "query_id",
     "snapshot_id",
     "bytes_uploaded",
     "bytes_downloaded",
