@@ -82,6 +82,23 @@ uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowM
     });
 }
 
+void DivideMask(std::span<const uint32_t> codes, const RowMask& mask, std::span<RowMask> parts, uint32_t* row_counts) {
+    constexpr simd::Rebind<uint8_t, decltype(kCodeLanes)> kNarrowLanes;
+    constexpr simd::CappedTag<uint8_t, 64> kByteLanes;
+    alignas(64) std::array<uint8_t, RowMask::kMaxRowCount> bytes;
+    for (size_t index = 0; index < hwy::RoundUpTo(codes.size(), 64); index += simd::Lanes(kCodeLanes)) {
+        simd::StoreU(simd::DemoteTo(kNarrowLanes, simd::LoadU(kCodeLanes, codes.data() + index)), kNarrowLanes,
+                     &bytes[index]);
+    }
+    for (size_t code = 0; code < parts.size(); ++code) {
+        const auto expected = simd::Set(kByteLanes, static_cast<uint8_t>(code));
+        parts[code] = mask;
+        row_counts[code] = MaskLanes(kByteLanes, codes.size(), parts[code], [&](size_t index) HWY_ATTR {
+            return simd::Eq(simd::Load(kByteLanes, &bytes[index]), expected);
+        });
+    }
+}
+
 void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask) {
     MaskLanes(kIntegerLanes, count, mask, [&](size_t index) HWY_ATTR {
         return simd::Ne(simd::LoadU(kIntegerLanes, values.values.data() + index), simd::Zero(kIntegerLanes));
@@ -154,6 +171,11 @@ uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& in
 HWY_EXPORT(MaskCodesInRange);
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask) {
     return HWY_DYNAMIC_DISPATCH(MaskCodesInRange)(codes, range, mask);
+}
+
+HWY_EXPORT(DivideMask);
+void DivideMask(std::span<const uint32_t> codes, const RowMask& mask, std::span<RowMask> parts, uint32_t* row_counts) {
+    HWY_DYNAMIC_DISPATCH(DivideMask)(codes, mask, parts, row_counts);
 }
 
 HWY_EXPORT(MaskTrueValues);

@@ -34,6 +34,10 @@ uint32_t IntersectMasks(const RowMask& first, const RowMask& second, RowMask& in
 /// Clears the bits of the `codes` outside `range`. Returns the number of remaining bits.
 uint32_t MaskCodesInRange(std::span<const uint32_t> codes, CodeRange range, RowMask& mask);
 
+/// Sets `parts[i]` to the rows of `mask` whose code is i, and `row_counts[i]` to their number. There are at most 255
+/// parts.
+void DivideMask(std::span<const uint32_t> codes, const RowMask& mask, std::span<RowMask> parts, uint32_t* row_counts);
+
 /// Clears the bits of the `values` that are 0, which includes the NULLs.
 void MaskTrueValues(const IntegerVector& values, size_t count, RowMask& mask);
 

@@ -31,6 +31,16 @@ struct PackedArray {
 
     [[nodiscard]] const uint8_t* GetAddress(uint64_t index) const { return bytes + (index * bit_width / 8); }
 
+    /// Starts to load the values from index `begin` to `end` into the CPU cache.
+    void PrefetchValues(uint64_t begin, uint64_t end) const {
+        constexpr uint64_t kCacheLineBytes = 64;
+        for (const uint8_t* line = GetAddress(begin); line < GetAddress(end) + kCacheLineBytes;
+             line += kCacheLineBytes) {
+            __builtin_prefetch(line);
+            asm volatile("");  // GCC would remove a loop without another effect.
+        }
+    }
+
     [[nodiscard]] uint64_t GetValue(uint64_t index) const {
         uint64_t word = 0;
         std::memcpy(&word, GetAddress(index), sizeof(word));

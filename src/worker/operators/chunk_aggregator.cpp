@@ -31,6 +31,8 @@ bool ChunkAggregator::BindRowGroup(const RowSelector::RunStatistics& statistics)
         }
         evaluator_.BindCodes(slot);
     }
+    combination_masks_.resize(cell_offsets_.size());
+    combination_row_counts_.resize(cell_offsets_.size());
     cell_rows_.resize(cell_offsets_.size());
     return std::ranges::all_of(accumulators_, [&](const Accumulator& accumulator) {
         return BindAccumulator(accumulator.GetDefinition(), statistics.row_count);
@@ -67,7 +69,7 @@ void ChunkAggregator::AccumulateBatch(const GroupAssigner& assign_group) {
         evaluator_.StartChunk(index);
         const std::span cell_rows = DivideChunk(*chunks[index], first_cells[index]);
         for (CellRows& rows : cell_rows) {
-            rows.first_row = chunks[index]->rows.begin + rows.mask.FindFirstRow();
+            rows.first_row = chunks[index]->rows.begin + rows.mask->FindFirstRow();
             rows.group = assign_group(rows, index);
         }
         for (Accumulator& accumulator : accumulators_) {
@@ -77,8 +79,11 @@ void ChunkAggregator::AccumulateBatch(const GroupAssigner& assign_group) {
 }
 
 std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk& chunk, uint32_t first_cell) {
-    std::span<const uint32_t> combinations =
-        digits_.empty() ? std::span<uint32_t>() : evaluator_.GetCodes(digits_[0].slot);
+    if (digits_.empty()) {
+        cell_rows_[0] = {.mask = &chunk.mask, .row_count = chunk.row_count, .cell = first_cell};
+        return cell_rows_;
+    }
+    std::span<const uint32_t> combinations = evaluator_.GetCodes(digits_[0].slot);
     if (digits_.size() > 1) {
         std::ranges::copy(combinations, combinations_.begin());
         combinations = std::span(combinations_).first(combinations.size());
@@ -86,14 +91,13 @@ std::span<ChunkAggregator::CellRows> ChunkAggregator::DivideChunk(const RunChunk
             AppendDigits(evaluator_.GetCodes(digit.slot), digit.code_count, combinations_.data());
         }
     }
+    DivideMask(combinations, chunk.mask, combination_masks_, combination_row_counts_.data());
     size_t cell_count = 0;
     for (uint32_t combination = 0; combination < cell_offsets_.size(); ++combination) {
-        CellRows& rows = cell_rows_[cell_count];
-        rows.mask = chunk.mask;
-        rows.cell = first_cell + cell_offsets_[combination];
-        const CodeRange range{.minimum = combination, .maximum = combination};
-        rows.row_count = digits_.empty() ? chunk.row_count : MaskCodesInRange(combinations, range, rows.mask);
-        cell_count += rows.row_count > 0 ? 1 : 0;
+        cell_rows_[cell_count] = {.mask = &combination_masks_[combination],
+                                  .row_count = combination_row_counts_[combination],
+                                  .cell = first_cell + cell_offsets_[combination]};
+        cell_count += combination_row_counts_[combination] > 0 ? 1 : 0;
     }
     return std::span(cell_rows_).first(cell_count);
 }
@@ -111,8 +115,8 @@ void ChunkAggregator::UpdateAccumulator(Accumulator& accumulator, const RunChunk
     const bool includes_all_rows = included_rows.words == chunk.mask.words;
     for (const CellRows& rows : cell_rows) {
         RowMask mask;
-        const uint32_t row_count = includes_all_rows ? rows.row_count : IntersectMasks(rows.mask, included_rows, mask);
-        accumulator.MergeState(rows.group, ReduceRows(definition, includes_all_rows ? rows.mask : mask, row_count),
+        const uint32_t row_count = includes_all_rows ? rows.row_count : IntersectMasks(*rows.mask, included_rows, mask);
+        accumulator.MergeState(rows.group, ReduceRows(definition, includes_all_rows ? *rows.mask : mask, row_count),
                                rows.row_count - row_count);
     }
 }

@@ -12,7 +12,7 @@ class ChunkAggregator {
 public:
     /// The rows of one chunk that have one cell.
     struct CellRows {
-        RowMask mask;
+        const RowMask* mask = nullptr;
         uint32_t row_count = 0;
         uint32_t cell = 0;
         uint32_t first_row = 0;  ///< In the row group.
@@ -44,6 +44,8 @@ private:
     ChunkEvaluator evaluator_;
     std::vector<GroupCoder::Digit> digits_;
     std::vector<uint32_t> cell_offsets_;  ///< For each combination of `digits_`, its part of the cell.
+    std::vector<RowMask> combination_masks_;
+    std::vector<uint32_t> combination_row_counts_;
     std::vector<CellRows> cell_rows_;
     std::vector<RowRun> chunk_rows_;
     alignas(64) std::array<uint32_t, RowMask::kMaxRowCount> combinations_{};

@@ -106,9 +106,19 @@ void ChunkEvaluator::StartBatch(std::span<const RowRun> chunks) {
     for (Column* column : stored_columns_) {
         column->packed_codes = column->storage->GetCodes(chunks);
     }
+    PrefetchChunk(0);
+}
+
+void ChunkEvaluator::PrefetchChunk(size_t batch_index) {
+    for (const Column* column : stored_columns_) {
+        if (batch_index < chunks_.size()) {
+            column->packed_codes.PrefetchValues(chunks_[batch_index].begin, chunks_[batch_index].end);
+        }
+    }
 }
 
 void ChunkEvaluator::StartChunk(size_t batch_index) {
+    PrefetchChunk(batch_index + 1);
     batch_index_ = batch_index;
     row_count_ = chunks_[batch_index].end - chunks_[batch_index].begin;
     ++version_;
@@ -168,7 +178,7 @@ bool ChunkEvaluator::TryDecodeScaledDoubles(Slot slot, IntegerVector& output) {
 }
 
 void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
-    const Column& column = GetColumn(slot);
+    Column& column = GetColumn(slot);
     if (!column.can_be_null) {
         return;
     }
@@ -177,8 +187,12 @@ void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
             mask = {};
         }
     } else if (column.storage != nullptr) {
-        const auto null_code = static_cast<uint32_t>(column.storage->GetFrame().null_code);
-        MaskCodesInRange(GetCodes(slot), {.minimum = null_code + 1, .maximum = null_code - 1}, mask);
+        if (std::exchange(column.valid_rows_version, version_) != version_) {
+            const auto null_code = static_cast<uint32_t>(column.storage->GetFrame().null_code);
+            column.valid_rows.words.fill(UINT64_MAX);
+            MaskCodesInRange(GetCodes(slot), {.minimum = null_code + 1, .maximum = null_code - 1}, column.valid_rows);
+        }
+        IntersectMasks(mask, column.valid_rows, mask);
     } else {
         for (const Slot operand : batch_.GetOperandSlots(batch_.GetUncastSlot(slot))) {
             MaskValidRows(operand, mask);

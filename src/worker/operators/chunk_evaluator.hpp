@@ -44,6 +44,8 @@ private:
         PackedArray packed_codes;
         uint64_t codes_version = 0;
         uint64_t integers_version = 0;
+        uint64_t valid_rows_version = 0;
+        RowMask valid_rows{};
         alignas(64) std::array<uint32_t, RowMask::kMaxRowCount> codes{};
         std::unique_ptr<IntegerVector> integers;
     };
@@ -53,6 +55,7 @@ private:
     const IntegerVector& ComputeIntegers(Slot slot);
     /// Evaluates a stored number that is cast to DOUBLE, or its product with a constant.
     bool TryDecodeScaledDoubles(Slot slot, IntegerVector& output);
+    void PrefetchChunk(size_t batch_index);
     int64_t GetConstant(Slot slot) { return batch_.GetIntegers(slot).values[batch_index_]; }
     /// Keeps the rows whose comparison with `constant` has one of `true_outcomes`.
     void MaskComparison(Slot stored_slot, int64_t true_outcomes, int64_t constant, RowMask& mask);

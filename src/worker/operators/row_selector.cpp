@@ -1,6 +1,7 @@
 #include "worker/operators/row_selector.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "scan/secondary_index.hpp"
@@ -47,6 +48,8 @@ constexpr double kMaxEagerEntryCount = 1024;
 /// From this length, the rows of a run are filtered by themselves, because consecutive codes unpack faster.
 constexpr uint32_t kMinLongRunLength = 128;
 constexpr size_t kMaxBatchChunkCount = 128;
+/// Filtering a chunk takes less time than a cache miss, so a row group's first chunk prefetches this many runs.
+constexpr int kPrefetchedRunCount = 32;
 constexpr double kMaxUsefulPassRate = 0.9;
 
 }  // namespace
@@ -300,7 +303,11 @@ RunChunk RowSelector::FilterChunk(std::span<const RowRun> runs) {
         const EncodedColumn& column = batch_.GetStorage(filter->slot);
         const auto range = column.HasNarrowCodes() ? filter->predicate->FindCodeRange() : std::nullopt;
         if (range) {
-            UnpackFirstRun(column.GetCodes(std::span<const RowRun>(&chunk.rows, 1)), chunk_and_next, codes.data());
+            const PackedArray packed_codes = column.GetCodes(std::span<const RowRun>(&chunk.rows, 1));
+            for (const RowRun& run : std::views::take(runs, reads_chunks_.has_value() ? 0 : kPrefetchedRunCount)) {
+                packed_codes.PrefetchValues(run.begin, std::min(run.end, run.begin + RowMask::kMaxRowCount));
+            }
+            UnpackFirstRun(packed_codes, chunk_and_next, codes.data());
         } else {
             VectorArray<uint32_t> indexes;
             const RowSelection selection = SelectRange(chunk.rows.begin, length, codes);

@@ -63,6 +63,22 @@ TEST_P(KernelsTest, ReducesMaskedRows) {
     }
 }
 
+TEST_P(KernelsTest, DividesAMaskByCode) {
+    for (uint32_t count = 1; count <= RowMask::kMaxRowCount; count += 31) {
+        std::ranges::generate(rows, [&] { return (random() % 20) + (256 * (random() % 2)); });
+        RowMask mask = RowMask::SelectFirstRows(count);
+        std::ranges::for_each(mask.words, [&](uint64_t& word) { word &= random(); });
+        std::vector<RowMask> parts(1 + (random() % 16));
+        DivideMask({rows.data(), count}, mask, parts, output.data());
+        for (uint32_t code = 0; code < parts.size(); ++code) {
+            RowMask expected = mask;
+            EXPECT_EQ(output[code],
+                      MaskCodesInRange({rows.data(), count}, {.minimum = code, .maximum = code}, expected));
+            EXPECT_EQ(parts[code].words, expected.words);
+        }
+    }
+}
+
 TEST_P(KernelsTest, RoundsScaledDoublesLikeADivision) {
     for (int64_t divisor = 1; divisor <= 100'000'000'000'000'000; divisor *= 10) {
         for (uint32_t iteration = 0; iteration < 50; ++iteration) {
