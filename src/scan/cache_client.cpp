@@ -1,6 +1,12 @@
 #include "scan/cache_client.hpp"
 
 namespace splitplan {
+namespace {
+
+/// With the number of reader threads, it bounds the started reads that those of a higher priority wait for.
+constexpr uint64_t kMaxBatchBytes = 2 << 20;
+
+}  // namespace
 
 /// From its submission to its `completion`, a reader thread owns `reads` and `buffer`.
 struct CacheClient::ReadBatch {

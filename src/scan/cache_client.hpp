@@ -11,7 +11,6 @@ namespace splitplan {
 class CacheClient {
 public:
     static constexpr uint32_t kMaxReadPageCount = 256;
-    static constexpr uint64_t kMaxBatchBytes = 4 << 20;
 
     struct ReadBatch;
     /// A batch that no PageRead refers to any more is dropped from the queue.

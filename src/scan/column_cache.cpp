@@ -16,7 +16,7 @@ namespace {
 /// Loader threads mostly wait for the object store, so there are more of them than decoders.
 constexpr uint32_t kMinLoaderCount = 8;
 constexpr uint32_t kLoadersPerDecoder = 4;
-constexpr uint32_t kMinDiskReaderCount = 8;
+constexpr uint32_t kMinDiskReaderCount = 4;
 constexpr uint32_t kDiskReadersPerDecoder = 2;
 constexpr uint32_t kDecodersPerIndexBuilder = 8;
 /// Later lookups queue the other builds.

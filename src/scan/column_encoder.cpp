@@ -15,6 +15,7 @@ namespace {
 /// A dictionary of this size stops using its hash index if it has had more than kMaxMissesPerHit misses per hit.
 constexpr size_t kLargeEntryCount = 1 << 16;
 constexpr size_t kMaxMissesPerHit = 8;
+constexpr size_t kCachedCodeCount = 256;
 /// A run index lists the codes that occur if runs are this long, and the list is this much shorter than the buckets.
 constexpr uint64_t kMinRowsPerListedRun = 16;
 constexpr uint64_t kMinBucketsPerListedRun = 8;
@@ -168,15 +169,31 @@ void ColumnEncoder::SwitchToDictionary() {
 }
 
 void ColumnEncoder::AppendDictionaryCodes(duckdb::Vector& vector, size_t row_count) {
-    vector.Flatten(row_count);
-    const ValueBytes values(vector);
-    const auto& validity = duckdb::FlatVector::Validity(vector);
+    const bool is_dictionary =
+        vector.GetVectorType() == duckdb::VectorType::DICTIONARY_VECTOR &&
+        duckdb::DictionaryVector::Child(vector).GetVectorType() == duckdb::VectorType::FLAT_VECTOR;
+    if (!is_dictionary) {
+        vector.Flatten(row_count);
+    }
+    duckdb::Vector& entries = is_dictionary ? duckdb::DictionaryVector::Child(vector) : vector;
+    const auto& selection =
+        is_dictionary ? duckdb::DictionaryVector::SelVector(vector) : *duckdb::FlatVector::IncrementalSelectionVector();
+    const ValueBytes values(entries);
+    const auto& validity = duckdb::FlatVector::Validity(entries);
+    // A direct-mapped cache from an index in `entries` to its code.
+    std::array<std::pair<uint32_t, uint32_t>, kCachedCodeCount> cached_codes;
+    cached_codes.fill({kNoMatch, 0});
     IntegerVector codes;
     codes.has_null_flags = !validity.AllValid();
     for (size_t index = 0; index < row_count; ++index) {
-        const bool is_valid = validity.RowIsValid(index);
+        const uint32_t entry_index = selection.get_index(index);
+        const bool is_valid = validity.RowIsValid(entry_index);
+        auto& [cached_index, code] = cached_codes[entry_index % kCachedCodeCount];
+        if (std::exchange(cached_index, entry_index) != entry_index) {
+            code = is_valid ? AssignCode(values[entry_index]) : 0;
+        }
         codes.null_flags[index] = static_cast<uint8_t>(!is_valid);
-        codes.values[index] = is_valid ? AssignCode(values[index]) : 0;
+        codes.values[index] = code;
     }
     integers_.TryAppendIntegers(codes, row_count);
 }

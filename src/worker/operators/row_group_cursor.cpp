@@ -19,6 +19,9 @@ constexpr uint64_t kBytesPerUnloadedValue = 8;
 constexpr uint64_t kMaxCandidatesPerDenseRow = 16;
 /// Pages are requested ahead for at most this multiple of the finished rows, which bounds the cost of a wrong guess.
 constexpr uint64_t kPrefetchGrowth = 8;
+constexpr uint64_t kMaxPrefetchedBytes = 4 << 20;
+/// Further pages are requested once those ahead are below the limits by this factor, so that batches are large.
+constexpr uint64_t kRefillFactor = 4;
 /// A filter is bound twice only to a dictionary with at least this many rows per entry.
 constexpr uint64_t kMinRowsPerPredictedEntry = 256;
 
@@ -190,8 +193,8 @@ void RowGroupCursor::PrefetchRowGroups() {
     for (size_t index = 0; index < row_groups_.size() && row_groups_[index].requested_bytes > 0; ++index) {
         RowGroup& row_group = row_groups_[index];
         if (!row_group.prefetched_bytes) {
-            const uint64_t factor = std::exchange(is_refilling, true) ? 1 : 4;
-            if (factor * byte_count >= CacheClient::kMaxBatchBytes || factor * index > kMaxRequestedRowGroupCount ||
+            const uint64_t factor = std::exchange(is_refilling, true) ? 1 : kRefillFactor;
+            if (factor * byte_count >= kMaxPrefetchedBytes || factor * index > kMaxRequestedRowGroupCount ||
                 (factor * row_count) + row_group.row_count > max_row_count ||
                 (ordering_ && row_group.lowest_rank > ordering_->get_max_rank())) {
                 break;
