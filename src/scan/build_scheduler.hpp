@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
+#include <string_view>
 
 #include "scan/huge_page_allocator.hpp"
 
@@ -14,6 +16,10 @@ struct BuildScheduler {
     std::function<void()> yield_cpu = [] {};
     /// Runs an operation that waits without occupying a CPU slot.
     std::function<void(const std::function<void()>&)> run_blocking = [](const auto& operation) { operation(); };
+    /// Runs the task's next slice before those of other tasks. The tasks that await its build call it.
+    std::function<void()> promote_task = [] {};
+    std::string_view query_id;
+    std::chrono::nanoseconds time_slice{0};
 };
 
 /// Calls `visit(first_index, count)` for consecutive blocks of `element_count` elements, and yields before each.

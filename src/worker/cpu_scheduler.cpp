@@ -100,7 +100,9 @@ bool ScheduledTask::TryRestart() {
 void ScheduledTask::PromoteTask() {
     const std::scoped_lock lock(scheduler_->mutex_);
     is_promoted_ = true;
-    scheduler_->QueuePromotedTasks();
+    if (thread_->running_task == nullptr) {
+        scheduler_->QueuePromotedTasks();
+    }
 }
 
 CpuScheduler::CpuScheduler(const SchedulerOptions& options)

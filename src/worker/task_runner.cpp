@@ -66,7 +66,10 @@ public:
                      .yield_cpu = [this] { guard_->RunCheck(); },
                      .run_blocking = profiler.MeasureIo(std::bind_front(&TaskExecution::RunBlocking, this)),
                      .build_scheduler = {.yield_cpu = [this] { limits_.YieldCpuWhileBuilding(); },
-                                         .run_blocking = std::bind_front(&TaskExecution::RunBlocking, this)},
+                                         .run_blocking = std::bind_front(&TaskExecution::RunBlocking, this),
+                                         .promote_task = [this] { scheduled_task_.PromoteTask(); },
+                                         .query_id = stage.request.query_id(),
+                                         .time_slice = SchedulerOptions().time_slice},
                      .get_load_priority = std::bind_front(&ScheduledTask::GetLoadPriority, &scheduled_task),
                      .statistics = *result.mutable_statistics()} {}
 

@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "scan/lazy_value.hpp"
 #include "unit/error_matchers.hpp"
 #include "worker/cpu_scheduler.hpp"
 
@@ -45,6 +46,43 @@ TEST(CpuSchedulerTest, PreemptsRunningTask) {
     scheduler.SubmitTasks("alice", "long", {run_until_stopped}, stop_source.get_token());
     started.wait();
     scheduler.SubmitTasks("alice", "short", {[&](ScheduledTask&) { EXPECT_TRUE(stop_source.request_stop()); }}, {});
+}
+
+TEST(CpuSchedulerTest, BuilderInheritsPriorityOfWaitingQuery) {
+    std::latch build_started(1);
+    std::atomic<bool> is_waiting = false;
+    std::atomic<int> received_value = 0;
+    LazyValue<int> shared_value;
+    const auto get_value = [&](ScheduledTask& task, std::string_view query_id) {
+        const BuildScheduler scheduler{.run_blocking = std::bind_front(&ScheduledTask::RunBlocking, &task),
+                                       .promote_task = [&] { task.PromoteTask(); },
+                                       .query_id = query_id};
+        return shared_value.GetValue(scheduler, [&] {
+            build_started.count_down();
+            for (int slice_count = 0; slice_count < 100; slice_count += is_waiting ? 1 : 0) {
+                task.YieldCpu();
+            }
+            return std::make_unique<int>(7);
+        });
+    };
+    const auto await_value = [&](ScheduledTask& task) {
+        is_waiting = true;
+        received_value = get_value(task, "short");
+    };
+    const auto saturate_worker = [&](ScheduledTask& task) {
+        const auto deadline = std::chrono::steady_clock::now() + 30s;
+        while (received_value == 0 && std::chrono::steady_clock::now() < deadline) {
+            std::this_thread::sleep_for(5ms);  // Holds the slot without becoming a background query.
+            task.YieldCpu();
+        }
+        EXPECT_EQ(received_value, 7);
+    };
+    CpuScheduler scheduler({.time_slice = 1ns, .background_share = 1e-9});
+    scheduler.SubmitTasks("alice", "background", {[&](ScheduledTask& task) { get_value(task, "background"); }}, {},
+                          {.attained_service = 1h});
+    build_started.wait();
+    scheduler.SubmitTasks("bob", "other", {saturate_worker}, {});
+    scheduler.SubmitTasks("alice", "short", {await_value}, {}, {.age = 1h});
 }
 
 TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
