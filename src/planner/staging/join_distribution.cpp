@@ -30,6 +30,13 @@ constexpr double kDeduplicationCost = 100;
 constexpr double kIntegerIndexCost = 15;
 constexpr double kByteIndexCost = 60;
 constexpr double kDistinctByteKeyCost = 180;  ///< In addition to kByteIndexCost.
+constexpr double kTransferCost = 50;          ///< To one more worker.
+/// The other costs were measured with this many workers, and include the transfers to them.
+constexpr double kCalibrationWorkerCount = 3;
+/// While one task does all the work, each further worker adds this share of its cost. See journal/scaling-limits.md.
+constexpr double kIdleWorkerCostShare = 0.125;
+
+double CountFurtherWorkers(double worker_count) { return std::max(0.0, worker_count - kCalibrationWorkerCount); }
 
 /// Returns what a row of `types` adds to the cost of an exchange, beyond that of a key and one value.
 double EstimateWidthCost(const duckdb::vector<duckdb::LogicalType>& types) {
@@ -109,12 +116,16 @@ double EstimateIndexCost(const StageBuilder& builder, LogicalOperator& join, siz
 
 /// `index_cost` is that of one row on one of `recipient_count` workers.
 double EstimateBroadcastCost(const SideEstimate& side, const SideEstimate& other_side, double index_cost,
-                             double recipient_count) {
+                             double recipient_count, double worker_count) {
     const double gather_cost = side.is_distributed ? side.row_count * (kGatherCost + side.width_cost) : 0;
     if (!other_side.is_distributed) {
-        return gather_cost + ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
+        return (gather_cost * (1 + (kIdleWorkerCostShare * CountFurtherWorkers(worker_count)))) +
+               ((side.row_count + other_side.row_count) * kProbeInOneTaskCost);
     }
-    double cost = side.copies_table ? side.row_count * kSharedGatherCost : gather_cost;
+    // Workers cache uploads and copies of tables, so those are seldom transferred.
+    const double transfer_cost =
+        side.is_distributed ? side.row_count * kTransferCost * CountFurtherWorkers(recipient_count) : 0;
+    double cost = side.copies_table ? side.row_count * kSharedGatherCost : gather_cost + transfer_cost;
     // Outside a scan, each task builds a hash table of its own.
     cost += other_side.is_scan_pipeline
                 ? side.row_count * index_cost * recipient_count
@@ -164,9 +175,9 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     }
     std::optional<size_t> cheapest_side;
     for (const size_t side : {kRightSide, kLeftSide}) {
-        const double cost = EstimateBroadcastCost(sides[side], sides[1 - side],
-                                                  EstimateIndexCost(builder, join, side, sides[side].row_count),
-                                                  EstimateRecipientCount(options, *join.children[1 - side]));
+        const double cost = EstimateBroadcastCost(
+            sides[side], sides[1 - side], EstimateIndexCost(builder, join, side, sides[side].row_count),
+            EstimateRecipientCount(options, *join.children[1 - side]), options.worker_count);
         if (sides[side].fits_broadcast && cost < lowest_cost) {
             cheapest_side = side;
             lowest_cost = cost;
@@ -262,7 +273,12 @@ double ComputeMaxUsefulKeyCount(const StageBuilder& builder, LogicalRemoteScan& 
     const double index_cost = duckdb::TypeIsIntegral(scan.column_types[index].InternalType())
                                   ? kIntegerIndexCost
                                   : kByteIndexCost + kDistinctByteKeyCost;
-    const double key_cost = kDeduplicationCost + kGatherCost + (index_cost * EstimateRecipientCount(options, scan));
+    const double recipient_count = EstimateRecipientCount(options, scan);
+    // Only the rows that pass the other filters can repay the transfer.
+    const double selectivity = std::max(1e-6, builder.EstimateKeySelectivity(scan, /*excluded_filter=*/&filter));
+    const double transfer_cost =
+        builder.IsUpload(filter.input_id()) ? 0 : kTransferCost * CountFurtherWorkers(recipient_count) / selectivity;
+    const double key_cost = kDeduplicationCost + kGatherCost + (index_cost * recipient_count) + transfer_cost;
     const double shuffle_cost =
         static_cast<double>(scan.estimated_cardinality) * (kShuffleAndJoinCost + EstimateWidthCost(scan.column_types));
     // A filter is assumed to save the shuffle of half of the rows, which takes at most half of the column's values.

@@ -121,9 +121,12 @@ double StageBuilder::EstimateDistinctCount(uint32_t input_id, size_t column_inde
                                                                              : input.row_count));
 }
 
-double StageBuilder::EstimateKeySelectivity(LogicalRemoteScan& scan) const {
+double StageBuilder::EstimateKeySelectivity(LogicalRemoteScan& scan, const proto::KeyFilter* excluded_filter) const {
     double selectivity = 1;
     for (const auto& filter : scan.key_filters) {
+        if (&filter == excluded_filter) {
+            continue;
+        }
         selectivity = std::min(selectivity, EstimateDistinctCount(filter.input_id(), filter.input_column_index()) /
                                                 GetColumnCounts(scan, filter.column_id()).distinct_count);
     }

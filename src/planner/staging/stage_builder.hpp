@@ -29,7 +29,8 @@ public:
     [[nodiscard]] ColumnCounts GetColumnCounts(LogicalRemoteScan& scan, uint32_t column_id) const;
     [[nodiscard]] double EstimateDistinctCount(uint32_t input_id, size_t column_index) const;
     /// Returns the fraction of the rows of `scan` that pass its key filters.
-    [[nodiscard]] double EstimateKeySelectivity(LogicalRemoteScan& scan) const;
+    [[nodiscard]] double EstimateKeySelectivity(LogicalRemoteScan& scan,
+                                                const proto::KeyFilter* excluded_filter = nullptr) const;
     duckdb::idx_t AllocateTableIndex() { return table_indexes_.AllocateIndex(); }
 
     /// Replaces the client's estimates by the row counts of the uploads and of the segments that each scan reads.

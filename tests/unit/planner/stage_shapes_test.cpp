@@ -137,6 +137,16 @@ TEST_F(StageShapesTest, LargeUploadReachesManyWorkersAsDistinctKeys) {
     EXPECT_EQ(ExecutePlan(plan).rows.size(), ExpectCorrectResult(sql).rows.size());
 }
 
+TEST_F(StageShapesTest, ManyWorkersDoNotGatherAScanToJoinALargeUpload) {
+    options.max_gather_rows = 100;
+    const std::string sql = "SELECT a.id, b.id FROM dimensions a FULL JOIN local_wide b USING (k, day)";
+    options.worker_count = 10;
+    EXPECT_EQ(DescribeStages(sql).find("PARTITIONS"), std::string::npos);
+    options.max_fan_out = options.worker_count = 500;
+    EXPECT_NE(DescribeStages(sql).find("PARTITIONS"), std::string::npos);
+    ExpectCorrectResult(sql);
+}
+
 TEST_F(StageShapesTest, ShuffledJoinOmitsKeyFilterThatCostsMoreThanItCanSave) {
     ForceShuffles();
     const auto count_key_filters = [&](const std::string& sql) {
