@@ -1,9 +1,10 @@
-# A prediction for 1,000 workers
+# Predicting 1,000 nodes
 
-The real cluster of 905 workers reached 54% of the throughput of 40, with workers 33% busy. The hypothesis is that each query waits for the slowest of many unequal machines.
+At `ad3ebeb`, 905 workers reached 54% of the throughput of 40, and were 33% busy. The hypothesis is that each query waits for the slowest of many unequal machines.
 
-Each row is one seed of `scheduler_simulator --coordinators 24 --windows 2 --window-seconds 10`, second window. Unequal means `--slow-host-share 0.05 --steal-share 0.02`.
-The windows are too short for long queries to reach a steady state, and the simulator was not calibrated on 200 machines.
+## Before calibration
+
+Each cell is one seed of `scheduler_simulator --coordinators 24 --windows 2 --window-seconds 10`, second window. Unequal means `--slow-host-share 0.05 --steal-share 0.02`.
 
 | Queries per second, short p99 and busy share | 40 workers | 1,000 workers |
 |---|---|---|
@@ -14,11 +15,29 @@ The windows are too short for long queries to reach a steady state, and the simu
 | Unequal, a fifth as many row groups at five times the cost | 110, 6.7 s, 54% | 101, 5.6 s, 31% |
 | Unequal, 1,500 in flight | | 127, 20 s, 63%, no error |
 
-- Unequal hosts cost 1,000 workers 23% and 40 workers 3%. That supports the hypothesis, but gives a ratio of 90%, so it explains only part of the measured 54%.
-- Hedging never fires there: a host that is three times slower answers probes and finishes tasks, and one coordinator sees too few of them to eject it.
-- Tied requests gain 19% on 1,000 workers and double the p99 on 40. The model [favors them](scheduler-core.md#hedging-after-a-delay-or-tied-requests), and they remain in the simulator only.
-- We expected coarser placement, with which a query touches fewer workers, to win. It lost, probably because the newest row groups then load a few workers. Narrower scans
-  would need more copies of hot data, so the product's placement is unchanged.
+That gave a ratio of 90%, and so explained only part of the miss. Tied requests gained 19%, but the model [favors them](scheduler-core.md#hedging-after-a-delay-or-tied-requests):
+their extra calls are free, whereas [calls proved to be half of a real worker's load](scaling-limits.md). We expected coarser row groups to win. They lost, probably because
+the newest ones then load a few workers.
 
-**Prediction.** A real run has a ratio between the measured 54% and the simulated 90%, and keeps its throughput with 1,500 in flight, at a short p99 of 20 to 30 s. The simulator
-has no shuffles, merges or connection costs, so the second claim is the weaker.
+## Calibration on 205 machines
+
+The model gained a cost for relaying and a wider spread of machine speeds. We raised the costs once, until the old placement on 140 workers was near its measured throughput.
+
+```sh
+build/bin/scheduler_simulator --task-seconds 0.008 --relay-seconds 0.003 --message-seconds 0.0003 --network-seconds 0.002 \
+    --slowdown-deviation 0.35 --steal-share 0.02 --slow-host-share 0.02 --windows 3 --window-seconds 7 --coordinators 24 --workers 140
+```
+
+| Queries per second, one seed or run | Measured | Simulated |
+|---|---|---|
+| 140 workers, old placement | 99 | 106 |
+| 140 workers, packed scans | 128 | 133 |
+| About 900 workers, old placement | 60, on other machines and with `ad3ebeb`'s scheduler | 81 |
+
+## Prediction
+
+With 20 coordinators and seeds 1 to 3, the model gives 131 to 158 queries per second for 40 workers. For 920 it gives 103 to 114 with 4 relay columns per coordinator, and 118 to 123
+with 12 columns and a faster reaction to silence; the product's settings are in between. That is a ratio of about 80%.
+
+The model has no shuffles, merges or connection costs, and overestimated 900 workers by a third. **We therefore predict 90 to 115 queries per second on 920 workers, a ratio
+of 70 to 85%, and a short p50 near 1 s.** With 1,500 in flight we predict no less throughput, a short p50 of about 10 s and a few percent of `OVERLOADED`, as measured on 205 machines.

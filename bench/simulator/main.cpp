@@ -27,9 +27,11 @@ int main(int argc, char** argv) try {
     app.add_option("--max-fan-out", options.max_fan_out);
     app.add_option("--task-seconds", options.task_seconds)->check(CLI::PositiveNumber);
     app.add_option("--message-seconds", options.message_seconds);
+    app.add_option("--relay-seconds", options.relay_seconds);
     app.add_option("--network-seconds", options.network_seconds);
     app.add_option("--store-seconds", options.store_seconds);
     app.add_option("--cached-choices", options.cached_choice_count);
+    app.add_option("--slowdown-deviation", options.slowdown_deviation)->check(CLI::PositiveNumber);
     app.add_option("--slow-host-share", options.slow_host_share)->check(CLI::Range(0.0, 1.0));
     app.add_option("--steal-share", options.steal_share)->check(CLI::Range(0.0, 1.0));
     app.add_option("--fault", options.fault)->transform(CLI::CheckedTransformer(faults));

@@ -25,7 +25,7 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options, EventQueue&
                                           .max_started_task_count = options.max_started_task_count};
     const auto membership = std::make_shared<std::vector<NodeDescription>>();
     for (size_t index = 0; index < options.worker_count; ++index) {
-        const double slowdown = std::lognormal_distribution(0.0, 0.15)(random_);
+        const double slowdown = std::lognormal_distribution(0.0, options.slowdown_deviation)(random_);
         hosts_.emplace_back(
             SimulatedWorker(events, worker_options, [=, this] { return slowdown * GetSlowdown(index); }));
         const std::string name = std::to_string(index);

@@ -210,6 +210,7 @@ void SimulatedQuery::SubmitCopies(const RunningPart& part) {
             cluster.SendMessage(*host, [=] { host->worker.SubmitTask(task, profile); });
         };
         if (is_relayed) {
+            cluster.GetHost(*part.part.relay).worker.PreemptTasks(context_.options.relay_seconds);
             context_.events.ScheduleEventAfter(delay_seconds, [&cluster, send_task, relay = part.part.relay] {
                 cluster.SendMessage(cluster.GetHost(*relay), send_task);
             });

@@ -18,6 +18,10 @@ void SimulatedWorker::RunWhenResumed(std::function<void()> function) {
     }
 }
 
+void SimulatedWorker::PreemptTasks(double cpu_seconds) {
+    (free_slot_count_ == 0 ? preempted_seconds_ : busy_seconds_) += cpu_seconds * get_slowdown_();
+}
+
 void SimulatedWorker::SubmitTask(const std::shared_ptr<SimulatedTask>& task, const QueryProfile& profile) {
     if (task->is_cancelled) {
         return;
@@ -66,7 +70,7 @@ void SimulatedWorker::DispatchTasks() {
 
 void SimulatedWorker::RunSlice(SimulatedTask& task) {
     const double cpu_seconds = std::min(task.cpu_seconds, std::chrono::duration<double>(options_.time_slice).count());
-    const double seconds = cpu_seconds * get_slowdown_();
+    const double seconds = (cpu_seconds * get_slowdown_()) + std::exchange(preempted_seconds_, 0);
     task.cpu_seconds -= cpu_seconds;
     busy_seconds_ += seconds;
     --free_slot_count_;

@@ -29,6 +29,8 @@ public:
     void RunWhenResumed(std::function<void()> function);
     void PauseUntil(SchedulerTime time) { resume_time_ = std::max(resume_time_, time); }
     [[nodiscard]] bool IsPaused() const { return events_.GetTime() < resume_time_; }
+    /// Uses CPU time outside the run queue. If no slot is free, that delays the next slice.
+    void PreemptTasks(double cpu_seconds);
 
     void SubmitTask(const std::shared_ptr<SimulatedTask>& task, const QueryProfile& profile);
     void CancelTask(SimulatedTask& task);
@@ -51,6 +53,7 @@ private:
     std::map<const SimulatedTask*, std::shared_ptr<SimulatedTask>> tasks_;
     std::map<std::string, uint32_t> task_counts_;  ///< By query_id.
     double busy_seconds_ = 0;
+    double preempted_seconds_ = 0;
 };
 
 }  // namespace splitplan

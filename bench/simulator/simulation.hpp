@@ -39,10 +39,12 @@ struct SimulationOptions {
     uint32_t max_fan_out = 48;
     double task_seconds = 0.006;       ///< The fixed CPU time of a task.
     double message_seconds = 0.0001;   ///< A coordinator's CPU time per call or probe, and again per reply.
+    double relay_seconds = 0;          ///< A relay's CPU time per task that it forwards, which preempts its own tasks.
     double network_seconds = 0.0005;   ///< One hop.
     double store_seconds = 0.3;        ///< The wait of a task that reads a row group that its worker has not cached.
     uint32_t cached_choice_count = 3;  ///< How many of each row group's choices have it at the start.
 
+    double slowdown_deviation = 0.15;  ///< Of the logarithm of each worker's constant slowdown.
     /// Every 10 s, a new sample of this share of the workers becomes three times slower.
     double slow_host_share = 0;
     /// The share of its time in which the hypervisor stops a worker, for exponential times with a mean of 50 ms.

@@ -17,6 +17,10 @@ constexpr int kChecksPerTimeout = 6;
 constexpr SchedulerDuration kMaxCheckInterval = std::chrono::milliseconds(250);
 /// With a longer average, the same workers answer last in most queries. See journal/split-placement.md.
 constexpr std::chrono::duration<double> kBacklogSmoothingTime{0.25};
+/// A silence of this length doubles the estimated backlog. A relay holds results back for about as long.
+constexpr std::chrono::duration<double> kSilenceUnit{0.3};
+/// A longer silence is forgotten, because the tasks may have been abandoned.
+constexpr SchedulerDuration kMaxSilence = std::chrono::seconds(3);
 /// The weight of one task in the moving average of late tasks.
 constexpr double kLateTaskWeight = 0.0625;
 
@@ -106,6 +110,7 @@ void WorkerStatus::RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing,
     const MutexLock lock(mutex_);
     const auto interval = now - std::min(now, last_task_time_.exchange(now));
     backlog_ = std::lerp(backlog, backlog_.load(), std::exp(-interval / kBacklogSmoothingTime));
+    silence_start_time_ = kNever;
     is_cache_thrashing_ = is_cache_thrashing;
     late_task_share_ *= is_late ? 1 : 1 - kLateTaskWeight;
 }
@@ -118,8 +123,17 @@ bool WorkerStatus::RecordLateTask() {
 
 void WorkerStatus::EjectUntil(SchedulerTime time) { ejection_end_time_ = time; }
 
+void WorkerStatus::RecordStartedTask(SchedulerTime now) {
+    if (const SchedulerTime time = silence_start_time_; time == kNever || now - time > kMaxSilence) {
+        silence_start_time_ = now;
+    }
+}
+
 double WorkerStatus::EstimateBacklog(SchedulerTime now) const {
-    return backlog_ / std::max(1.0, std::chrono::duration<double>(now - last_task_time_.load()) / kMaxLatency);
+    const SchedulerDuration silence = now - std::min(now, silence_start_time_.load());
+    const double growth = silence > kMaxSilence ? 0 : std::pow(silence / kSilenceUnit, 2);
+    return backlog_ * (1 + growth) /
+           std::max(1.0, std::chrono::duration<double>(now - last_task_time_.load()) / kMaxLatency);
 }
 
 SchedulerDuration WorkerStatus::GetProbeInterval() const {

@@ -92,7 +92,9 @@ public:
 
     /// Records the load that a task's result reports, whether the worker was called directly or by a relay.
     void RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now, bool is_late = false);
-    /// Returns a moving average of the reported backlog. It decays while the worker finishes no task.
+    void RecordStartedTask(SchedulerTime now);
+    /// Returns a moving average of the reported backlog. It decays while the worker gets no task, and grows while it
+    /// has tasks and finishes none, because a worker that is stuck reports nothing.
     [[nodiscard]] double EstimateBacklog(SchedulerTime now) const;
     /// Records a task that takes far longer than its stage's others. Returns true if most recent tasks did.
     bool RecordLateTask();
@@ -129,6 +131,7 @@ private:
     std::atomic<SchedulerDuration> typical_latency_{};
     std::atomic<SchedulerTime> join_time_;
     std::atomic<SchedulerTime> last_task_time_;
+    std::atomic<SchedulerTime> silence_start_time_ = kNever;  ///< The start of the first task since the last result.
     double late_task_share_ ABSL_GUARDED_BY(mutex_) = 0;
     std::atomic<SchedulerTime> ejection_end_time_ = SchedulerTime::min();
     std::atomic<double> backlog_ = 0;

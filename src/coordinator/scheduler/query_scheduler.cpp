@@ -152,6 +152,7 @@ void QueryScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         }
         Attempt attempt{.start_time = now};
         for (auto& [worker, row_groups] : AssignAttempt(*task, task->has_started ? candidates : workers, routes_)) {
+            worker->RecordStartedTask(now);
             attempt.parts.push_back({.attempt_id = next_attempt_id_++,
                                      .worker = worker,
                                      .relay = CanUseRelay(*task) ? routes_.SelectRelay(worker, now) : worker});

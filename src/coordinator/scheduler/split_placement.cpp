@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/digest.hpp"
 
@@ -23,10 +24,8 @@ constexpr double kMaxShare = 1.5;
 constexpr std::chrono::seconds kJoinBacklogHalfLife{5};
 /// The load that a worker with half a share starts with, so that even a small scan avoids its queue.
 constexpr double kBacklogWeight = 2'000'000;
-/// The load that a third choice must save to justify another copy in memory.
-constexpr double kThirdChoiceWeight = 8'000'000;
-/// With more row groups per worker, two choices already balance a scan.
-constexpr size_t kMaxSmallScanRowGroupsPerWorker = 2;
+/// With more row groups per worker, two choices already balance a scan, and its calls are a small part of its cost.
+constexpr size_t kMaxSmallScanRowGroupsPerWorker = 4;
 
 /// Omits the column ranges and the block checksums, which are most of the cost of sending a segment.
 void CopyScannedFields(const proto::Segment& source, proto::Segment& destination) {
@@ -70,8 +69,6 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
         return;
     }
 
-    const size_t choice_count = CountChoices(row_groups.size(), shares.size());
-
     // Visiting in hash order makes overlapping scans move mostly the same row groups.
     std::vector<size_t> visit_order(row_groups.size());
     std::iota(visit_order.begin(), visit_order.end(), 0);
@@ -79,22 +76,26 @@ void BalanceChoices(std::span<const RowGroupReference> row_groups, std::span<con
     for (const size_t index : visit_order) {
         WorkerChoices& workers = choices[index];
         const auto weight = static_cast<double>(GetScanWeight(row_groups[index]));
-        double min_load = loads[workers[0]] / shares[workers[0]];
-        if (min_load <= load_bound) {
-            continue;
+        const double load = loads[workers[0]] / shares[workers[0]];
+        if (load > load_bound && (loads[workers[1]] + weight) / shares[workers[1]] < load) {
+            loads[std::exchange(workers[0], workers[1])] -= weight;
+            loads[workers[1]] += weight;
         }
-        size_t target = workers[0];
-        for (size_t rank = 1; rank < choice_count; ++rank) {
-            const double load =
-                ((loads[workers[rank]] + weight) / shares[workers[rank]]) + (rank == 1 ? 0 : kThirdChoiceWeight);
-            if (load < min_load) {
-                min_load = load;
-                target = workers[rank];
-            }
-        }
-        loads[std::exchange(workers[0], target)] -= weight;
-        loads[target] += weight;
     }
+}
+
+std::vector<WorkerChoices> ListChoices(std::span<const RowGroupReference> row_groups,
+                                       std::span<const uint64_t> worker_hashes) {
+    std::vector<uint64_t> placement_hashes(row_groups.size());
+    std::ranges::transform(row_groups, placement_hashes.begin(), &RowGroupReference::placement_hash);
+    return RankWorkers(placement_hashes, worker_hashes);
+}
+
+double ComputeMedianBacklog(std::span<const WorkerLoad> loads) {
+    std::vector<double> backlogs(loads.size());
+    std::ranges::transform(loads, backlogs.begin(), &WorkerLoad::backlog);
+    std::ranges::sort(backlogs);
+    return std::midpoint(backlogs[(loads.size() - 1) / 2], backlogs[loads.size() / 2]);
 }
 
 }  // namespace
@@ -157,11 +158,13 @@ std::vector<double> ComputeShares(std::span<const WorkerLoad> loads) {
         return mean_backlog / kMinShare * std::exp2(-load.uptime / kJoinBacklogHalfLife);
     };
     const double min_join_backlog = compute_join_backlog(std::ranges::max(loads, {}, &WorkerLoad::uptime));
+    // A few workers with very long backlogs raise the mean, and would hide the others that are overloaded.
+    const double median_backlog = ComputeMedianBacklog(loads);
     std::vector<double> shares;
     for (const WorkerLoad& load : loads) {
         const double backlog = load.backlog + (compute_join_backlog(load) - min_join_backlog);
         shares.push_back(
-            std::clamp((mean_backlog + kBacklogOffset) / (backlog + kBacklogOffset), kMinShare, kMaxShare));
+            std::clamp((median_backlog + kBacklogOffset) / (backlog + kBacklogOffset), kMinShare, kMaxShare));
     }
     return shares;
 }
@@ -183,15 +186,42 @@ std::vector<size_t> DistributeTasks(size_t task_count, std::span<const double> s
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
                                                            std::span<const uint64_t> worker_hashes,
                                                            std::span<const double> shares) {
-    std::vector<uint64_t> placement_hashes(row_groups.size());
-    std::ranges::transform(row_groups, placement_hashes.begin(), &RowGroupReference::placement_hash);
-    std::vector<WorkerChoices> choices = RankWorkers(placement_hashes, worker_hashes);
+    std::vector<WorkerChoices> choices = ListChoices(row_groups, worker_hashes);
     if (!shares.empty()) {
         BalanceChoices(row_groups, shares, choices);
     }
     std::vector<std::vector<RowGroupReference>> assignments(worker_hashes.size());
     for (size_t index = 0; index < row_groups.size(); ++index) {
         assignments[choices[index][0]].push_back(row_groups[index]);
+    }
+    return assignments;
+}
+
+std::vector<std::vector<RowGroupReference>> PackRowGroups(std::span<const RowGroupReference> row_groups,
+                                                          std::span<const uint64_t> worker_hashes,
+                                                          std::span<const double> shares, uint64_t call_weight) {
+    const std::vector<WorkerChoices> choices = ListChoices(row_groups, worker_hashes);
+    std::vector<double> candidate_counts(shares.size());  // Of the row groups that are not yet assigned.
+    for (const size_t worker_index : std::views::join(choices)) {
+        ++candidate_counts[worker_index];
+    }
+    const auto call_cost = static_cast<double>(call_weight);
+    std::vector<double> loads(shares.size());
+    std::vector<std::vector<RowGroupReference>> assignments(shares.size());
+    for (size_t index = 0; index < row_groups.size(); ++index) {
+        const auto weight = static_cast<double>(GetScanWeight(row_groups[index]));
+        const size_t target_index = std::ranges::min(choices[index], {}, [&](size_t worker_index) {
+            // The candidates of a worker share the cost of calling it. The longer its task is compared with a call,
+            // the less a further row group saves and the more it delays the stage.
+            const double overhead = loads[worker_index] == 0 ? call_cost / candidate_counts[worker_index]
+                                                             : weight * loads[worker_index] / (2 * call_cost);
+            return (weight + overhead) / (shares[worker_index] * shares[worker_index]);
+        });
+        for (const size_t worker_index : choices[index]) {
+            --candidate_counts[worker_index];
+        }
+        loads[target_index] += weight;
+        assignments[target_index].push_back(row_groups[index]);
     }
     return assignments;
 }

@@ -39,12 +39,17 @@ WorkerChoices RankWorkers(const RowGroupReference& row_group, std::span<const ui
 /// Returns the row groups of each worker, in their original order. `worker_hashes` must not be empty.
 ///
 /// A row group goes to the worker that ranks first by rendezvous hashing, or to the second if the first is above its
-/// share of the scan. The second takes over when the first is lost. If both have a long backlog and CountChoices
-/// allows it, the third is used.
+/// share of the scan. The second takes over when the first is lost.
 /// If `shares` is empty, every row group goes to its first choice.
 std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGroupReference> row_groups,
                                                            std::span<const uint64_t> worker_hashes,
                                                            std::span<const double> shares);
+
+/// Like PlaceRowGroups, but minimizes the total work instead of the longest task: it covers the row groups with few
+/// workers that have high `shares`. A call costs as much as scanning `call_weight` rows. Requires three choices.
+std::vector<std::vector<RowGroupReference>> PackRowGroups(std::span<const RowGroupReference> row_groups,
+                                                          std::span<const uint64_t> worker_hashes,
+                                                          std::span<const double> shares, uint64_t call_weight);
 
 /// Added to a backlog before it is compared with another, so that a few calls more or less do not matter.
 inline constexpr double kBacklogOffset = 4;
@@ -54,7 +59,7 @@ struct WorkerLoad {
     std::chrono::duration<double> uptime{0};
 };
 
-/// Returns each worker's relative share of a stage: 1 at the mean backlog, and less above it. In a busy cluster, the
+/// Returns each worker's relative share of a stage: 1 at the median backlog, and less above it. In a busy cluster, the
 /// share of a worker that joined later than the others rises gradually, while its caches fill.
 std::vector<double> ComputeShares(std::span<const WorkerLoad> loads);
 

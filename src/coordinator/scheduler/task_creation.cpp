@@ -36,6 +36,13 @@ bool HasFixedPlacement(const ExecutableQuery& query, const proto::Stage& stage) 
     return std::cmp_equal(stage.stage_id() + 1, query.plan.stages_size()) || stage.has_broadcast_table_id();
 }
 
+/// Packing saves CPU time, but reads more copies of the row groups and uses fewer threads. That pays once tasks queue.
+bool ShouldPackRowGroups(size_t row_group_count, std::span<const WorkerLoad> loads) {
+    const auto has_queue = [](const WorkerLoad& load) { return load.backlog >= 1; };
+    return CountChoices(row_group_count, loads.size()) == std::tuple_size_v<WorkerChoices> &&
+           4 * std::ranges::count_if(loads, has_queue) >= std::ssize(loads);
+}
+
 std::vector<TaskState> CreateScanTasks(const ExecutableQuery& query,
                                        std::span<const RowGroupReference> scanned_row_groups,
                                        const ScanTaskLimits& limits, const WorkerList& workers,
@@ -50,7 +57,10 @@ std::vector<TaskState> CreateScanTasks(const ExecutableQuery& query,
         is_background || (is_thrashing && !has_fixed_placement) ? std::vector<double>() : ComputeShares(loads);
     // Round i holds the i-th task of each worker, so that any window of consecutive tasks spreads over the workers.
     std::vector<std::vector<TaskState>> rounds;
-    const auto placement = PlaceRowGroups(scanned_row_groups, ListNameHashes(workers), shares);
+    const uint64_t call_weight = 2 * limits.min_weight;  // Includes the network, and the caller's CPU time.
+    const auto placement = !shares.empty() && ShouldPackRowGroups(scanned_row_groups.size(), loads)
+                               ? PackRowGroups(scanned_row_groups, ListNameHashes(workers), shares, call_weight)
+                               : PlaceRowGroups(scanned_row_groups, ListNameHashes(workers), shares);
     for (size_t worker_index = 0; worker_index < workers.size(); ++worker_index) {
         const auto& worker = workers[worker_index];
         const uint32_t parallelism =

@@ -11,10 +11,10 @@ namespace splitplan {
 namespace {
 
 /// More columns spread the work of relaying; fewer keep a coordinator's connections few and busy.
-constexpr uint64_t kRelayColumnsPerCoordinator = 4;
-/// A worker passes its column to the next one if its backlog is this many times as long. The margin is wide because the
-/// substitute needs new connections.
-constexpr double kOverloadFactor = 3;
+constexpr uint64_t kRelayColumnsPerCoordinator = 8;
+/// A worker passes its column to the next one if its backlog is this many times as long. There is a margin because the
+/// substitute can need new connections.
+constexpr double kOverloadFactor = 1.5;
 
 /// Matches workers to columns in descending order of rendezvous score, so that most keep theirs when the group changes.
 WorkerList AssignColumns(WorkerList workers) {

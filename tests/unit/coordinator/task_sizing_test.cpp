@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/digest.hpp"
+#include "dispatch/worker_status.hpp"
 
 namespace splitplan {
 namespace {
@@ -65,27 +66,52 @@ TEST(SplitPlacementTest, GivesLessToAWorkerWithABacklog) {
     EXPECT_THAT(placement, testing::Each(testing::SizeIs(testing::Le(50))));
 }
 
-TEST(SplitPlacementTest, UsesThirdChoiceOnlyForASmallScanWhoseOtherChoicesHaveLongBacklogs) {
-    const auto segments = MakeSegments(100, 4);
+TEST(SplitPlacementTest, PacksCheapRowGroupsOntoFewOfTheirChoices) {
+    const auto segments = MakeSegments(30, 4);
+    const auto row_groups = ListRowGroups(segments);
+    const auto worker_hashes = MakeWorkerHashes(100);
+    const auto count_called_workers = [&](uint64_t call_weight) {
+        const auto placement = PackRowGroups(row_groups, worker_hashes, std::vector(100, 1.0), call_weight);
+        std::multiset<uint64_t> placed_hashes;
+        for (size_t index = 0; index < placement.size(); ++index) {
+            for (const RowGroupReference& row_group : placement[index]) {
+                EXPECT_THAT(RankWorkers(row_group, worker_hashes), testing::Contains(index));
+                placed_hashes.insert(row_group.placement_hash);
+            }
+        }
+        for (const RowGroupReference& row_group : row_groups) {
+            EXPECT_EQ(placed_hashes.count(row_group.placement_hash), 1);
+        }
+        return std::ranges::count_if(placement, [](const auto& items) { return !items.empty(); });
+    };
+    EXPECT_LE(count_called_workers(16'000'000), 45);  // About 70 workers are a first choice.
+    EXPECT_GE(count_called_workers(100'000), 80);
+}
+
+TEST(SplitPlacementTest, PackingAvoidsChoicesWithLongBacklogs) {
+    const auto segments = MakeSegments(1, 1);
     const auto row_groups = ListRowGroups(segments);
     const auto worker_hashes = MakeWorkerHashes(100);
     const WorkerChoices choices = RankWorkers(row_groups[0], worker_hashes);
-    const auto find_chosen_rank = [&](size_t row_group_count, double first_backlog, double second_backlog) {
-        std::vector<WorkerLoad> loads(worker_hashes.size(), {.backlog = 2});
-        loads[choices[0]].backlog = first_backlog;
-        loads[choices[1]].backlog = second_backlog;
-        const auto placement =
-            PlaceRowGroups(std::span(row_groups).first(row_group_count), worker_hashes, ComputeShares(loads));
-        const auto has_row_group = [&](size_t index) {
-            return !placement[index].empty() && placement[index][0].placement_hash == row_groups[0].placement_hash;
-        };
-        return std::ranges::find_if(choices, has_row_group) - choices.begin();
-    };
-    EXPECT_EQ(find_chosen_rank(1, 2, 2), 0);
-    EXPECT_EQ(find_chosen_rank(1, 5, 5), 0);
-    EXPECT_EQ(find_chosen_rank(1, 50, 2), 1);
-    EXPECT_EQ(find_chosen_rank(1, 50, 50), 2);
-    EXPECT_LT(find_chosen_rank(400, 50, 50), 2);
+    std::vector<WorkerLoad> loads(worker_hashes.size(), {.backlog = 2});
+    for (const size_t expected_index : choices) {
+        EXPECT_EQ(PackRowGroups(row_groups, worker_hashes, ComputeShares(loads), 16'000'000)[expected_index].size(), 1);
+        loads[expected_index].backlog = 50;
+    }
+}
+
+TEST(SplitPlacementTest, BacklogGrowsWhileABusyWorkerFinishesNoTask) {
+    using namespace std::chrono_literals;
+    const SchedulerTime now(1h);
+    WorkerStatus worker({}, std::make_shared<ProbeTimeouts>(kDefaultProbeTimeout), now);
+    worker.RecordFinishedTask(/*backlog=*/5, /*is_cache_thrashing=*/false, now);
+    EXPECT_EQ(worker.EstimateBacklog(now + 1s), 5);
+    worker.RecordStartedTask(now);
+    worker.RecordStartedTask(now + 900ms);
+    EXPECT_GT(worker.EstimateBacklog(now + 1s), 25);
+    EXPECT_LT(worker.EstimateBacklog(now + 10s), 5);
+    worker.RecordFinishedTask(/*backlog=*/5, /*is_cache_thrashing=*/false, now + 1s);
+    EXPECT_EQ(worker.EstimateBacklog(now + 1s), 5);
 }
 
 TEST(SplitPlacementTest, RaisesTheShareOfANewWorkerGraduallyInABusyCluster) {
