@@ -16,6 +16,7 @@ constexpr double kRoundingFactor = 1.001;
 void ChunkEvaluator::StartRowGroup() {
     for (Column* column : stored_columns_) {
         column->storage = nullptr;
+        column->has_narrow_codes = false;
     }
     stored_columns_.clear();
 }
@@ -33,6 +34,7 @@ ChunkEvaluator::Column& ChunkEvaluator::AddColumn(Slot slot) {
 void ChunkEvaluator::BindCodes(Slot slot) {
     if (Column& column = AddColumn(slot); column.storage == nullptr) {
         column.storage = &batch_.GetStorage(slot);
+        column.has_narrow_codes = column.storage->HasNarrowCodes();
         stored_columns_.push_back(&column);
     }
 }
@@ -48,7 +50,8 @@ bool ChunkEvaluator::BindColumn(Slot slot) {
     if (batch_.GetExpression(slot) == nullptr) {
         BindCodes(slot);
         column.can_be_null = column.storage->HasNulls();
-        return column.storage->GetEncoding() == ColumnEncoding::kFrameOfReference && column.storage->HasNarrowCodes();
+        return column.storage->GetEncoding() == ColumnEncoding::kFrameOfReference &&
+               (column.has_narrow_codes || !column.can_be_null);
     }
     const auto& operands = batch_.GetOperandSlots(slot);
     if (!batch_.GetOperation(slot) ||
@@ -144,8 +147,12 @@ const IntegerVector& ChunkEvaluator::ComputeIntegers(Slot slot) {
     if (column.is_constant) {
         EvaluateOperation({.constant = GetConstant(slot)}, *column.integers, *column.integers, row_count_,
                           *column.integers);
-    } else if (column.storage != nullptr) {
+    } else if (column.has_narrow_codes) {
         DecodeValidCodes(GetCodes(slot), column.storage->GetFrame(), column.integers->values.data());
+    } else if (column.storage != nullptr) {
+        VectorArray<uint32_t> rows;
+        DecodeIntegers(column.packed_codes, column.storage->GetFrame(),
+                       SelectRange(chunks_[batch_index_].begin, row_count_, rows), *column.integers);
     } else if (slot = batch_.GetUncastSlot(slot); !TryDecodeScaledDoubles(slot, *column.integers)) {
         const auto& operands = batch_.GetOperandSlots(slot);
         EvaluateOperation(*batch_.GetOperation(slot), ComputeIntegers(operands.front()),
@@ -170,11 +177,11 @@ bool ChunkEvaluator::TryDecodeScaledDoubles(Slot slot, IntegerVector& output) {
         return false;
     }
     const Slot stored_slot = batch_.GetOperandSlots(slot)[0];
-    const EncodedColumn* storage = GetColumn(stored_slot).storage;
-    if (storage != nullptr) {
-        DecodeScaledDoubles(GetCodes(stored_slot), storage->GetFrame(), cast->constant, factor, output);
+    const Column& column = GetColumn(stored_slot);
+    if (column.has_narrow_codes) {
+        DecodeScaledDoubles(GetCodes(stored_slot), column.storage->GetFrame(), cast->constant, factor, output);
     }
-    return storage != nullptr;
+    return column.has_narrow_codes;
 }
 
 void ChunkEvaluator::MaskValidRows(Slot slot, RowMask& mask) {
@@ -211,7 +218,7 @@ void ChunkEvaluator::MaskTrueRows(Slot slot, RowMask& mask) {
             outcomes = (outcomes & kEqualOutcome) | ((outcomes & kLessOutcome) != 0 ? kGreaterOutcome : 0) |
                        ((outcomes & kGreaterOutcome) != 0 ? kLessOutcome : 0);
         }
-        if (GetColumn(left).storage != nullptr && GetColumn(right).is_constant) {
+        if (GetColumn(left).has_narrow_codes && GetColumn(right).is_constant) {
             MaskValidRows(right, mask);
             return MaskComparison(left, outcomes, GetConstant(right), mask);
         }
@@ -255,7 +262,7 @@ int64_t ChunkEvaluator::SumIntegers(Slot slot, const RowMask& mask, uint32_t row
     if (column.is_constant) {
         return multiply(GetConstant(slot), row_count);
     }
-    if (column.storage != nullptr) {
+    if (column.has_narrow_codes) {
         FrameOfReference frame = column.storage->GetFrame();
         frame.base = multiply(frame.base, row_count);
         return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.packed_codes.bit_width, mask));

@@ -41,6 +41,7 @@ private:
         bool is_constant = false;
         bool can_be_null = true;
         const EncodedColumn* storage = nullptr;  ///< Set if the column is stored and not constant.
+        bool has_narrow_codes = false;           ///< False without `storage`. A column with wider codes has no NULL.
         PackedArray packed_codes;
         uint64_t codes_version = 0;
         uint64_t integers_version = 0;

@@ -193,6 +193,17 @@ TEST_P(RunKernelsTest, RaisesExactlyTheErrorsOfPassingRows) {
     ExpectCorrectResult("SELECT sum(f.id * 100000000000000) FROM runs f JOIN plans b USING (k)");
 }
 
+TEST_P(RunKernelsTest, AggregatesValuesOfOver32Bits) {
+    RunSql(reference, R"(CREATE TABLE totals AS
+        SELECT k, flag, (id % 97 - 40) * 1000000007 + id AS total, nullif(total, 1000000048) AS other FROM runs ORDER BY k)");
+    harness = std::make_unique<ScanHarness>(database, "totals", 30000, 6000);
+    const std::string source = " FROM totals f JOIN plans b USING (k) GROUP BY b.label, f.flag";
+    const std::string sql = "SELECT sum(total), sum(total::DOUBLE * b.k), min(total), count_if(total > b.v)" + source;
+    EXPECT_LT(ExpectCorrectResult(sql).scan_output_row_count,
+              ExpectCorrectResult(sql, {.use_run_kernels = false}).scan_output_row_count);
+    ExpectCorrectResult("SELECT sum(other), max(other), count(other)" + source);
+}
+
 TEST_P(RunKernelsTest, FindsRunsAmongMoreKeysThanCodes) {
     RunSql(reference, "CREATE TABLE steps AS SELECT 64 * nullif(k, 3) AS k, v FROM runs ORDER BY k");
     harness = std::make_unique<ScanHarness>(database, "steps", 30000, 6000);
