@@ -5,7 +5,6 @@
 #include <duckdb/main/connection_manager.hpp>
 #include <duckdb/main/extension_helper.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
-#include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
 #include "base/file.hpp"
@@ -142,10 +141,6 @@ Error ConvertIngestError(const duckdb::ErrorData& error) {
     }
     return {ErrorCode::kInvalidInput, "{}", message};
 }
-
-std::string QuoteSqlString(const std::string& text) { return duckdb::KeywordHelper::WriteQuoted(text, '\''); }
-
-std::string QuoteSqlIdentifier(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
 
 std::string QuoteSqlPath(const std::string& path) {
     return QuoteSqlString(absl::StrReplaceAll(path, {{"[", "[[]"}, {"*", "[*]"}, {"?", "[?]"}}));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "planner/sql_quoting.hpp"
 
 namespace splitplan {
 
@@ -46,8 +47,6 @@ private:
 
 Error ConvertIngestError(const duckdb::ErrorData& error);
 
-std::string QuoteSqlString(const std::string& text);
-std::string QuoteSqlIdentifier(const std::string& name);
 /// Returns a literal with which DuckDB's file readers open exactly `path`, even if it contains wildcards.
 std::string QuoteSqlPath(const std::string& path);
 std::string QuoteSqlPaths(const std::vector<std::string>& paths);

@@ -3,7 +3,6 @@
 #include <absl/strings/str_join.h>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/expression_util.hpp>
-#include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
@@ -14,6 +13,7 @@
 #include "base/error.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/opaque_ids.hpp"
+#include "planner/sql_quoting.hpp"
 #include "planner/views/view_statement.hpp"
 
 namespace splitplan::views {
@@ -22,10 +22,8 @@ namespace {
 using duckdb::LogicalTypeId;
 using duckdb::ParsedExpression;
 
-std::string QuoteName(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
-
 std::string FormatPeriodStart(const duckdb::Expression& column, TimeGrain grain) {
-    const std::string name = QuoteName(column.alias);
+    const std::string name = QuoteSqlIdentifier(column.alias);
     if (column.return_type.id() != LogicalTypeId::TIMESTAMP_TZ) {
         return std::format("date_trunc('{}', {})", GetGrainName(grain), name);
     }
@@ -66,7 +64,7 @@ public:
         }
         view_.period = FindPeriod();
         view_.base_column_ids.assign(column_ids_.begin(), column_ids_.end());
-        const std::string select_sql = std::format("AS {} SELECT ", QuoteName(statement_.GetTableAlias()));
+        const std::string select_sql = std::format("AS {} SELECT ", QuoteSqlIdentifier(statement_.GetTableAlias()));
         view_.build_query = select_sql + absl::StrJoin(build_columns_, ", ") + where_sql + reduction_sql_;
         view_.merge_query = select_sql + absl::StrJoin(merge_columns_, ", ") + reduction_sql_;
         return std::move(view_);
@@ -105,7 +103,7 @@ private:
         column.set_column_id(view_.part_schema.columns_size());
         column.set_name(name.empty() ? std::format("__view_column_{}", column.column_id()) : std::move(name));
         column.set_type(type.ToString());
-        const std::string quoted = QuoteName(column.name());
+        const std::string quoted = QuoteSqlIdentifier(column.name());
         build_columns_.push_back(std::format("CAST({} AS {}) AS {}", sql, column.type(), quoted));
         merge_columns_.push_back(
             std::format("CAST({}({}) AS {}) AS {}", merge_function, quoted, column.type(), quoted));
@@ -224,7 +222,7 @@ private:
                 if (!part_column_ids_.contains(column.binding.column_index)) {
                     view_.values.push_back(column.Copy());
                     part_column_ids_[column.binding.column_index] =
-                        AddPartColumn(column.alias, column.return_type, QuoteName(column.alias));
+                        AddPartColumn(column.alias, column.return_type, QuoteSqlIdentifier(column.alias));
                 }
             });
     }
@@ -313,7 +311,7 @@ std::optional<std::string> MakeRollupSql(const ViewDefinition& coarse, const Vie
         return std::nullopt;
     }
     const auto quote_column = [](const ViewDefinition& view, auto index) {
-        return QuoteName(view.part_schema.columns(static_cast<int>(index)).name());
+        return QuoteSqlIdentifier(view.part_schema.columns(static_cast<int>(index)).name());
     };
     std::vector<std::string> columns;
     for (const ViewKey& key : coarse.keys) {

@@ -1,13 +1,13 @@
 #include "planner/views/view_plan.hpp"
 
 #include <duckdb/optimizer/optimizer.hpp>
-#include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/planner/binder.hpp>
 
 #include "base/error.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/plan_preparation.hpp"
+#include "planner/sql_quoting.hpp"
 
 namespace splitplan::views {
 
@@ -20,8 +20,7 @@ OperatorPointer BindViewPlan(duckdb::ClientContext& context, const proto::TableS
     std::string rows_sql = "SELECT";
     for (const uint32_t column_id : column_ids) {
         const auto column = std::ranges::find(table.columns(), column_id, &proto::ColumnSchema::column_id);
-        rows_sql +=
-            std::format(" NULL::{} AS {},", column->type(), duckdb::KeywordHelper::WriteQuoted(column->name(), '"'));
+        rows_sql += std::format(" NULL::{} AS {},", column->type(), QuoteSqlIdentifier(column->name()));
     }
     if (column_ids.empty()) {
         scan->column_ids = {LogicalRemoteScan::kPlaceholderColumnId};

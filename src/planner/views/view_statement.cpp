@@ -5,7 +5,6 @@
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/expression/list.hpp>
-#include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
@@ -18,6 +17,7 @@
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/plan_preparation.hpp"
+#include "planner/sql_quoting.hpp"
 #include "planner/views/view_definition.hpp"
 
 namespace splitplan::views {
@@ -164,14 +164,14 @@ duckdb::unique_ptr<ParsedExpression> ViewStatement::ResolveOutputReference(const
 
 ExpressionPointer ViewStatement::BindRowExpression(duckdb::ClientContext& context, const proto::TableSchema& table,
                                                    const std::string& sql) {
-    const auto quote_name = [](const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); };
     const auto append_column = [&](std::string* text, const proto::ColumnSchema& column) {
-        text->append(std::format("NULL::{} AS {}", column.type(), quote_name(column.name())));
+        text->append(std::format("NULL::{} AS {}", column.type(), QuoteSqlIdentifier(column.name())));
     };
     // Parts are built from the same text, so they agree with the result even if the text was not printed faithfully.
     duckdb::Parser parser;
     parser.ParseQuery(std::format("SELECT {} FROM (SELECT {}) AS {}", sql,
-                                  absl::StrJoin(table.columns(), ", ", append_column), quote_name(GetTableAlias())));
+                                  absl::StrJoin(table.columns(), ", ", append_column),
+                                  QuoteSqlIdentifier(GetTableAlias())));
     const auto binder = duckdb::Binder::CreateBinder(context);
     auto plan = binder->Bind(*parser.statements[0]).plan;
     RequireViewProperty(parser.statements.size() == 1 && plan->expressions.size() == 1 &&
