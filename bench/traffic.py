@@ -40,7 +40,7 @@ from bench.traffic_summary import (
 )
 from bench.workload import Query
 from bench.writer import BatchWriter, create_cluster_writer
-from harness.cluster import connect_warehouse, quote_literal
+from harness.cluster import connect_warehouse
 
 # Lets the runaway queries occupy the workers before the traffic starts.
 RUNAWAY_LEAD_SECONDS = 5
@@ -193,9 +193,7 @@ class TrafficBenchmark:
         generator = stack.enter_context(LoadGenerator(factories, process_count=1))
         writer = BatchWriter(
             testbed.workload,
-            lambda path: connection.run_sql(
-                f"INSERT INTO wh.{testbed.workload.fact_table_name} FROM {quote_literal(path)}"
-            ),
+            lambda path: connection.run_sql(testbed.workload.format_peer_append(path)),
             options.commit_interval,
         )
         request_count = min(options.peer_request_count, options.request_count)

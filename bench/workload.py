@@ -119,6 +119,10 @@ class Workload(ABC):
     def generate_batch(self, batch_index: int) -> Path:
         return self.generate_fact_rows(self.get_row_count(batch_index), self.get_row_count(batch_index + 1))
 
+    def format_peer_append(self, path: Path) -> str:
+        """Returns the SQL with which the reference peer commits the batch at `path`."""
+        return f"INSERT INTO wh.{self.fact_table_name} FROM {quote_literal(path)}"
+
     def load_tables(self, cluster: LocalCluster, is_clustered: bool = True) -> int:
         """Creates the remote tables and returns the snapshot id that contains them."""
         snapshot_id = 0
