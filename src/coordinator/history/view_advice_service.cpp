@@ -22,7 +22,8 @@ namespace {
 using views::ViewCandidate;
 
 constexpr size_t kMaxCandidateCount = 48;
-constexpr uint64_t kSampleRowCount = 1 << 20;
+constexpr uint64_t kMinSampleRowCount = 1 << 20;
+constexpr uint64_t kSampleRowCountPerWorker = 1 << 18;
 constexpr uint64_t kMaxSampleSegmentCount = 24;
 
 struct StoredSize {
@@ -41,9 +42,10 @@ StoredSize MeasureSegments(const Segments& segments) {
 }
 
 /// Returns the segments that hold evenly spaced rows of the table.
-std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row_count) {
+std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row_count, size_t worker_count) {
+    const uint64_t sample_row_count = std::max(kMinSampleRowCount, kSampleRowCountPerWorker * worker_count);
     const double sample_size = std::min<double>(
-        kMaxSampleSegmentCount, std::ceil(kSampleRowCount * static_cast<double>(segments.size()) / row_count));
+        kMaxSampleSegmentCount, std::ceil(static_cast<double>(sample_row_count * segments.size()) / row_count));
     const double stride = row_count / sample_size;
     std::vector<proto::Segment> sample;
     double position = stride / 2;
@@ -58,7 +60,7 @@ std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row
 }
 
 views::TableWorkload DescribeWorkload(const Snapshot& snapshot, proto::TableDescription table,
-                                      std::vector<proto::ScanShape> scans) {
+                                      const SegmentList& segments, std::vector<proto::ScanShape> scans) {
     table = AddDistinctCounts(snapshot, std::move(table));
     views::TableWorkload workload{.row_count = static_cast<double>(table.row_count()), .scans = std::move(scans)};
     for (int index = 0; index < table.schema().columns_size(); ++index) {
@@ -68,10 +70,17 @@ views::TableWorkload DescribeWorkload(const Snapshot& snapshot, proto::TableDesc
         const double span =
             static_cast<double>(range.maximum().integer()) - static_cast<double>(range.minimum().integer());
         const bool is_date = column.type() == "DATE";
+        const bool has_nulls = std::ranges::any_of(segments, [&](const proto::Segment& segment) {
+            return GetRange(segment.column_ranges(), column.column_id()).null_count() > 0;
+        });
+        const int64_t units_per_day = is_date ? 1 : duckdb::Interval::MICROS_PER_DAY;
         const uint64_t distinct_count = table.distinct_counts(index);
         workload.columns[duckdb::KeywordHelper::WriteOptionallyQuoted(column.name())] = {
-            .distinct_count = distinct_count > 0 ? static_cast<double>(distinct_count) : workload.row_count,
+            .distinct_count =
+                distinct_count > 0 ? static_cast<double>(distinct_count + (has_nulls ? 1 : 0)) : workload.row_count,
             .day_count = std::max(1.0, is_date ? span + 1 : span / duckdb::Interval::MICROS_PER_DAY),
+            .first_day = range.minimum().integer() / units_per_day,
+            .last_day = range.maximum().integer() / units_per_day,
             .is_date = is_date};
     }
     return workload;
@@ -85,6 +94,8 @@ public:
           table_(table),
           segments_(SearchTree(database.GetManifests(), table.root(), {})),
           size_(MeasureSegments(segments_)) {}
+
+    [[nodiscard]] const SegmentList& GetSegments() const { return segments_; }
 
     void AddProposals(const views::TableWorkload& workload, double budget_percent,
                       proto::SuggestViewsResponse& response) {
@@ -123,7 +134,7 @@ private:
     /// samples, which no commit names.
     std::vector<ViewCandidate> MeasureCandidates(const std::vector<ViewCandidate>& candidates) {
         ViewTasks tasks(table_);
-        const std::vector<proto::Segment> sample = SelectSample(segments_, size_.row_count);
+        const std::vector<proto::Segment> sample = SelectSample(segments_, size_.row_count, rewrites_.CountWorkers());
         std::vector<Error> errors;
         for (size_t index = 0; index < candidates.size(); ++index) {
             try {
@@ -185,9 +196,10 @@ grpc::Status ViewAdviceService::SuggestViews(grpc::ServerContext* context, const
         for (const proto::TableDescription& table : head->ListTables()) {
             const std::string& name = table.schema().name();
             if (table.row_count() > 0 && scans_by_table.contains(name) && principal.HasTableGrant(name)) {
-                TableAdvisor(database_, rewrites, head->GetTable(name))
-                    .AddProposals(DescribeWorkload(*head, table, std::move(scans_by_table[name])),
-                                  request->budget_percent(), *response);
+                TableAdvisor advisor(database_, rewrites, head->GetTable(name));
+                advisor.AddProposals(
+                    DescribeWorkload(*head, table, advisor.GetSegments(), std::move(scans_by_table[name])),
+                    request->budget_percent(), *response);
             }
         }
     });

@@ -120,16 +120,18 @@ public:
     }
 
 private:
-    /// Returns false if another column is the shape's time column.
-    bool TryAddTimeKey(const Expression& column, TimeGrain grain) {
+    /// Returns false if another column is the shape's time column. A range of times has no `required_grain`.
+    bool TryAddTimeKey(const Expression& column, std::optional<TimeGrain> required_grain) {
         const std::string name = FormatColumn(table_, GetColumnId(column));
+        TimeGrain grain = required_grain.value_or(TimeGrain::kYear);
         if (!shape_.time_column().empty()) {
-            if (shape_.time_column() != name) {
-                return false;
+            if (shape_.time_column() != name || !required_grain) {
+                return shape_.time_column() == name;
             }
             const auto [fine, coarse] = std::minmax({grain, static_cast<TimeGrain>(shape_.grain())});
-            grain = IsNestedGrain(fine, coarse) ? fine : TimeGrain::kDay;
+            grain = shape_.allows_any_grain() || IsNestedGrain(fine, coarse) ? fine : TimeGrain::kDay;
         }
+        shape_.set_allows_any_grain(!required_grain);
         shape_.set_time_column(name);
         shape_.set_grain(static_cast<uint32_t>(grain));
         const bool is_exact = column.return_type.id() == duckdb::LogicalTypeId::DATE && grain <= TimeGrain::kDay;
@@ -169,7 +171,7 @@ private:
 
     void AddPredicate(const Expression& predicate) {
         const auto failing = FindFailingValues(context_, predicate);
-        if (failing && IsTimeType(failing->column->return_type) && TryAddTimeKey(*failing->column, TimeGrain::kYear)) {
+        if (failing && IsTimeType(failing->column->return_type) && TryAddTimeKey(*failing->column, std::nullopt)) {
             CountUnalignedBounds(*failing);
         } else if (const auto* equality = MatchFixedColumn(predicate)) {
             const uint32_t column_id = GetColumnId(*equality->left);

@@ -23,10 +23,18 @@ constexpr double kMaxRowFraction = 0.5;
 constexpr double kMaxRowFractionBound = 0.95;
 /// A view must save this fraction of what the scans that it improves would otherwise cost.
 constexpr double kMinSavingFraction = 0.25;
+/// A view that became redundant can pay again once a later one has removed most of the cost. The limit ends cycles.
+constexpr size_t kMaxSelectionCount = 3;
+/// The fraction of the cost of a scan that no view removes.
+constexpr double kFixedCostFraction = 1e-4;
 
 bool Contains(const TextList& texts, const std::string& text) { return std::ranges::count(texts, text) > 0; }
 
 TimeGrain GetGrain(const ScanShape& shape) { return static_cast<TimeGrain>(shape.grain()); }
+
+bool AllowsGrain(const ScanShape& scan, TimeGrain grain) {
+    return scan.allows_any_grain() || IsNestedGrain(grain, GetGrain(scan));
+}
 
 bool FixesColumn(const ScanShape& view, const std::string& column) {
     return std::ranges::count(view.filters(), column, &ScanShape::Equality::column) > 0;
@@ -49,7 +57,7 @@ bool HasGroupsFor(const ScanShape& view, const ScanShape& scan) {
            std::ranges::all_of(scan.keys(), is_key) &&
            std::ranges::all_of(scan.filters(), is_key, &ScanShape::Equality::column) &&
            (scan.time_column().empty() || is_key(scan.time_column()) ||
-            (view.time_column() == scan.time_column() && IsNestedGrain(GetGrain(view), GetGrain(scan))));
+            (view.time_column() == scan.time_column() && AllowsGrain(scan, GetGrain(view))));
 }
 
 bool AnswersScan(const ScanShape& view, const ScanShape& scan) {
@@ -83,6 +91,15 @@ std::string FormatQuery(const ScanShape& view) {
     return std::format("SELECT {} {}", absl::StrJoin(view.columns(), ", "), source);
 }
 
+double CountPeriods(const ColumnStatistics& column, TimeGrain grain) {
+    const auto find_start = [&](int64_t day) {
+        return static_cast<double>(RoundTimeDown(day, duckdb::LogicalTypeId::DATE, grain).value_or(day));
+    };
+    const double day_count =
+        grain < TimeGrain::kDay ? column.day_count : find_start(column.last_day) - find_start(column.first_day);
+    return 1 + std::ceil(std::abs(day_count) / GetMaxDayCount(grain));
+}
+
 double BoundRowFraction(const TableWorkload& workload, const ScanShape& view) {
     if (view.kind() == ScanShape::PROJECTION) {
         return 1;
@@ -92,7 +109,7 @@ double BoundRowFraction(const TableWorkload& workload, const ScanShape& view) {
         slot_count *= workload.columns.at(key).distinct_count;
     }
     if (!view.time_column().empty()) {
-        slot_count *= 1 + (workload.columns.at(view.time_column()).day_count / GetMaxDayCount(GetGrain(view)));
+        slot_count *= CountPeriods(workload.columns.at(view.time_column()), GetGrain(view));
     }
     return std::isinf(slot_count) ? 1 : -std::expm1(-workload.row_count / slot_count) * slot_count / workload.row_count;
 }
@@ -116,10 +133,11 @@ std::vector<ScanShape> ListVariants(const TableWorkload& workload, const ScanSha
         if (!view.filters().empty()) {
             variants.emplace_back(view).set_kind(ScanShape::PROJECTION);
         }
-        for (const TimeGrain grain : {TimeGrain::kHour, TimeGrain::kDay, TimeGrain::kMonth}) {
+        for (const TimeGrain grain :
+             {TimeGrain::kHour, TimeGrain::kDay, TimeGrain::kWeek, TimeGrain::kMonth, TimeGrain::kQuarter}) {
             if (scan.kind() != ScanShape::PROJECTION &&
                 (scan.time_column().empty() ||
-                 (IsNestedGrain(grain, GetGrain(scan)) &&
+                 (AllowsGrain(scan, grain) &&
                   (grain >= TimeGrain::kDay || !workload.columns.at(scan.time_column()).is_date)))) {
                 variants.emplace_back(view).set_grain(static_cast<uint32_t>(grain));
             }
@@ -183,7 +201,8 @@ public:
 
 private:
     /// Returns the fraction of the group's rows that lie outside the whole periods of `view`.
-    [[nodiscard]] double EstimateEdgeFraction(const ScanGroup& group, const ScanShape& view) const {
+    [[nodiscard]] double EstimateEdgeFraction(const ScanGroup& group, const ScanShape& view,
+                                              bool has_coarser_view) const {
         const ScanShape& scan = group.shape;
         if (view.kind() == ScanShape::PROJECTION || scan.time_column().empty() ||
             view.time_column() != scan.time_column() ||
@@ -191,18 +210,23 @@ private:
             return 0;
         }
         const double rows_per_day = workload_.row_count / workload_.columns.at(scan.time_column()).day_count;
+        // Months are not whole weeks, so the edge that a coarser view leaves has a partial week at both ends.
+        const double period_count = GetGrain(view) == TimeGrain::kWeek && has_coarser_view ? 1 : 0.5;
         const double day_count =
-            scan.unaligned_bound_counts(static_cast<int>(view.grain())) * GetMaxDayCount(GetGrain(view)) / 2;
+            scan.unaligned_bound_counts(static_cast<int>(view.grain())) * GetMaxDayCount(GetGrain(view)) * period_count;
         return std::min(1.0, day_count * rows_per_day / std::max(1.0, group.row_count));
     }
 
     /// Each row comes from the smallest view whose whole periods include it.
-    [[nodiscard]] double EstimateCost(const ScanGroup& group, const ViewList& views) const {
+    [[nodiscard]] double EstimateCost(const ScanGroup& group, ViewList views) const {
+        std::erase_if(views, [&](const ViewCandidate* view) { return !AnswersScan(view->shape, group.shape); });
         std::vector<std::pair<double, double>> edge_and_row_fractions;
         for (const ViewCandidate* view : views) {
-            if (AnswersScan(view->shape, group.shape)) {
-                edge_and_row_fractions.emplace_back(EstimateEdgeFraction(group, view->shape), view->row_fraction);
-            }
+            const bool has_coarser_view = std::ranges::any_of(views, [&](const ViewCandidate* other) {
+                return other->shape.kind() != ScanShape::PROJECTION && other->shape.grain() > view->shape.grain();
+            });
+            edge_and_row_fractions.emplace_back(EstimateEdgeFraction(group, view->shape, has_coarser_view),
+                                                view->row_fraction);
         }
         std::ranges::sort(edge_and_row_fractions, std::greater());
         double remaining_fraction = 1;
@@ -212,7 +236,7 @@ private:
             row_cost = std::min(row_cost, row_fraction);
             cost += (std::exchange(remaining_fraction, edge_fraction) - edge_fraction) * row_cost;
         }
-        return group.base_cost * (cost + remaining_fraction);
+        return group.base_cost * (cost + remaining_fraction + kFixedCostFraction);
     }
 
     const TableWorkload& workload_;
@@ -265,11 +289,11 @@ std::vector<SelectedView> SelectViews(const TableWorkload& workload, const std::
     for (const ViewCandidate& view : existing_views) {
         views.push_back(&view);
     }
-    for (std::set<const ViewCandidate*> taken_candidates;;) {
+    for (std::multiset<const ViewCandidate*> taken_candidates;;) {
         const auto compute_score = [&](const ViewCandidate& candidate) {
             const bool is_eligible = candidate.byte_count <= budget_bytes &&
                                      candidate.row_fraction <= kMaxRowFraction &&
-                                     !taken_candidates.contains(&candidate);
+                                     taken_candidates.count(&candidate) < kMaxSelectionCount;
             return is_eligible
                        ? model.EvaluateAddition(views, candidate).saving_fraction / std::max(1.0, candidate.byte_count)
                        : 0;

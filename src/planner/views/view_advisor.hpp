@@ -10,8 +10,10 @@
 namespace splitplan::views {
 
 struct ColumnStatistics {
-    double distinct_count = 1;
-    double day_count = 1;  ///< The span of a time column.
+    double distinct_count = 1;  ///< Includes NULL.
+    double day_count = 1;       ///< The span of a time column.
+    int64_t first_day = 0;      ///< Of a time column, as a DATE.
+    int64_t last_day = 0;
     bool is_date = false;
 };
 

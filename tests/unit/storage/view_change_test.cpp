@@ -266,6 +266,35 @@ TEST(ViewPlannerTest, MergesOtherSegmentsOnlyToFillARowGroup) {
     EXPECT_TRUE(PlanDailyMerges(1 << 20, 600'000, 1).empty());
 }
 
+/// Returns the sizes of the builds of 60 daily partitions, each of which has a large and a small run.
+std::vector<size_t> PlanDailyBuilds(int64_t days_per_period, size_t worker_count, bool merges_rows = true) {
+    std::vector<proto::Segment> segments(120);
+    for (size_t index = 0; index < segments.size(); ++index) {
+        segments[index].set_segment_id(index);
+        segments[index].set_partition_value(std::to_string(index / 2));
+        segments[index].set_row_count(index % 2 == 0 ? 3'000'000 : 1000);
+    }
+    const auto find_periods = [&](const proto::Segment& segment) {
+        const int64_t period = std::stoi(segment.partition_value()) / days_per_period;
+        return std::pair(period, period);
+    };
+    const ViewBuildLayout layout{
+        .merges_rows = merges_rows, .find_periods = find_periods, .worker_count = worker_count};
+    std::vector<size_t> sizes;
+    std::ranges::transform(PlanViewBuilds(segments, layout), std::back_inserter(sizes), std::ranges::size);
+    return sizes;
+}
+
+TEST(ViewPlannerTest, BuildsTheLargeAndTheSmallRunsOfAPeriodSeparately) {
+    EXPECT_EQ(PlanDailyBuilds(30, 4), std::vector<size_t>(4, 30));
+    EXPECT_EQ(PlanDailyBuilds(30, 2), (std::vector<size_t>{22, 22, 8, 8, 22, 22, 8, 8}));
+}
+
+TEST(ViewPlannerTest, BuildsEachPartitionAloneUnlessItsRowsMergeWithOthers) {
+    EXPECT_EQ(PlanDailyBuilds(1, 4), std::vector<size_t>(60, 2));
+    EXPECT_EQ(PlanDailyBuilds(30, 4, /*merges_rows=*/false), std::vector<size_t>(60, 2));
+}
+
 TEST(ViewPlannerTest, BoundsTheBaseRowsOfAPart) {
     EXPECT_EQ(PlanDailyMerges(1 << 29, 10, 1), std::vector<size_t>(15, 4));
 }
