@@ -10,6 +10,8 @@ repeatable there; CPU times vary by about 30%.
 
 ## How to read
 
+[Direct reads](direct-reads.md) have since replaced this choice.
+
 `bench/experiments/page_reads.cpp` reads batches of 16 random ranges from ext4 on a virtio disk. Medians of 3 runs, as
 microseconds of CPU / wall time per range:
 
@@ -116,6 +118,5 @@ Warm scans are equal within the noise. Transcoding was about 10% slower, probabl
 
 ## Not done
 
-- The columns of a row group are read one after another, each with its own wait. Switching threads is about a tenth of the profile.
 - A miss on disk still downloads and transcodes the whole column chunk.
 - Tasks of a top-n do not share their threshold, so each reads its own first 100 rows.
