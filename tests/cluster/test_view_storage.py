@@ -225,6 +225,33 @@ def test_invalid_commands_change_nothing(sales):
     assert sales.list_views() == views
 
 
+def test_parts_keep_the_values_of_every_type(cluster, tmp_path):
+    rows_sql = """
+        SELECT i AS id, ['-0.0', '0.0', 'nan', '-inf', NULL][1 + i % 5]::DOUBLE AS "a""b", [i, NULL] AS list,
+               {'x': "a""b", 'y': [i::VARCHAR]} AS struct, MAP {i: 'v'} AS map, md5(i::VARCHAR)::UUID AS uuid,
+               to_timestamp(i * 3600) AS moment,
+               encode(repeat('é', i % 20)) AS bytes, (i * 1e30)::DECIMAL(38, 2) AS wide FROM range(9000) numbers(i)"""
+    # A Parquet dictionary would merge -0.0 with 0.0.
+    connect_plain_duckdb().execute(f"COPY ({rows_sql}) TO '{tmp_path}/typed.parquet' (DICTIONARY_SIZE_LIMIT 0)")
+    cluster.load_files("typed", tmp_path / "typed.parquet", "--create", "--cluster-by", 'a"b,uuid')
+    columns = 'id, "a""b", list, struct, map, uuid, moment, bytes, wide'
+    view_query = f"SELECT {columns} FROM typed WHERE id % 7 = 0"
+    assert run_view_command(cluster, "create", "sevenths", "--query", view_query)["row_count"] == 1286
+    query = "SELECT COLUMNS(*)::VARCHAR FROM {} WHERE id % 7 = 0 ORDER BY ALL"
+    with cluster.connect_client(threads=1) as client:
+        expected = client.execute(query.format(f"({rows_sql})")).fetchall()
+        assert client.execute(query.format("wh.typed")).fetchall() == expected
+        assert get_last_query(client)["materialized_views"] == "sevenths"
+
+
+def test_failing_expression_leaves_its_rows_uncovered(sales):
+    query = f"SELECT store, sum(status::INTEGER) FROM {sales.name} GROUP BY ALL"
+    result = sales.cluster.run_command("materialized-view", "create", "failing", "--query", query, check=False)
+    assert (result.returncode, result.stderr.split(":")[0]) == (1, "QUERY_FAILED")
+    assert sales.count_uncovered_rows() == BATCH_ROW_COUNT
+    sales.check_answers_from_views()
+
+
 def test_creation_finishes_after_crashes_without_its_client(tmp_path, monkeypatch):
     with run_configured_cluster(tmp_path, compaction_interval_seconds=1) as cluster:
         sales = Sales(cluster, "sales")
