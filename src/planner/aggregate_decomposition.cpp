@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
+#include "planner/aggregate_states.hpp"
 #include "planner/determinism.hpp"
 #include "planner/moments.hpp"
 #include "planner/value_summaries.hpp"
@@ -146,6 +147,18 @@ ExpressionPointer AggregateDecomposer::SummarizeAggregate(const duckdb::Expressi
         arguments.push_back(MakeConstant(Value::DOUBLE(*fraction)));
     }
     return BindScalarCall(context_, functions.finalize_name, std::move(arguments));
+}
+
+ExpressionPointer AggregateDecomposer::MergeAggregateStates(const duckdb::Expression& expression) {
+    const auto& source = expression.Cast<Aggregate>();
+    auto arguments = CopyExpressions(source.children);
+    arguments.push_back(MakeConstant(source.function.name));
+    auto merge_arguments = MakeExpressionList(AddPartial(source, kCollectStateName, std::move(arguments)));
+    for (const auto& argument : source.children) {
+        merge_arguments.push_back(MakeConstant(Value(argument->return_type)));
+    }
+    merge_arguments.push_back(MakeConstant(source.function.name));
+    return AddMerge(kMergeStatesName, std::move(merge_arguments));
 }
 
 ExpressionPointer AggregateDecomposer::BuildResult(const Aggregate& source) {

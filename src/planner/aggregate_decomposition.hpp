@@ -33,6 +33,8 @@ public:
     ExpressionPointer DecomposeAggregate(const duckdb::Expression& expression);
     /// Like DecomposeAggregate, for an aggregate that FindSummaryFunctions accepts.
     ExpressionPointer SummarizeAggregate(const duckdb::Expression& expression);
+    /// Likewise for an aggregate that satisfies HasPortableState.
+    ExpressionPointer MergeAggregateStates(const duckdb::Expression& expression);
 
     ExpressionList partial_aggregates;  ///< Over the original aggregates' input.
     ExpressionList merge_aggregates;    ///< Over the columns of `partial_index`.

@@ -9,6 +9,10 @@ namespace splitplan {
 /// double precision for 16-bit arguments, and in extended precision for wider ones.
 inline constexpr const char* kFinalizeAverageName = "__splitplan_finalize_avg";
 
+/// Divides as DuckDB's `avg` does. `scale_factor` is the power of ten of a decimal `sum`.
+double ComputeAverage(duckdb::hugeint_t sum, int64_t count, double scale_factor, bool uses_long_double);
+double GetScaleFactor(const duckdb::LogicalType& type);
+
 void RegisterAggregateFinalizers(duckdb::DatabaseInstance& database);
 
 }  // namespace splitplan

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "planner/aggregate_finalizers.hpp"
+#include "planner/aggregate_states.hpp"
 #include "planner/moments.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/value_summaries.hpp"
@@ -134,6 +135,7 @@ void RegisterPlanLeaves(duckdb::DatabaseInstance& database) {
     duckdb::DBConfig::GetConfig(database).operator_extensions.push_back(duckdb::make_uniq<LeafExtension>());
     RegisterAggregateFinalizers(database);
     RegisterMomentFunctions(database);
+    RegisterStateFunctions(database);
     RegisterSummaryFunctions(database);
 }
 

@@ -15,6 +15,9 @@
 
 namespace splitplan {
 
+/// The actual row counts of the inputs of joins, by ExpectedRowCount.leaf_indexes.
+using ObservedRowCounts = std::map<std::vector<uint64_t>, uint64_t>;
+
 struct StagePlannerOptions {
     std::vector<proto::Upload> uploads;
     /// Optional. See KnownInputs::read_rows.
@@ -42,6 +45,7 @@ struct StagePlannerOptions {
     /// one equivalent output. These stages are not part of the plan.
     std::map<uint32_t, proto::Stage>* output_mergers = nullptr;
     views::ViewOptions views;
+    ObservedRowCounts observed_row_counts;
     uint32_t worker_count = 1;
     /// With more workers than this, the plan uses relays and merge stages.
     uint32_t max_fan_out = 48;

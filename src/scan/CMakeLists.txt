@@ -3,3 +3,5 @@ target_link_libraries(splitplan_scan PRIVATE duckdb_parquet)
 target_compile_options(splitplan_scan PRIVATE -O3)  # -O2 vectorizes only loops with a constant trip count.
 
 add_executable(page_reads_experiment EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/experiments/page_reads.cpp)
+# A fused multiply-add would round differently from DuckDB.
+set_source_files_properties(arithmetic.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

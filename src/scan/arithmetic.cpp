@@ -25,6 +25,13 @@ absl::uint128 GetMagnitude(const IntegerVector& operand, size_t row_count) {
     return BoundMagnitudes({operand.values.data(), row_count}) + 1;
 }
 
+bool HasZeroDouble(const IntegerVector& operand, size_t row_count) {
+    const auto is_zero = [](uint64_t bits) { return bits << 1 == 0; };
+    return std::count_if(operand.values.data(), operand.values.data() + row_count, is_zero) >
+           std::count(operand.null_flags.data(), operand.null_flags.data() + (operand.has_null_flags ? row_count : 0),
+                      1);
+}
+
 bool IsExact(const Operation& operation, const Operands& operands) {
     const auto& [left, right, row_count] = operands;
     switch (operation.opcode) {
@@ -35,7 +42,11 @@ bool IsExact(const Operation& operation, const Operands& operands) {
             return GetMagnitude(left, row_count) + GetMagnitude(right, row_count) <= operation.max_magnitude;
         case Opcode::kMultiply:
             return GetMagnitude(left, row_count) * GetMagnitude(right, row_count) <= operation.max_magnitude;
+        case Opcode::kDivideDoubles:
+            return !HasZeroDouble(right, row_count);
         case Opcode::kFloorDivide:
+        case Opcode::kTruncateDivide:
+        case Opcode::kRemainder:
         case Opcode::kToDouble:
             return GetMagnitude(left, row_count) <= kMaxDividendMagnitude;
         default:
@@ -56,8 +67,12 @@ HWY_INLINE int64_t TestOutcome(int64_t true_outcomes, bool is_less, bool is_grea
     return (true_outcomes >> (1 + static_cast<int64_t>(is_greater) - static_cast<int64_t>(is_less))) & 1;
 }
 
-/// In SQL, NaN equals itself and exceeds every other value.
-HWY_INLINE bool IsLessDouble(double first, double second) { return !(first >= second) && !std::isnan(first); }
+HWY_INLINE double RoundDouble(double value, double factor) {
+    constexpr double kLargestBelowHalf = 0x1.fffffffffffffp-2;
+    const double product = value * factor;
+    const double rounded = std::trunc(product + std::copysign(kLargestBelowHalf, product)) / factor;
+    return std::isfinite(rounded) ? rounded : value;
+}
 
 void ComputeValues(const Operation& operation, const Operands& operands, int64_t* output) {
     const int64_t constant = operation.constant;
@@ -83,6 +98,26 @@ void ComputeValues(const Operation& operation, const Operands& operands, int64_t
                 const int64_t sign_mask = value >> 63;
                 return static_cast<int64_t>(static_cast<double>(value ^ sign_mask) / divisor) ^ sign_mask;
             });
+            break;
+        case Opcode::kTruncateDivide:
+            TransformValues<int64_t>(operands, output, [=](int64_t value, int64_t) {
+                return static_cast<int64_t>(static_cast<double>(value) / divisor);
+            });
+            break;
+        case Opcode::kRemainder:
+            TransformValues<int64_t>(operands, output, [=](int64_t value, int64_t) {
+                return value - (constant * static_cast<int64_t>(static_cast<double>(value) / divisor));
+            });
+            break;
+        case Opcode::kDivideDoubles:
+            TransformValues<double>(operands, output, std::divides());
+            break;
+        case Opcode::kFloorDouble:
+            TransformValues<double>(operands, output, [](double value, double) { return std::floor(value); });
+            break;
+        case Opcode::kRoundDouble:
+            TransformValues<double>(operands, output,
+                                    [=](double value, double) { return RoundDouble(value, divisor); });
             break;
         case Opcode::kToDouble:
             TransformValues<int64_t>(operands, output,

@@ -1,6 +1,8 @@
 // Vectorized arithmetic on IntegerVectors, for batches in which it provably equals DuckDB's.
 #pragma once
 
+#include <cmath>
+
 #include "scan/kernels.hpp"
 
 namespace splitplan {
@@ -11,12 +13,17 @@ enum class Opcode : uint8_t {
     kAdd,
     kSubtract,
     kMultiply,
-    kFloorDivide,  ///< Divides an integer by `constant`.
-    kToDouble,     ///< Divides an integer by `constant`, with a DOUBLE result.
+    kFloorDivide,     ///< Divides an integer by `constant`.
+    kTruncateDivide,  ///< Like kFloorDivide, but rounds toward zero.
+    kRemainder,       ///< Of kTruncateDivide.
+    kToDouble,        ///< Divides an integer by `constant`, with a DOUBLE result.
     kAddDoubles,
     kSubtractDoubles,
     kMultiplyDoubles,
-    kCompare,  ///< `constant` is the sum of the outcomes that yield true.
+    kDivideDoubles,  ///< Requires divisors other than 0.
+    kFloorDouble,
+    kRoundDouble,  ///< To a multiple of 1 / `constant`.
+    kCompare,      ///< `constant` is the sum of the outcomes that yield true.
     kCompareDoubles,
 };
 
@@ -24,6 +31,9 @@ enum class Opcode : uint8_t {
 inline constexpr int64_t kLessOutcome = 1;
 inline constexpr int64_t kEqualOutcome = 2;
 inline constexpr int64_t kGreaterOutcome = 4;
+
+/// In SQL, NaN equals itself and exceeds every other value.
+inline bool IsLessDouble(double first, double second) { return !(first >= second) && !std::isnan(first); }
 
 struct Operation {
     Opcode opcode = Opcode::kConstant;

@@ -4,6 +4,7 @@ add_module(worker MODULES storage dispatch planner icu scan ingest containment)
 set_source_files_properties(operators/accumulator.cpp operators/dense_aggregate.cpp operators/lookup_join.cpp
     operators/join_matcher.cpp operators/indexed_join_step.cpp operators/row_sorter.cpp operators/column_buffer.cpp
     operators/group_key_codec.cpp operators/group_table.cpp operators/group_index.cpp operators/compact_sum.cpp
+    operators/conditional_operation.cpp operators/scan_batch.cpp
     operators/top_n_threshold.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
 add_executable(scan_benchmark EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/scan/scan_benchmark.cpp

@@ -11,6 +11,7 @@
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/indexed_join.hpp"
+#include "worker/operators/ordered_aggregates.hpp"
 #include "worker/operators/rank_filter.hpp"
 #include "worker/operators/scan_binding.hpp"
 #include "worker/operators/shuffle_join_filter.hpp"
@@ -178,6 +179,7 @@ private:
                                       .yield_cpu = scan_task_.yield_cpu});
         BindInputs(plan, open_input);
         ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu});
+        SortAggregateInputs(context, *plan);
         AddRankFilters(context, plan, stage_.request.stage().is_partial());
         return plan;
     }

@@ -116,6 +116,11 @@ void QueryExecutor::ReportRetry(const StageState& stage, const TaskState& task) 
 
 void QueryExecutor::ReportCompleteStage(const StageState& stage, const WorkerStatus& last_worker) {
     LogSlowStage(query_.request_prototype.query_id(), stage, last_worker);
+    if (const proto::ExpectedRowCount& expected = stage.stage->expected_row_count();
+        stage.stage->has_expected_row_count() &&
+        (stage.committed_row_count < expected.minimum() || stage.committed_row_count > expected.maximum())) {
+        listener_.ReportUnexpectedRowCount(expected, stage.committed_row_count);
+    }
 }
 
 void QueryExecutor::HandleOutcomes(SchedulerDuration timeout) {

@@ -25,6 +25,8 @@ public:
     virtual void RecordTask(const proto::TaskProfile& profile) {}
     /// Offers the output of one task in place of AppendResult. The workers retain it while the executor exists.
     virtual bool TryTakeUnits(const proto::FetchBatchesRequest& units) { return false; }
+    /// Called when the `row_count` of a complete stage is outside `expected`.
+    virtual void ReportUnexpectedRowCount(const proto::ExpectedRowCount& expected, uint64_t row_count) {}
     /// Announces the size of the next AppendResult, before the batches are fetched.
     virtual void CheckResultSize(uint64_t byte_count) = 0;
     /// Delivers the complete, verified output of one task. No new task starts while this call blocks.

@@ -21,6 +21,8 @@ constexpr std::chrono::milliseconds kProgressInterval{500};
 /// When even the shortest queries take long, a query waits for a small part of that time to share its catalog read.
 constexpr int kRunTimePerPinInterval = 8;
 constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(50);
+/// Each revision can repeat all finished stages.
+constexpr int kMaxRevisionCount = 2;
 
 TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans) {
     const proto::Stage& stage = *planned.plan.stages().rbegin();
@@ -33,6 +35,13 @@ TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans)
     }
     return size;
 }
+
+/// Ends the execution of a plan, so that the query restarts with `planned`.
+struct PlanRevision : std::exception {
+    explicit PlanRevision(PlannedQuery planned) : planned(std::make_shared<PlannedQuery>(std::move(planned))) {}
+
+    std::shared_ptr<PlannedQuery> planned;
+};
 
 class ExecuteCall final : public QueryListener {
 public:
@@ -66,7 +75,8 @@ public:
         profiler_.StartPhase(Phase::kPlanning);
         ScanResolver scans(environment_.database, principal_, selected.snapshot,
                            environment_.limits.scan_batch_segments);
-        PlannedQuery planned = PlanQuery(uploads, scans);
+        plan_query_ = [&] { return PlanQuery(uploads, scans); };
+        PlannedQuery planned = plan_query_();
         redacted_plan_ = std::move(planned.redacted_plan);
         view_decisions_ = std::move(planned.view_decisions);
         AnnouncePin(selected.pin);
@@ -108,6 +118,20 @@ public:
     }
 
     void RecordTask(const proto::TaskProfile& profile) override { profiler_.RecordTask(profile); }
+
+    void ReportUnexpectedRowCount(const proto::ExpectedRowCount& expected, uint64_t row_count) override {
+        const std::vector leaf_indexes(expected.leaf_indexes().begin(), expected.leaf_indexes().end());
+        if (revision_count_ == kMaxRevisionCount || !observed_row_counts_.emplace(leaf_indexes, row_count).second) {
+            return;
+        }
+        if (PlannedQuery planned = plan_query_();
+            planned.plan.SerializeAsString() != running_plan_->SerializeAsString()) {
+            ++revision_count_;
+            spdlog::info("revised the plan of query_id={} for an input of row_count={}", start_.query_id(), row_count);
+            throw PlanRevision(std::move(planned));
+        }
+    }
+
     void CheckResultSize(uint64_t byte_count) override { result_->CheckResultSize(byte_count); }
 
     void AppendResult(const BatchBuffer& batches) override {
@@ -156,7 +180,7 @@ private:
         const size_t worker_count = environment_.worker_pool.ListRegisteredWorkers()->size();
         PlannedQuery planned;
         RunWithPlanningLimits(check_cancellation, [&] {
-            planned = environment_.planner.PlanQuery(start_, uploads, scans, worker_count);
+            planned = environment_.planner.PlanQuery(start_, uploads, scans, worker_count, observed_row_counts_);
             SelectStageSegments(planned.plan, uploads, scans);
         });
         return planned;
@@ -176,8 +200,19 @@ private:
     }
 
     proto::QuerySummary ExecutePlan(PlannedQuery planned, ScanResolver& scans, SelectedSnapshot& selected) {
+        while (true) {
+            try {
+                return RunStages(std::move(planned), scans, selected);
+            } catch (const PlanRevision& revision) {
+                planned = std::move(*revision.planned);
+            }
+        }
+    }
+
+    proto::QuerySummary RunStages(PlannedQuery planned, ScanResolver& scans, SelectedSnapshot& selected) {
         OpenResult(planned, scans, selected);
         const ExecutableQuery query = BuildExecutableQuery(std::move(planned), selected.pin);
+        running_plan_ = &query.plan;
         environment_.cache_warmer.RecordQuery(query, SchedulerClock::now());
         environment_.commit_prefetcher.RecordQuery(query, SchedulerClock::now());
 
@@ -342,6 +377,10 @@ private:
     bool has_created_pin_ = false;  ///< In RetainPin.
     uint32_t progress_percent_ = 0;
     SchedulerTime progress_time_ = SchedulerClock::now();
+    std::function<PlannedQuery()> plan_query_;        ///< Valid during RunQuery.
+    const proto::StagePlan* running_plan_ = nullptr;  ///< Valid during RunStages.
+    ObservedRowCounts observed_row_counts_;
+    int revision_count_ = 0;
     std::vector<SegmentCover> stage_segments_;
     uint64_t table_segment_count_ = 0;  ///< Summed over the scans, before pruning.
 };

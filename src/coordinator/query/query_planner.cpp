@@ -40,8 +40,9 @@ QueryPlanner::QueryPlanner(StagePlannerOptions options) : options_(std::move(opt
 }
 
 PlannedQuery QueryPlanner::PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
-                                     uint32_t worker_count) {
+                                     uint32_t worker_count, const ObservedRowCounts& observed_row_counts) {
     StagePlannerOptions options = options_;
+    options.observed_row_counts = observed_row_counts;
     options.read_upload = [&](const LogicalInput& input, duckdb::DataChunk& rows) {
         return uploads.TryReadRows(input.input_id, rows);
     };

@@ -33,7 +33,7 @@ public:
 
     /// Throws INVALID_PLAN, or the errors of `scans`.
     PlannedQuery PlanQuery(const proto::StartQuery& start, const QueryUploads& uploads, ScanResolver& scans,
-                           uint32_t worker_count);
+                           uint32_t worker_count, const ObservedRowCounts& observed_row_counts = {});
     /// Like PlanQuery, without the uploads. It assumes that their values are too small to make a product overflow.
     views::ViewDecisions ExplainViews(const proto::StartQuery& start, ScanResolver& scans);
 

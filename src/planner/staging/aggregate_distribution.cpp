@@ -8,11 +8,14 @@
 #include <set>
 
 #include "planner/aggregate_decomposition.hpp"
+#include "planner/aggregate_states.hpp"
 #include "planner/determinism.hpp"
 #include "planner/staging/aggregate_pushdown.hpp"
 #include "planner/staging/cardinality.hpp"
+#include "planner/staging/column_lineage.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/partial_aggregate_merger.hpp"
+#include "planner/staging/separate_aggregates.hpp"
 #include "planner/staging/weighted_median.hpp"
 #include "planner/value_summaries.hpp"
 
@@ -31,8 +34,9 @@ struct AggregateSteps {
     AggregatePointer partial;
     duckdb::unique_ptr<duckdb::LogicalWindow> window;  ///< Has expressions only for medians.
     AggregatePointer merge;
-    ExpressionList results;      ///< Over the output of `merge`.
-    BindingList result_columns;  ///< The output of the original aggregate.
+    ExpressionList results;        ///< Over the output of `merge`.
+    BindingList result_columns;    ///< The output of the original aggregate.
+    bool has_many_groups = false;  ///< The groups alone divide the rows evenly among the tasks.
 };
 
 AggregatePointer MakeEmptyAggregate(StageBuilder& builder) {
@@ -79,6 +83,8 @@ AggregateSteps SplitAggregate(StageBuilder& builder, LogicalAggregate& aggregate
     for (auto& expression : aggregate.expressions) {
         if (is_decomposable(*expression)) {
             steps.results.push_back(decomposer.DecomposeAggregate(*expression));
+        } else if (HasPortableState(*expression)) {
+            steps.results.push_back(decomposer.MergeAggregateStates(*expression));
         } else if (uses_summaries) {
             steps.results.push_back(decomposer.SummarizeAggregate(*expression));
         } else {
@@ -103,7 +109,8 @@ bool ShouldPreaggregate(const StageBuilder& builder, const LogicalAggregate& agg
     return std::ranges::all_of(aggregate.expressions, [&](const ExpressionPointer& expression) {
         const auto& function = expression->Cast<BoundAggregateExpression>();
         const bool is_deferrable = function.IsDistinct() || (defers_medians && IsMedian(function));
-        return IsDecomposable(function) || (is_deferrable && !function.order_bys && !IsVolatile(function));
+        return IsDecomposable(function) || HasPortableState(function) ||
+               (is_deferrable && !function.order_bys && !IsVolatile(function));
     });
 }
 
@@ -120,7 +127,7 @@ std::optional<double> EstimateSummarySize(const StageBuilder& builder, LogicalAg
     double value_count = 0;
     for (const auto& expression : aggregate.expressions) {
         const auto& call = expression->Cast<BoundAggregateExpression>();
-        if (IsDecomposable(call)) {
+        if (IsDecomposable(call) || HasPortableState(call)) {
             continue;
         }
         const SummaryFunctions* functions = FindSummaryFunctions(call);
@@ -237,6 +244,18 @@ AggregateSteps ExpandGroupingSets(StageBuilder& builder, AggregateSteps steps) {
     return steps;
 }
 
+/// Unlike `group_count`, which is an upper bound, it relies only on the distinct counts of stored columns.
+bool HasKeyWithManyValues(const StageBuilder& builder, LogicalAggregate& aggregate, double group_count) {
+    const auto min_count = static_cast<double>(builder.GetOptions().max_gather_rows);
+    auto& input = *aggregate.children[0];
+    return group_count > min_count && std::ranges::any_of(GetPartitionKeys(aggregate), [&](const auto* key) {
+               const auto binding = GetEqualColumn(**key);
+               const auto column = binding ? FindLeafColumn(input, *binding) : std::nullopt;
+               return column && dynamic_cast<LogicalRemoteScan*>(column->leaf) != nullptr &&
+                      EstimateGroupCount(builder, input, MakeExpressionList((*key)->Copy())) > min_count;
+           });
+}
+
 Fragment ApplyAggregate(StageBuilder& builder, AggregatePointer aggregate, Fragment input) {
     const auto columns = aggregate->GetColumnBindings();
     return ApplyOperator(builder.GetContext(), std::move(aggregate), std::move(input), columns);
@@ -259,7 +278,7 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
         rows.row_count = group_count;
     }
     const bool is_large = rows.row_count > max_gather_rows;
-    if (is_large && !distinct_arguments.empty()) {
+    if (is_large && !distinct_arguments.empty() && !steps.has_many_groups) {
         // Partitioning by the argument as well balances the tasks even if there is only one group.
         auto keys = GetPartitionKeys(*steps.merge);
         std::ranges::copy(MakeKeyList(distinct_arguments), std::back_inserter(keys));
@@ -283,7 +302,13 @@ Fragment ApplySteps(StageBuilder& builder, AggregateSteps steps, Fragment rows, 
 }  // namespace
 
 Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const BindingList& required) {
-    if (auto plan = TryPushAggregateBelowJoin(builder, node->Cast<LogicalAggregate>())) {
+    auto& aggregate = node->Cast<LogicalAggregate>();
+    const auto summary_size = EstimateSummarySize(builder, aggregate);
+    auto plan = TryPushAggregateBelowJoin(builder, aggregate);
+    if (!plan && !summary_size) {
+        plan = TrySeparateAggregates(builder, aggregate);
+    }
+    if (plan) {
         const auto columns = plan->GetColumnBindings();
         auto rows = DistributeOperator(builder, std::move(plan), columns);
         auto references = rows.MakeReferences();
@@ -292,8 +317,7 @@ Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const 
                              required);
     }
     const double group_count = EstimateRowCount(builder, *node);
-    auto& aggregate = node->Cast<LogicalAggregate>();
-    const auto summary_size = EstimateSummarySize(builder, aggregate);
+    const bool has_many_groups = HasKeyWithManyValues(builder, aggregate, group_count);
     auto input = DistributeChild(builder, *node, 0, required);
     const auto keys = GetPartitionKeys(aggregate);
     if (IsColocated(input, keys) || (!summary_size && !ShouldPreaggregate(builder, aggregate, input.row_count))) {
@@ -301,6 +325,7 @@ Fragment DistributeAggregate(StageBuilder& builder, OperatorPointer node, const 
         return ApplyOperator(builder.GetContext(), std::move(node), std::move(input), required);
     }
     auto steps = SplitAggregate(builder, aggregate, IsDecomposable, summary_size.has_value());
+    steps.has_many_groups = has_many_groups;
     return SelectColumns(ApplySteps(builder, std::move(steps), std::move(input), summary_size.value_or(group_count)),
                          required);
 }

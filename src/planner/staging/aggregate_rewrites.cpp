@@ -2,16 +2,20 @@
 
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include "planner/aggregate_decomposition.hpp"
+#include "planner/corrections/window_builder.hpp"
 #include "planner/determinism.hpp"
 #include "planner/staging/join_properties.hpp"
 #include "planner/staging/range_partitioning.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -45,21 +49,37 @@ OperatorPointer RewriteDistinctSetOperation(StageBuilder& builder, OperatorPoint
     return grouping;
 }
 
-/// With its optimizer off, DuckDB would buffer and sort every row of each group.
+/// Turns DISTINCT ON with an order into a limit on row numbers, which every task can apply early.
 OperatorPointer RewriteOrderedDistinct(StageBuilder& builder, duckdb::LogicalDistinct& distinct) {
-    const auto sort_key = MakeSortKey(builder.GetContext(), distinct.order_by->orders);
-    const auto aggregate_index = builder.AllocateTableIndex();
-    auto grouping = MakeGrouping(builder.AllocateTableIndex(), aggregate_index, std::move(distinct.distinct_targets));
-    grouping->children = std::move(distinct.children);
-    auto columns = MakeOutputReferences(*grouping->children[0]);
-    for (auto& column : columns) {
-        auto first = BindAggregateCall(builder.GetContext(), "arg_min_null",
-                                       MakeExpressionList(column->Copy(), sort_key->Copy()));
-        column = duckdb::BoundCastExpression::AddCastToType(
-            builder.GetContext(), AddOutputColumn(grouping->expressions, aggregate_index, std::move(first)),
-            column->return_type);
+    auto row_number = MakeRowNumber(std::move(distinct.distinct_targets));
+    auto& orders = row_number->orders = std::move(distinct.order_by->orders);
+    const auto is_first_order = [&](const ExpressionPointer& key) { return key->Equals(*orders[0].expression); };
+    while (orders.size() > 1 && std::ranges::any_of(row_number->partitions, is_first_order)) {
+        orders.erase(orders.begin());
     }
-    return MakeProjection(builder.AllocateTableIndex(), std::move(columns), std::move(grouping));
+    auto window = duckdb::make_uniq<duckdb::LogicalWindow>(builder.AllocateTableIndex());
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(
+        MakeComparison(ExpressionType::COMPARE_EQUAL,
+                       AddOutputColumn(window->expressions, window->window_index, std::move(row_number)),
+                       MakeConstant(duckdb::Value::BIGINT(1))));
+    auto columns = MakeOutputReferences(*distinct.children[0]);
+    window->children = std::move(distinct.children);
+    filter->AddChild(std::move(window));
+    return MakeProjection(builder.AllocateTableIndex(), std::move(columns), std::move(filter));
+}
+
+/// Removes an ORDER BY whose rows reach only `aggregate`, if their order cannot affect its groups.
+void RemoveUnusedOrder(duckdb::LogicalOperator& aggregate) {
+    OperatorPointer* input = aggregate.children.data();
+    while ((*input)->type == LOGICAL_PROJECTION) {
+        input = (*input)->children.data();
+    }
+    if ((*input)->type == LOGICAL_ORDER_BY) {
+        duckdb::LogicalAggregate calls(0, 0, CopyExpressions(aggregate.expressions));
+        if (IsDeterministic(calls)) {
+            *input = std::move((*input)->children[0]);
+        }
+    }
 }
 
 /// `x < ANY (rows)` depends only on the greatest value of the rows and on whether one is NULL.
@@ -86,9 +106,9 @@ void ReduceToExtremum(StageBuilder& builder, duckdb::LogicalComparisonJoin& join
     join.right_projection_map.clear();
 }
 
-bool SpansAllRows(const duckdb::BoundWindowExpression& function) {
+bool SpansPartition(const duckdb::BoundWindowExpression& function) {
     using duckdb::WindowBoundary;
-    return function.partitions.empty() && function.orders.empty() && function.arg_orders.empty() &&
+    return function.orders.empty() && function.arg_orders.empty() &&
            function.exclude_clause == duckdb::WindowExcludeMode::NO_OTHER &&
            function.start == WindowBoundary::UNBOUNDED_PRECEDING &&
            (function.end == WindowBoundary::CURRENT_ROW_RANGE || function.end == WindowBoundary::UNBOUNDED_FOLLOWING);
@@ -107,6 +127,9 @@ OperatorPointer RewriteWithAggregates(StageBuilder& builder, OperatorPointer nod
     if (node->type == LOGICAL_DISTINCT && node->Cast<duckdb::LogicalDistinct>().order_by) {
         return RewriteOrderedDistinct(builder, node->Cast<duckdb::LogicalDistinct>());
     }
+    if (node->type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+        RemoveUnusedOrder(*node);
+    }
     if (node->type == LOGICAL_COMPARISON_JOIN) {
         ReduceToExtremum(builder, node->Cast<duckdb::LogicalComparisonJoin>());
     }
@@ -114,10 +137,20 @@ OperatorPointer RewriteWithAggregates(StageBuilder& builder, OperatorPointer nod
 }
 
 OperatorPointer MakeWindowTotals(StageBuilder& builder, duckdb::LogicalOperator& window) {
+    const auto& keys = window.expressions[0]->Cast<duckdb::BoundWindowExpression>().partitions;
+    const auto compares_bytes = [&](const ExpressionPointer& key) {
+        auto copy = key->Copy();
+        return HasBitwiseEquality(key->return_type) &&
+               !duckdb::ExpressionBinder::PushCollation(builder.GetContext(), copy, key->return_type);
+    };
+    if (HasVolatileExpression(window) || !std::ranges::all_of(keys, compares_bytes)) {
+        return nullptr;
+    }
     ExpressionList totals;
     for (const auto& expression : window.expressions) {
         const auto& function = expression->Cast<duckdb::BoundWindowExpression>();
-        if (!function.aggregate || !SpansAllRows(function) || function.distinct) {
+        if (!function.aggregate || !SpansPartition(function) || function.distinct ||
+            !duckdb::Expression::ListEquals(function.partitions, keys)) {
             return nullptr;
         }
         totals.push_back(duckdb::make_uniq<duckdb::BoundAggregateExpression>(
@@ -128,8 +161,10 @@ OperatorPointer MakeWindowTotals(StageBuilder& builder, duckdb::LogicalOperator&
             return nullptr;
         }
     }
-    return duckdb::make_uniq<duckdb::LogicalAggregate>(
-        builder.AllocateTableIndex(), window.Cast<duckdb::LogicalWindow>().window_index, std::move(totals));
+    auto grouping = MakeGrouping(builder.AllocateTableIndex(), window.Cast<duckdb::LogicalWindow>().window_index,
+                                 CopyExpressions(keys));
+    grouping->expressions = std::move(totals);
+    return grouping;
 }
 
 }  // namespace splitplan::staging

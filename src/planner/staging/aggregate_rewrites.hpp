@@ -9,8 +9,8 @@ namespace splitplan::staging {
 /// ordered DISTINCT ON, or a comparison with ANY or ALL.
 OperatorPointer RewriteWithAggregates(StageBuilder& builder, OperatorPointer node);
 
-/// If every function of `window` is a decomposable aggregate of all input rows, as in `sum(x) OVER ()`, returns a
-/// childless aggregate operator with the bindings of those functions. Otherwise returns null.
+/// If every function of `window` is a decomposable aggregate of the same whole partitions, as in `sum(x) OVER ()`,
+/// returns a childless operator that groups by their keys and has the bindings of those functions. Otherwise null.
 OperatorPointer MakeWindowTotals(StageBuilder& builder, duckdb::LogicalOperator& window);
 
 }  // namespace splitplan::staging

@@ -1,5 +1,7 @@
 #include "planner/staging/join_distribution.hpp"
 
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 
@@ -7,6 +9,7 @@
 #include <array>
 #include <ranges>
 
+#include "planner/determinism.hpp"
 #include "planner/joins/join_terms.hpp"
 #include "planner/staging/broadcast_join.hpp"
 #include "planner/staging/cardinality.hpp"
@@ -15,6 +18,7 @@
 #include "planner/staging/key_range_transfer.hpp"
 #include "planner/staging/operator_distribution.hpp"
 #include "planner/staging/scan_constraints.hpp"
+#include "planner/value_summaries.hpp"
 
 namespace splitplan::staging {
 namespace {
@@ -38,6 +42,10 @@ constexpr double kIdleWorkerCostShare = 0.125;
 
 double CountFurtherWorkers(double worker_count) { return std::max(0.0, worker_count - kCalibrationWorkerCount); }
 
+/// A query is planned again if an input of a join differs from its estimate by this factor.
+constexpr double kMaxEstimationError = 4;
+constexpr double kMinRestartGain = 2;
+
 /// Returns what a row of `types` adds to the cost of an exchange, beyond that of a key and one value.
 double EstimateWidthCost(const duckdb::vector<duckdb::LogicalType>& types) {
     constexpr double kNarrowRowBytes = 40;
@@ -53,6 +61,7 @@ struct SideEstimate {
     bool copies_table = false;
     bool is_scan_pipeline = false;
     bool keeps_unmatched_rows = false;
+    bool is_observed = false;  ///< An earlier plan of the query has produced `row_count` rows.
 };
 
 /// Returns true if the rows of `plan` can come from a scan without an exchange, so that a join can be fused into it.
@@ -65,10 +74,53 @@ bool IsScanPipeline(LogicalOperator& plan) {
             std::ranges::any_of(plan.children, [](const auto& child) { return IsScanPipeline(*child); }));
 }
 
+std::vector<uint64_t> ListLeafIndexes(LogicalOperator& plan) {
+    std::vector<uint64_t> indexes;
+    VisitOperators(plan, [&](LogicalOperator& node) {
+        if (const auto* leaf = dynamic_cast<LogicalLeaf*>(&node); leaf != nullptr && !leaf->bindings.empty()) {
+            indexes.push_back(leaf->bindings[0].table_index);
+        }
+    });
+    return indexes;
+}
+
+/// If `side` is a large aggregate whose groups are all keys of `join`, returns their conditions in the groups' order.
+/// The aggregate's shuffle then serves the join too.
+std::vector<duckdb::JoinCondition*> FindGroupConditions(const StageBuilder& builder, LogicalOperator& join,
+                                                        size_t side) {
+    std::map<size_t, duckdb::JoinCondition*> conditions;
+    duckdb::LogicalAggregate* aggregate = nullptr;
+    for (auto* condition : GetKeyConditions(join)) {
+        auto binding = GetReferencedBinding(*GetOperand(*condition, side));
+        LogicalOperator* node = join.children[side].get();
+        for (; binding && (node->type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION ||
+                           node->type == duckdb::LogicalOperatorType::LOGICAL_FILTER);
+             node = node->children[0].get()) {
+            const auto* definition = FindDefinition(*node, *binding);
+            binding = definition != nullptr ? GetReferencedBinding(*definition) : binding;
+        }
+        if (auto* source = dynamic_cast<duckdb::LogicalAggregate*>(node);
+            binding && source != nullptr && binding->table_index == source->group_index) {
+            aggregate = source;
+            conditions[binding->column_index] = condition;
+        }
+    }
+    if (aggregate == nullptr || conditions.size() < aggregate->groups.size() || !IsDistributed(*aggregate) ||
+        EstimateRowCount(builder, *aggregate) <= static_cast<double>(builder.GetOptions().max_gather_rows)) {
+        return {};
+    }
+    const auto values = std::views::values(conditions);
+    return {values.begin(), values.end()};
+}
+
 SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& join, size_t side_index) {
     LogicalOperator& side = *join.children[side_index];
     side.ResolveOperatorTypes();
-    const double row_count = EstimateRowCount(builder, side);
+    const ObservedRowCounts& observed_counts = builder.GetOptions().observed_row_counts;
+    const auto observed = observed_counts.find(ListLeafIndexes(side));
+    const bool is_observed = observed != observed_counts.end();
+    const double row_count =
+        is_observed ? std::max(1.0, static_cast<double>(observed->second)) : EstimateRowCount(builder, side);
     const auto max_bytes = static_cast<double>(builder.GetOptions().max_broadcast_bytes);
     return {.row_count = row_count,
             .width_cost = EstimateWidthCost(side.types),
@@ -76,7 +128,8 @@ SideEstimate EstimateSide(const StageBuilder& builder, LogicalOperator& join, si
             .is_distributed = IsDistributed(side),
             .copies_table = CopiesTableColumns(side),
             .is_scan_pipeline = IsScanPipeline(side),
-            .keeps_unmatched_rows = PreservesUnmatchedRows(GetJoinType(join), side_index)};
+            .keeps_unmatched_rows = PreservesUnmatchedRows(GetJoinType(join), side_index),
+            .is_observed = is_observed};
 }
 
 /// Returns the selectivity of the range predicates within the segments of the only scan of `side`, or 1. It assumes
@@ -158,6 +211,11 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
         return sides[side].fits_broadcast && sides[side].row_count <= static_cast<double>(options.max_gather_rows);
     };
     for (const size_t side : {kRightSide, kLeftSide}) {
+        // Finding the unmatched rows of a broadcast would repeat the aggregate.
+        if (sides[side].keeps_unmatched_rows && side == smaller_side &&
+            !FindGroupConditions(builder, join, 1 - side).empty()) {
+            return std::nullopt;
+        }
         // Workers need a small upload for its key filter anyway, and cache its join index between queries.
         if (!sides[side].is_distributed && is_small(side)) {
             return side;
@@ -170,15 +228,18 @@ std::optional<size_t> ChooseBroadcastSide(const StageBuilder& builder, LogicalOp
     }
     double lowest_cost = 0;
     for (const size_t side : {kLeftSide, kRightSide}) {
-        sides[side].row_count *= EstimateRangeSelectivity(options, *join.children[side]);
-        lowest_cost += sides[side].row_count * (kShuffleAndJoinCost + sides[side].width_cost);
+        sides[side].row_count *= sides[side].is_observed ? 1 : EstimateRangeSelectivity(options, *join.children[side]);
+        const bool is_partitioned = !FindGroupConditions(builder, join, side).empty();
+        lowest_cost += sides[side].row_count *
+                       (is_partitioned ? kProbeInOneTaskCost : kShuffleAndJoinCost + sides[side].width_cost);
     }
     std::optional<size_t> cheapest_side;
     for (const size_t side : {kRightSide, kLeftSide}) {
         const double cost = EstimateBroadcastCost(
             sides[side], sides[1 - side], EstimateIndexCost(builder, join, side, sides[side].row_count),
             EstimateRecipientCount(options, *join.children[1 - side]), options.worker_count);
-        if (sides[side].fits_broadcast && cost < lowest_cost) {
+        // A restart repeats the stages that have produced an observed broadcast.
+        if (sides[side].fits_broadcast && cost < lowest_cost * (sides[side].is_observed ? kMinRestartGain : 1)) {
             cheapest_side = side;
             lowest_cost = cost;
         }
@@ -208,6 +269,7 @@ KeyList GetJoinKeys(LogicalOperator& join, size_t side) {
 /// Broadcasts a child of `join`, and filters the scans of the other child by its keys.
 Fragment BroadcastChild(StageBuilder& builder, LogicalOperator& join, size_t side, const BindingList& required) {
     RemoveKeyFilters(join, 1 - side, *join.children[side]);
+    const auto leaf_indexes = ListLeafIndexes(*join.children[side]);
     auto rows = DistributeChild(builder, join, side, required);
     auto computed_keys = GetJoinKeys(join, side);
     if (auto* comparison_join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&join);
@@ -219,6 +281,8 @@ Fragment BroadcastChild(StageBuilder& builder, LogicalOperator& join, size_t sid
     }
     std::erase_if(computed_keys, [](const auto* key) { return GetEqualColumn(**key).has_value(); });
     rows = builder.BroadcastRows(builder.MaterializeKeys(std::move(rows), computed_keys));
+    const auto max_gather_rows = static_cast<double>(builder.GetOptions().max_gather_rows);
+    builder.ExpectRowCount(rows, leaf_indexes, 0, kMaxEstimationError * std::max(rows.row_count, max_gather_rows));
     AddKeyFilters(join, 1 - side, *rows.branches[0].plan);
     return rows;
 }
@@ -254,15 +318,67 @@ Fragment ShuffleBothSides(StageBuilder& builder, OperatorPointer join, const Bin
     };
     const size_t first_side = rank_side(kRightSide) <= rank_side(kLeftSide) ? kRightSide : kLeftSide;
     const bool can_shrink = !has_known_size(first_side);
+    auto conditions = GetKeyConditions(*join);
+    for (const size_t side : {first_side, 1 - first_side}) {
+        if (auto group_conditions = FindGroupConditions(builder, *join, side); !group_conditions.empty()) {
+            conditions = std::move(group_conditions);
+        }
+    }
+    const auto leaf_indexes = ListLeafIndexes(*join->children[first_side]);
+    // No key filter can spare such a scan its shuffle.
+    const bool shuffles_all_rows =
+        PreservesUnmatchedRows(GetJoinType(*join), 1 - first_side) && IsScanPipeline(*join->children[1 - first_side]);
     std::vector<Fragment> inputs(2);
     for (const size_t side : {first_side, 1 - first_side}) {
         auto rows = DistributeChild(builder, *join, side, required);
-        inputs[side] = builder.ShuffleRows(std::move(rows), GetJoinKeys(*join, side));
+        KeyList keys(conditions.size());
+        std::ranges::transform(conditions, keys.begin(),
+                               [&](auto* condition) { return &GetOperand(*condition, side); });
+        inputs[side] = builder.ShuffleRows(std::move(rows), keys);
+        if (side == first_side && shuffles_all_rows) {
+            builder.ExpectRowCount(inputs[side], leaf_indexes, inputs[side].row_count / kMaxEstimationError, INFINITY);
+        }
         if (side == first_side && can_shrink) {
             AddKeyFilters(*join, 1 - side, *inputs[side].branches[0].plan);
         }
     }
     return ApplyOperator(builder.GetContext(), std::move(join), std::move(inputs), required);
+}
+
+/// Groups the side of a semi, anti or mark join that only supplies keys, if they repeat and the other side has too many
+/// to filter them. The distinct keys can then be broadcast.
+void DeduplicateKeySide(StageBuilder& builder, LogicalOperator& join) {
+    using enum duckdb::JoinType;
+    constexpr double kMinRowsPerKey = 4;
+    const auto type = GetJoinType(join);
+    const size_t side = type == RIGHT_SEMI || type == RIGHT_ANTI ? kLeftSide : kRightSide;
+    if ((side == kRightSide && type != SEMI && type != ANTI && type != MARK) ||
+        !(IsEquiJoin(join) || IsMembershipTest(join)) || HasVolatileExpression(join)) {
+        return;
+    }
+    auto& comparison_join = join.Cast<duckdb::LogicalComparisonJoin>();
+    ExpressionList keys;
+    for (auto& condition : comparison_join.conditions) {
+        keys.push_back(GetOperand(condition, side)->Copy());
+    }
+    const SideEstimate rows = EstimateSide(builder, join, side);
+    const double other_row_count = EstimateRowCount(builder, *join.children[1 - side]);
+    // Workers cache the index of a table's broadcast.
+    if (!rows.is_scan_pipeline || (rows.copies_table && rows.fits_broadcast) ||
+        other_row_count <= static_cast<double>(builder.GetOptions().max_gather_rows) ||
+        !std::ranges::all_of(keys, HasBitwiseEquality, &duckdb::Expression::return_type) ||
+        EstimateGroupCount(builder, *join.children[side], keys) >
+            std::min(EstimateRowCount(builder, *join.children[side]) / kMinRowsPerKey, 2 * other_row_count)) {
+        return;
+    }
+    const auto group_index = builder.AllocateTableIndex();
+    auto grouping = MakeGrouping(group_index, builder.AllocateTableIndex(), std::move(keys));
+    grouping->AddChild(std::move(join.children[side]));
+    for (auto condition = comparison_join.conditions.begin(); auto& column : MakeOutputReferences(*grouping)) {
+        GetOperand(*condition++, side) = std::move(column);
+    }
+    (side == kLeftSide ? comparison_join.left_projection_map : comparison_join.right_projection_map).clear();
+    join.children[side] = std::move(grouping);
 }
 
 }  // namespace
@@ -290,6 +406,7 @@ double ComputeMaxUsefulKeyCount(const StageBuilder& builder, LogicalRemoteScan& 
 Fragment DistributeJoin(StageBuilder& builder, OperatorPointer join, const BindingList& required) {
     RemoveExpensiveKeyFilters(builder, *join, kLeftSide);
     RemoveExpensiveKeyFilters(builder, *join, kRightSide);
+    DeduplicateKeySide(builder, *join);
     if (const auto side = ChooseBroadcastSide(builder, *join)) {
         BroadcastJoin inputs{.broadcast_side = *side,
                              .broadcast_rows = BroadcastChild(builder, *join, *side, required),

@@ -1,5 +1,6 @@
 #include "planner/staging/plan_normalization.hpp"
 
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cross_product.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
@@ -8,6 +9,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/staging/aggregate_rewrites.hpp"
+#include "planner/staging/cardinality.hpp"
 #include "planner/staging/correlated_exists.hpp"
 #include "planner/staging/distinct_key_join.hpp"
 #include "planner/staging/join_predicates.hpp"
@@ -137,15 +139,37 @@ private:
         return DefineCte(rows_index, std::move(rows), DefineCte(keys_index, std::move(keys), std::move(plan)));
     }
 
-    /// Computes aggregates over all rows in a separate pass, so that the rows need not be gathered.
+    /// Computes aggregates over whole partitions in a separate scan, so that the rows need no exchange and no sort.
     OperatorPointer RewriteWindow(OperatorPointer window) {
         auto& rows = window->children[0];
         auto totals = IsDistributed(*rows) && IsCheapToRecompute(*rows) ? MakeWindowTotals(builder_, *window) : nullptr;
         if (!totals) {
             return window;
         }
+        constexpr double kMinRowsPerPartition = 4;
+        const auto& keys = totals->Cast<duckdb::LogicalAggregate>().groups;
+        if (!keys.empty() &&
+            EstimateGroupCount(builder_, *rows, keys) * kMinRowsPerPartition > EstimateRowCount(builder_, *rows)) {
+            return window;
+        }
         totals->children.push_back(CopyPlan(builder_.GetContext(), *rows));
-        return duckdb::LogicalCrossProduct::Create(std::move(rows), std::move(totals));
+        if (keys.empty()) {
+            return duckdb::LogicalCrossProduct::Create(std::move(rows), std::move(totals));
+        }
+        // Every row has a match. An outer join implies no key filter, which would remove nothing.
+        auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(duckdb::JoinType::LEFT);
+        auto columns = MakeOutputReferences(*totals);
+        for (size_t index = 0; index < columns.size(); ++index) {
+            if (index < keys.size()) {
+                join->conditions.push_back(MakeJoinCondition(duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM,
+                                                             keys[index]->Copy(), std::move(columns[index])));
+            } else {
+                join->right_projection_map.push_back(index);
+            }
+        }
+        join->AddChild(std::move(rows));
+        join->AddChild(std::move(totals));
+        return join;
     }
 
     StageBuilder& builder_;

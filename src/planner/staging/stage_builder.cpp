@@ -448,6 +448,20 @@ OperatorPointer StageBuilder::ShareRows(Fragment fragment, const std::vector<dou
     return std::move(fragment.branches[0].plan);
 }
 
+void StageBuilder::ExpectRowCount(const Fragment& rows, const std::vector<uint64_t>& leaf_indexes, double minimum,
+                                  double maximum) {
+    const auto* leaf = dynamic_cast<LogicalInput*>(rows.branches[0].plan.get());
+    if (rows.branches.size() > 1 || leaf == nullptr || IsUpload(leaf->input_id)) {
+        return;
+    }
+    auto stage_id = static_cast<int>(inputs_.at(leaf->input_id).description.producer_stage_id());
+    stage_id -= stage_plan_.stages(stage_id).is_merge() ? 1 : 0;
+    proto::ExpectedRowCount& expected = *stage_plan_.mutable_stages(stage_id)->mutable_expected_row_count();
+    expected.mutable_leaf_indexes()->Assign(leaf_indexes.begin(), leaf_indexes.end());
+    expected.set_minimum(RoundRowCount(minimum));
+    expected.set_maximum(RoundRowCount(maximum));
+}
+
 proto::StagePlan StageBuilder::FinishPlan(Fragment result) {
     if (result.branches.size() > 1) {
         result = GatherRows(std::move(result));

@@ -67,6 +67,10 @@ public:
     /// large. `distinct_counts` is empty or has an estimate for each column.
     OperatorPointer ShareRows(Fragment fragment, const std::vector<double>& distinct_counts = {});
 
+    /// Sets the ExpectedRowCount of the stage whose output `rows` is, if there is one.
+    void ExpectRowCount(const Fragment& rows, const std::vector<uint64_t>& leaf_indexes, double minimum,
+                        double maximum);
+
     /// Adds the stage that yields `result` and returns all stages.
     proto::StagePlan FinishPlan(Fragment result);
 

@@ -3,6 +3,7 @@
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace splitplan {
@@ -13,6 +14,9 @@ constexpr size_t kMaxListValueCount = 1 << 20;
 int64_t GetInitialState(AccumulatorKind kind) {
     if (kind == AccumulatorKind::kMinimum) {
         return INT64_MAX;
+    }
+    if (kind == AccumulatorKind::kDoubleMinimum || kind == AccumulatorKind::kDoubleMaximum) {
+        return std::bit_cast<int64_t, double>(kind == AccumulatorKind::kDoubleMinimum ? NAN : -INFINITY);
     }
     return kind == AccumulatorKind::kMaximum ? INT64_MIN : 0;
 }
@@ -61,14 +65,12 @@ bool Accumulator::LoadArgument() {
         return true;
     }
     const Slot slot = *definition_.argument_slot;
-    if (const IntegerVector* integers = batch_.TryGetIntegers(slot)) {
+    const bool can_fit = IsWordType(batch_.GetType(slot)) || IsWideInteger(batch_.GetType(slot));
+    if (const IntegerVector* integers = can_fit ? batch_.TryGetIntegers(slot) : nullptr) {
         input_ = integers;
         return true;
     }
-    const auto& validity = duckdb::FlatVector::Validity(batch_.GetVector(slot));
-    for (size_t index = 0; index < batch_.GetRowCount(); ++index) {
-        buffer_.null_flags[index] = static_cast<uint8_t>(!validity.RowIsValid(index));
-    }
+    batch_.ReadNullFlags(slot, buffer_.null_flags.data());
     return false;
 }
 
@@ -104,6 +106,16 @@ void Accumulator::UpdateGroups(const GroupAssignment& assignment) {
             return UpdateStates(assignment, states_.data(), [&](int64_t sum, size_t index) {
                 return std::bit_cast<int64_t>(std::bit_cast<double>(sum) + std::bit_cast<double>(input.values[index]));
             });
+        case AccumulatorKind::kDoubleMinimum:
+        case AccumulatorKind::kDoubleMaximum:
+            return UpdateStates(
+                assignment, states_.data(),
+                [&, is_minimum = definition_.kind == AccumulatorKind::kDoubleMinimum](int64_t state, size_t index) {
+                    const auto value = std::bit_cast<double>(input.values[index]);
+                    const auto extremum = std::bit_cast<double>(state);
+                    const bool is_beyond = is_minimum ? IsLessDouble(value, extremum) : IsLessDouble(extremum, value);
+                    return is_beyond && !input.IsNull(index) ? input.values[index] : state;
+                });
         case AccumulatorKind::kMinimum:
             return UpdateStates(assignment, states_.data(), [&](int64_t minimum, size_t index) {
                 return input.IsNull(index) ? minimum : std::min(minimum, input.values[index]);

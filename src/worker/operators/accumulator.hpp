@@ -8,7 +8,16 @@
 namespace splitplan {
 
 /// kList collects the BIGINT or DOUBLE values that are not NULL.
-enum class AccumulatorKind : uint8_t { kCount, kIntegerSum, kDoubleSum, kMinimum, kMaximum, kList };
+enum class AccumulatorKind : uint8_t {
+    kCount,
+    kIntegerSum,
+    kDoubleSum,
+    kMinimum,
+    kMaximum,
+    kDoubleMinimum,
+    kDoubleMaximum,
+    kList
+};
 
 /// Assigns the rows of a batch to groups.
 struct GroupAssignment {

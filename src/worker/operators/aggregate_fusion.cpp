@@ -5,6 +5,7 @@
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 
 #include "planner/determinism.hpp"
 #include "planner/moments.hpp"
@@ -80,6 +81,13 @@ std::optional<AccumulatorKind> FindAccumulatorKind(const BoundAggregateExpressio
     return std::nullopt;
 }
 
+/// Such a call needs only one row for each combination of its arguments, so they can be further group keys.
+bool IgnoresDuplicates(const BoundAggregateExpression& call) {
+    constexpr std::array kNames{"min", "max", "any_value"};
+    return !call.order_bys && !IsVolatile(call) &&
+           (call.IsDistinct() || std::ranges::count(kNames, call.function.name) > 0);
+}
+
 LogicalType GetPartialType(const BoundAggregateExpression& call, AccumulatorKind kind) {
     if (kind == AccumulatorKind::kList && call.function.name == kCollectMomentsName) {
         return LogicalType::LIST(LogicalType::DOUBLE);
@@ -113,11 +121,10 @@ std::optional<duckdb::vector<duckdb::ColumnBinding>> TryFuseAggregate(ScanPipeli
                                                                       duckdb::LogicalAggregate& aggregate) {
     std::vector<AccumulatorDefinition> definitions;
     for (const auto& expression : aggregate.expressions) {
-        const auto kind = FindAccumulatorKind(expression->Cast<BoundAggregateExpression>());
-        if (!kind) {
+        const auto& call = expression->Cast<BoundAggregateExpression>();
+        if (!FindAccumulatorKind(call) && !IgnoresDuplicates(call)) {
             return std::nullopt;
         }
-        definitions.push_back({.kind = *kind});
     }
     if (HasVolatileExpression(aggregate.groups)) {
         return std::nullopt;
@@ -131,12 +138,18 @@ std::optional<duckdb::vector<duckdb::ColumnBinding>> TryFuseAggregate(ScanPipeli
         return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(batch.GetType(slot), bindings.back());
     };
     std::vector<Slot> group_slots;
-    for (auto& group : aggregate.groups) {
-        group = add_output(group_slots.emplace_back(pipeline.AddExpression(*group)));
-    }
-    for (size_t index = 0; index < definitions.size(); ++index) {
-        const auto& call = aggregate.expressions[index]->Cast<BoundAggregateExpression>();
-        AccumulatorDefinition& definition = definitions[index];
+    const auto add_group = [&](duckdb::unique_ptr<duckdb::Expression>& key) {
+        key = add_output(group_slots.emplace_back(pipeline.AddExpression(*key)));
+    };
+    std::ranges::for_each(aggregate.groups, add_group);
+    for (auto& expression : aggregate.expressions) {
+        const auto& call = expression->Cast<BoundAggregateExpression>();
+        const auto kind = FindAccumulatorKind(call);
+        if (!kind) {
+            duckdb::ExpressionIterator::EnumerateChildren(*expression, add_group);
+            continue;
+        }
+        AccumulatorDefinition& definition = definitions.emplace_back(*kind);
         if (!call.children.empty()) {
             definition.argument_slot = pipeline.AddExpression(*call.children[0]);
         }
@@ -144,8 +157,7 @@ std::optional<duckdb::vector<duckdb::ColumnBinding>> TryFuseAggregate(ScanPipeli
             definition.filter_slot = pipeline.AddExpression(*call.filter);
         }
         definition.output_slot = batch.AddColumn(GetPartialType(call, definition.kind));
-        aggregate.expressions[index] =
-            BindMerge(pipeline.GetContext(), call, definition.kind, add_output(definition.output_slot));
+        expression = BindMerge(pipeline.GetContext(), call, definition.kind, add_output(definition.output_slot));
     }
     AddDenseAggregate(pipeline, group_slots, definitions);
     return bindings;

@@ -60,6 +60,9 @@ bool ChunkEvaluator::BindColumn(Slot slot) {
     }
     column.can_be_null = std::ranges::any_of(operands, [&](Slot operand) { return CanBeNull(operand); });
     const Opcode opcode = batch_.GetOperation(slot)->opcode;
+    if (opcode == Opcode::kDivideDoubles) {
+        return false;
+    }
     if (opcode == Opcode::kToDouble || opcode == Opcode::kFloorDivide) {
         return BoundMagnitude(operands[0]) < static_cast<double>(kMaxDividendMagnitude);
     }

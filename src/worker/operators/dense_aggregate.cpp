@@ -43,7 +43,6 @@ public:
         for (size_t group = 0; !is_sparse_ && group < group_cells_.size(); ++group) {
             cell_groups_[group_cells_[group]] = kNoMatch;
         }
-        sparse_cells_.ClearGroups(group_cells_.size());
         group_cells_.clear();
         row_counts_.clear();
         std::ranges::for_each(first_rows_, &std::vector<uint32_t>::clear);
@@ -108,6 +107,9 @@ private:
         const uint64_t cell_count = coder_.BindRowGroup(UINT32_MAX);
         is_sparse_ = cell_count > GetMaxGroupCount();
         cell_count_ = is_sparse_ ? 0 : cell_count;
+        if (is_sparse_) {
+            sparse_cells_.ClearGroups();
+        }
         replica_count_ = cell_count_ <= kMaxReplicatedCellCount && !accumulators_.empty() ? kReplicaCount : 1;
         cell_groups_.resize(std::max(cell_groups_.size(), cell_count_ * replica_count_), kNoMatch);
     }
@@ -148,7 +150,6 @@ private:
     }
 
     GroupAssignment AssignSparseRows(uint32_t* cells, uint32_t row_count) {
-        constexpr uint32_t kPrefetchRowCount = 16;  // A VectorArray has that many spare elements.
         const size_t initial_group_count = group_cells_.size();
         GroupAssignment assignment;
         if (std::is_sorted(cells, cells + row_count)) {
@@ -159,11 +160,8 @@ private:
                 return run_group |= -static_cast<uint32_t>(std::exchange(run_cell, cells[index]) != cells[index]);
             });
         } else {
-            sparse_cells_.ReserveGroups(group_cells_);
-            assignment = AssignRowsToNewGroups(cells, row_count, [&](uint32_t index) -> uint32_t& {
-                sparse_cells_.PrefetchCell(cells[index + kPrefetchRowCount]);
-                return sparse_cells_.FindGroup(cells[index]);
-            });
+            assignment = AssignRowsToNewGroups(
+                cells, row_count, [&](uint32_t index) -> uint32_t& { return sparse_cells_.FindGroup(cells[index]); });
         }
         hashed_row_count_ += row_count;
         hashed_group_count_ += group_cells_.size() - initial_group_count;

@@ -224,13 +224,18 @@ void FuseConjunct(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predica
 
 ScanPipeline::RowPredicate CreateRowPredicate(ScanPipeline& pipeline, duckdb::unique_ptr<Expression> predicate) {
     ScanBatch& batch = pipeline.GetBatch();
-    if (!MatchOperation(*predicate)) {
+    // The expression cache can evaluate a function once per value. In a conjunction, one operand can guard another.
+    bool calls_function = false;
+    duckdb::ExpressionIterator::VisitExpressionClass(*predicate, duckdb::ExpressionClass::BOUND_FUNCTION,
+                                                     [&](const Expression&) { calls_function = true; });
+    if (!MatchOperation(*predicate) &&
+        (!calls_function || predicate->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONJUNCTION)) {
         const auto executor = std::make_shared<PredicateExecutor>(pipeline.GetContext(), std::move(predicate));
         return [&batch, executor](uint32_t* indexes) {
             return executor->SelectRows(batch.GetArguments(*executor->expression), indexes);
         };
     }
-    return [&batch, slot = batch.AddComputedColumn(std::move(predicate))](uint32_t* indexes) {
+    return [&batch, slot = pipeline.AddResolvedExpression(std::move(predicate))](uint32_t* indexes) {
         const IntegerVector& results = batch.GetIntegers(slot);
         size_t row_count = 0;
         for (size_t index = 0; index < batch.GetRowCount(); ++index) {

@@ -5,6 +5,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <ranges>
 
@@ -62,13 +63,21 @@ int64_t GetBucketMicroseconds(const duckdb::Expression& expression) {
     }
     const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
     const std::string& name = call.function.name;
-    if (call.children.size() == 1) {
+    if (call.children.size() <= 1) {
         const bool is_date_function = name == "dayname" || name == "monthname" || name == "last_day";
         return is_date_function ? duckdb::Interval::MICROS_PER_DAY : GetDatePartMicroseconds(name);
     }
     if (name == "strftime" && call.children[1]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {
         const auto format = call.children[1]->Cast<duckdb::BoundConstantExpression>().value.ToString();
         return IsDateFormat(format) ? duckdb::Interval::MICROS_PER_DAY : 0;
+    }
+    if (const auto* width = dynamic_cast<const duckdb::BoundConstantExpression*>(call.children[0].get());
+        name == "time_bucket" && call.children.size() == 2 && width != nullptr && !width->value.IsNull()) {
+        // The origin of the buckets is at midnight.
+        const int64_t microseconds = duckdb::IntervalValue::Get(width->value).micros;
+        return microseconds % duckdb::Interval::MICROS_PER_MINUTE == 0
+                   ? std::gcd(microseconds, duckdb::Interval::MICROS_PER_DAY)
+                   : 0;
     }
     if ((name == "date_diff" || name == "datediff") &&
         call.children[0]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) {

@@ -132,7 +132,7 @@ bool HasFewRowsPerKey(const ScanPipeline& pipeline, const InputRelation& input, 
 const KeyIndex* FindJoinIndex(const ScanPipeline& pipeline, JoinType join_type, const JoinKeys& keys,
                               const InputRelation& input) {
     if (keys.build_columns.empty() || (join_type != JoinType::INNER && !keys.residual_predicates.empty()) ||
-        (join_type == JoinType::MARK && (keys.build_columns.size() > 1 || keys.matches_nulls))) {
+        (join_type == JoinType::MARK && keys.build_columns.size() > 1)) {
         return nullptr;
     }
     const KeyIndex& index = pipeline.GetKeyIndex(input, keys.build_columns);
@@ -178,7 +178,9 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
     }
     const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
     const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
-    if (join_type == JoinType::INVALID || !join.mark_types.empty() || HasVolatileCondition(join)) {
+    const bool is_correlated_mark =
+        join_type == JoinType::MARK && !join.mark_types.empty() && join.conditions.size() > 1;
+    if (join_type == JoinType::INVALID || is_correlated_mark || HasVolatileCondition(join)) {
         return false;
     }
     const InputRelation& input = *build_side.input;
@@ -192,7 +194,7 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
     PushKeysIntoScan(pipeline, join_type, key_slots, keys, input);
     const JoinProbe probe(pipeline, *index, key_slots);
     if (join_type == JoinType::MARK) {
-        const Slot mark_slot = probe.AddMarkJoin();
+        const Slot mark_slot = probe.AddMarkJoin(/*is_null_unknown=*/!keys.matches_nulls);
         pipeline.BindColumn({join.mark_index, 0}, mark_slot);
         pipeline.GetMarkConditions()[mark_slot] = {.slot = key_slots[0], .index = index};
     } else if (join_type == JoinType::SEMI || join_type == JoinType::ANTI) {

@@ -217,11 +217,11 @@ void JoinProbe::AddFilteringJoin(bool keeps_unmatched_rows) const {
     });
 }
 
-Slot JoinProbe::AddMarkJoin() const {
+Slot JoinProbe::AddMarkJoin(bool is_null_unknown) const {
     ScanBatch& batch = pipeline_.GetBatch();
     const size_t source_index = batch.AddSource(/*has_null_row=*/true);
     const uint32_t unmatched_row = index_.HasNullKeys() ? kNullRow : kFalseRow;
-    const uint32_t null_key_row = index_.IsEmpty() ? unmatched_row : kNullRow;
+    const uint32_t null_key_row = index_.IsEmpty() || !is_null_unknown ? unmatched_row : kNullRow;
     const auto write_marks = [probe = *this, &batch, source_index, unmatched_row, null_key_row](uint32_t* /*indexes*/) {
         uint32_t* marks = batch.GetRows(source_index);
         probe.LookUpKeys(marks);

@@ -17,7 +17,8 @@ public:
     /// Appends a semi join or an anti join.
     void AddFilteringJoin(bool keeps_unmatched_rows) const;
     /// Appends a mark join on one key. Returns the column that holds the value of `key IN (keys of the index)`.
-    Slot AddMarkJoin() const;
+    /// Without `is_null_unknown`, a NULL key yields false, and the index must have none.
+    Slot AddMarkJoin(bool is_null_unknown) const;
 
     /// Writes each row's key id, or kNoMatch.
     void LookUpKeys(uint32_t* key_ids) const;

@@ -40,31 +40,62 @@ std::optional<Operation> MatchCast(const LogicalType& source, const LogicalType&
     if (source.id() == LogicalTypeId::TIMESTAMP && target.id() == LogicalTypeId::DATE) {
         return Operation{.opcode = Opcode::kFloorDivide, .constant = duckdb::Interval::MICROS_PER_DAY};
     }
+    if (source.id() == LogicalTypeId::DATE && target.id() == LogicalTypeId::TIMESTAMP) {
+        // The infinite dates exceed the magnitude.
+        return Operation{
+            .opcode = Opcode::kScale, .constant = duckdb::Interval::MICROS_PER_DAY, .max_magnitude = INT64_MAX / 2};
+    }
     if (IsExactNumber(source) && IsDouble(target) && GetScale(source) <= kMaxExponent) {
         return Operation{.opcode = Opcode::kToDouble, .constant = GetPowerOfTen(GetScale(source))};
     }
     const int exponent = GetScale(target) - GetScale(source);
-    if (IsExactNumber(source) && IsSignedExactNumber(target) && exponent >= 0 && exponent <= kMaxExponent) {
+    if ((IsExactNumber(source) || source.id() == LogicalTypeId::BOOLEAN) && IsSignedExactNumber(target) &&
+        exponent >= 0 && exponent <= kMaxExponent) {
         return Operation{
             .opcode = Opcode::kScale, .constant = GetPowerOfTen(exponent), .max_magnitude = GetMaxMagnitude(target)};
     }
     return std::nullopt;
 }
 
+/// Matches the functions that have no second argument, or need a constant one.
+std::optional<Operation> MatchRounding(const duckdb::BoundFunctionExpression& call) {
+    const std::string& name = call.function.name;
+    if (call.children.empty() || call.children[0]->return_type != call.return_type) {
+        return std::nullopt;
+    }
+    const int64_t constant = call.children.size() == 1 ? 0 : MatchConstantWord(*call.children[1]).value_or(-1);
+    if (IsDouble(call.return_type) && (name == "floor" || name == "round") && constant >= 0 &&
+        constant <= kMaxExponent) {
+        return Operation{.opcode = name == "floor" ? Opcode::kFloorDouble : Opcode::kRoundDouble,
+                         .constant = GetPowerOfTen(constant)};
+    }
+    if (call.return_type.IsIntegral() && IsSignedExactNumber(call.return_type) && (name == "//" || name == "%") &&
+        constant > 0) {
+        return Operation{.opcode = name == "%" ? Opcode::kRemainder : Opcode::kTruncateDivide, .constant = constant};
+    }
+    return std::nullopt;
+}
+
 std::optional<Operation> MatchFunction(const duckdb::BoundFunctionExpression& call) {
+    if (call.function.name == "/" && IsDouble(call.return_type)) {
+        return Operation{.opcode = Opcode::kDivideDoubles};
+    }
     static const std::map<std::string, std::pair<Opcode, Opcode>> kOpcodes = {
         {"+", {Opcode::kAdd, Opcode::kAddDoubles}},
         {"-", {Opcode::kSubtract, Opcode::kSubtractDoubles}},
         {"*", {Opcode::kMultiply, Opcode::kMultiplyDoubles}}};
     const auto entry = kOpcodes.find(call.function.name);
     if (entry == kOpcodes.end() || call.children.size() != 2) {
-        return std::nullopt;
+        return MatchRounding(call);
     }
     const auto [integer_opcode, double_opcode] = entry->second;
     const LogicalType& left = call.children[0]->return_type;
     const LogicalType& right = call.children[1]->return_type;
     if (IsDouble(left) && IsDouble(right)) {
         return Operation{.opcode = double_opcode};
+    }
+    if (left.id() == LogicalTypeId::DATE && right.id() == LogicalTypeId::DATE) {
+        return Operation{.opcode = integer_opcode};
     }
     // DuckDB's binder has aligned the scales of decimal operands, so its functions also compute on unscaled integers.
     if (IsExactNumber(left) && IsExactNumber(right) && IsSignedExactNumber(call.return_type)) {

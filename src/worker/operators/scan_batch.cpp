@@ -1,10 +1,38 @@
 #include "worker/operators/scan_batch.hpp"
 
+#include <absl/container/inlined_vector.h>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include "worker/operators/conditional_operation.hpp"
 
 namespace splitplan {
+namespace {
+
+bool IsNullTest(const duckdb::Expression& expression) {
+    return expression.type == duckdb::ExpressionType::OPERATOR_IS_NULL ||
+           expression.type == duckdb::ExpressionType::OPERATOR_IS_NOT_NULL;
+}
+
+/// Returns true if `expression` cannot fail, and refers to no computed column of `batch` other than constants.
+bool IsInfallible(const ScanBatch& batch, const duckdb::Expression& expression) {
+    if (expression.type == duckdb::ExpressionType::BOUND_REF) {
+        const auto* definition = batch.GetExpression(expression.Cast<duckdb::BoundReferenceExpression>().index);
+        return definition == nullptr || definition->type == duckdb::ExpressionType::VALUE_CONSTANT;
+    }
+    constexpr std::array kFunctionNames{"prefix", "suffix", "contains"};
+    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
+    bool is_infallible = call != nullptr ? std::ranges::count(kFunctionNames, call->function.name) > 0
+                                         : expression.type != duckdb::ExpressionType::OPERATOR_CAST ||
+                                               &SkipWideningCasts(expression) != &expression;
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const duckdb::Expression& child) {
+        is_infallible = is_infallible && IsInfallible(batch, child);
+    });
+    return is_infallible;
+}
+
+}  // namespace
 
 std::vector<Slot> ListReferencedSlots(const duckdb::Expression& expression) {
     std::vector<Slot> slots;
@@ -41,16 +69,28 @@ Slot ScanBatch::AddComputedColumn(duckdb::unique_ptr<duckdb::Expression> express
     if (operand.GetExpressionClass() == duckdb::ExpressionClass::BOUND_REF) {
         columns_[slot].uncast_slot = GetUncastSlot(operand.Cast<duckdb::BoundReferenceExpression>().index);
     }
-    columns_[slot].operation = use_vector_arithmetic_ ? MatchOperation(*expression) : std::nullopt;
-    if (columns_[slot].operation) {
-        duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](duckdb::unique_ptr<duckdb::Expression>& child) {
-            const Slot operand_slot = AddComputedColumn(std::move(child));
-            columns_[slot].operand_slots.push_back(operand_slot);
-            child = duckdb::make_uniq<duckdb::BoundReferenceExpression>(GetType(operand_slot), operand_slot);
-        });
+    if (use_vector_arithmetic_) {
+        AddOperands(columns_[slot], *expression);
     }
     columns_[slot].expression = std::move(expression);
     return slot;
+}
+
+void ScanBatch::AddOperands(Column& column, duckdb::Expression& expression) {
+    // Each operand has a buffer, and DuckDB's evaluation of a long CASE skips most of them.
+    constexpr size_t kMaxConditionalOperandCount = 15;
+    std::vector<duckdb::unique_ptr<duckdb::Expression>*> operands;
+    duckdb::ExpressionIterator::EnumerateChildren(
+        expression, [&](duckdb::unique_ptr<duckdb::Expression>& child) { operands.push_back(&child); });
+    column.operation = MatchOperation(expression);
+    for (auto* operand : operands) {
+        if (column.operation || IsNullTest(expression)) {
+            const Slot slot = column.operand_slots.emplace_back(AddComputedColumn(std::move(*operand)));
+            *operand = duckdb::make_uniq<duckdb::BoundReferenceExpression>(GetType(slot), slot);
+        } else if (IsConditionalOperation(expression) && operands.size() <= kMaxConditionalOperandCount) {
+            column.operand_slots.push_back(AddComputedColumn((*operand)->Copy()));
+        }
+    }
 }
 
 const EncodedColumn& ScanBatch::GetStorage(Slot slot) {
@@ -127,35 +167,73 @@ duckdb::Vector& ScanBatch::ComputeVector(Slot slot) {
     return vector;
 }
 
-const IntegerVector* ScanBatch::TryGetIntegers(Slot slot) {
+const IntegerVector* ScanBatch::TryGetIntegers(Slot slot, bool is_speculative) {
     slot = GetUncastSlot(slot);
     Column& column = columns_[slot];
     if (column.integers_version != version_) {
         if (!column.integers) {
             column.integers = std::make_unique_for_overwrite<IntegerVector>();
         }
-        column.has_integers = TryComputeIntegers(slot, *column.integers);
-        column.integers_version = version_;
+        column.has_integers = TryComputeIntegers(slot, is_speculative, *column.integers);
+        column.integers_version = column.has_integers || !is_speculative ? version_ : 0;
     }
     return column.has_integers ? column.integers.get() : nullptr;
 }
 
-bool ScanBatch::TryComputeIntegers(Slot slot, IntegerVector& output) {
+void ScanBatch::ReadNullFlags(Slot slot, uint8_t* null_flags) {
+    if (columns_[slot].load_storage && GetStorage(slot).HasNarrowCodes()) {
+        const EncodedColumn& storage = GetStorage(slot);
+        const RowSelection selection = GetSelection(slot);
+        alignas(64) VectorArray<uint32_t> codes;
+        UnpackCodes(storage.GetCodes(selection), selection, codes.data());
+        std::transform(codes.data(), codes.data() + row_count_, null_flags,
+                       std::bind_front(std::equal_to(), storage.GetFrame().null_code));
+        return;
+    }
+    duckdb::UnifiedVectorFormat values;
+    GetVector(slot).ToUnifiedFormat(row_count_, values);
+    for (size_t index = 0; index < row_count_; ++index) {
+        null_flags[index] = static_cast<uint8_t>(!values.validity.RowIsValid(values.sel->get_index(index)));
+    }
+}
+
+bool ScanBatch::TryCombineOperands(const Column& column, bool is_speculative, IntegerVector& output) {
+    if (IsNullTest(*column.expression)) {
+        if (is_speculative && !IsInfallible(*this, *column.expression)) {
+            return false;
+        }
+        ReadNullFlags(column.operand_slots[0], output.null_flags.data());
+        const uint8_t true_flag = column.expression->type == duckdb::ExpressionType::OPERATOR_IS_NULL ? 1 : 0;
+        std::transform(output.null_flags.data(), output.null_flags.data() + row_count_, output.values.data(),
+                       std::bind_front(std::equal_to(), true_flag));
+        output.has_null_flags = false;
+        return true;
+    }
+    absl::InlinedVector<const IntegerVector*, 3> operands;
+    for (const Slot slot : column.operand_slots) {
+        if (operands.emplace_back(TryGetIntegers(slot, is_speculative || !column.operation)) == nullptr) {
+            return false;
+        }
+    }
+    if (!column.operation) {
+        EvaluateConditional(column.expression->type, operands, row_count_, output);
+        return true;
+    }
+    operands.resize(std::max<size_t>(1, operands.size()), &output);  // A constant ignores its operand.
+    return TryEvaluateOperation(*column.operation, *operands.front(), *operands.back(), row_count_, output);
+}
+
+bool ScanBatch::TryComputeIntegers(Slot slot, bool is_speculative, IntegerVector& output) {
     const Column& column = columns_[slot];
     if (!column.expression && GetStorage(slot).GetEncoding() == ColumnEncoding::kFrameOfReference) {
         column.storage->ReadIntegers(GetSelection(slot), output);
         return true;
     }
-    if (column.operation) {
-        const bool is_constant = column.operand_slots.empty();
-        const IntegerVector* left = is_constant ? &output : TryGetIntegers(column.operand_slots.front());
-        const IntegerVector* right = is_constant ? &output : TryGetIntegers(column.operand_slots.back());
-        if (left != nullptr && right != nullptr &&
-            TryEvaluateOperation(*column.operation, *left, *right, row_count_, output)) {
-            return true;
-        }
+    if ((column.operation || !column.operand_slots.empty()) && TryCombineOperands(column, is_speculative, output)) {
+        return true;
     }
-    return TryWidenVector(ComputeVector(slot), row_count_, output);
+    return (!is_speculative || !column.expression || IsInfallible(*this, *column.expression)) &&
+           TryWidenVector(ComputeVector(slot), row_count_, output);
 }
 
 duckdb::DataChunk& ScanBatch::GetArguments(const duckdb::Expression& expression) {

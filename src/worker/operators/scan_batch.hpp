@@ -64,8 +64,11 @@ public:
     void KeepRows(std::span<const uint32_t> indexes);
 
     duckdb::Vector& GetVector(Slot slot);
-    /// Returns nullptr if a value does not fit; the column's vector is then flat.
-    const IntegerVector* TryGetIntegers(Slot slot);
+    /// Returns nullptr if a value does not fit; the column's vector is then flat. With `is_speculative`, it also
+    /// returns nullptr instead of making DuckDB evaluate an expression that can fail.
+    const IntegerVector* TryGetIntegers(Slot slot, bool is_speculative = false);
+    /// Writes 1 for each NULL and 0 for each other value. It decodes no stored string.
+    void ReadNullFlags(Slot slot, uint8_t* null_flags);
     /// Requires a word type.
     const IntegerVector& GetIntegers(Slot slot) { return *TryGetIntegers(slot); }
     /// Returns an empty flat vector whose content becomes the column's values for the current rows.
@@ -90,7 +93,7 @@ private:
         std::optional<Operation> operation;  ///< Equivalent to `expression`.
         std::optional<duckdb::Value> constant;
         std::function<bool(duckdb::Vector&)> try_evaluate;
-        std::vector<Slot> operand_slots;
+        std::vector<Slot> operand_slots;  ///< Of `operation`, of a conditional operation or of a NULL test.
         std::unique_ptr<duckdb::VectorCache> vector_buffer;
         std::unique_ptr<IntegerVector> integers;
         bool has_integers = false;
@@ -100,7 +103,9 @@ private:
 
     /// Returns the values that the storage or DuckDB yields.
     duckdb::Vector& ComputeVector(Slot slot);
-    bool TryComputeIntegers(Slot slot, IntegerVector& output);
+    bool TryComputeIntegers(Slot slot, bool is_speculative, IntegerVector& output);
+    bool TryCombineOperands(const Column& column, bool is_speculative, IntegerVector& output);
+    void AddOperands(Column& column, duckdb::Expression& expression);
 
     duckdb::ClientContext& context_;
     bool use_vector_arithmetic_;

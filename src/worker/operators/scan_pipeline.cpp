@@ -129,8 +129,12 @@ duckdb::unique_ptr<duckdb::Expression> ScanPipeline::ResolveExpression(const duc
 }
 
 Slot ScanPipeline::AddExpression(const duckdb::Expression& expression) {
+    return AddResolvedExpression(ResolveExpression(expression));
+}
+
+Slot ScanPipeline::AddResolvedExpression(duckdb::unique_ptr<duckdb::Expression> expression) {
     const Slot first_slot = batch_.GetColumnCount();
-    const Slot result_slot = batch_.AddComputedColumn(ResolveExpression(expression));
+    const Slot result_slot = batch_.AddComputedColumn(std::move(expression));
     for (Slot slot = first_slot; slot < batch_.GetColumnCount(); ++slot) {
         if (auto reset_cache = AddExpressionCache(*this, slot)) {
             cache_resets_.push_back(std::move(reset_cache));

@@ -40,6 +40,8 @@ public:
     /// Returns a copy of `expression` that refers to slots instead of bindings.
     [[nodiscard]] duckdb::unique_ptr<duckdb::Expression> ResolveExpression(const duckdb::Expression& expression) const;
     Slot AddExpression(const duckdb::Expression& expression);
+    /// Like AddExpression, for a result of ResolveExpression.
+    Slot AddResolvedExpression(duckdb::unique_ptr<duckdb::Expression> expression);
     /// Ensures that `slot` is evaluated for all rows of the last step, so that later steps cannot hide its errors.
     void RequireEvaluation(Slot slot) { unevaluated_slots_.push_back(slot); }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "planner/aggregate_finalizers.hpp"
 #include "planner/determinism.hpp"
 #include "scan/kernels.hpp"
 
@@ -54,6 +55,10 @@ std::optional<Kind> FindKind(const duckdb::BoundWindowExpression& expression) {
             return Kind::kRank;
         case ExpressionType::WINDOW_RANK_DENSE:
             return Kind::kDenseRank;
+        case ExpressionType::WINDOW_PERCENT_RANK:
+            return Kind::kPercentRank;
+        case ExpressionType::WINDOW_CUME_DIST:
+            return Kind::kCumulativeShare;
         case ExpressionType::WINDOW_NTILE:
             return Kind::kNtile;
         case ExpressionType::WINDOW_LAG:
@@ -69,6 +74,9 @@ std::optional<Kind> FindKind(const duckdb::BoundWindowExpression& expression) {
     if (name == "count" || name == "count_star") {
         return Kind::kCount;
     }
+    if (name == "avg") {
+        return Kind::kAverage;
+    }
     return name == "sum" ? std::optional(Kind::kSum) : std::nullopt;
 }
 
@@ -79,7 +87,12 @@ bool HasSupportedTypes(const WindowCall& call, const duckdb::LogicalType& result
     if (call.kind == Kind::kSum) {
         return call.argument != nullptr && IsIntegerOrdered(call.argument->return_type) && IsWideInteger(result_type);
     }
-    return result_type == duckdb::LogicalTypeId::BIGINT;
+    if (call.kind == Kind::kAverage) {
+        return call.argument != nullptr && IsIntegerOrdered(call.argument->return_type) &&
+               result_type == duckdb::LogicalTypeId::DOUBLE;
+    }
+    const bool is_fraction = call.kind == Kind::kPercentRank || call.kind == Kind::kCumulativeShare;
+    return result_type == (is_fraction ? duckdb::LogicalTypeId::DOUBLE : duckdb::LogicalTypeId::BIGINT);
 }
 
 }  // namespace
@@ -114,7 +127,7 @@ std::optional<WindowCall> MatchWindowCall(duckdb::ClientContext& context,
 WindowFunction::WindowFunction(const WindowCall& call, const SortedRows& order, ColumnBuffer* arguments,
                                const BuildScheduler& scheduler)
     : call_(call), order_(order), arguments_(arguments) {
-    if (arguments != nullptr && (call.kind == Kind::kCount || call.kind == Kind::kSum)) {
+    if (arguments != nullptr && (call.kind == Kind::kCount || call.kind == Kind::kSum || call.kind == Kind::kAverage)) {
         ComputePrefixSums(scheduler);
     }
 }
@@ -122,7 +135,7 @@ WindowFunction::WindowFunction(const WindowCall& call, const SortedRows& order, 
 void WindowFunction::ComputePrefixSums(const BuildScheduler& scheduler) {
     const size_t row_count = order_.rows.size();
     prefix_counts_.resize(row_count + 1);
-    prefix_sums_.resize(call_.kind == Kind::kSum ? row_count + 1 : 0);
+    prefix_sums_.resize(call_.kind != Kind::kCount ? row_count + 1 : 0);
     for (size_t begin = 0; begin < row_count; begin += kVectorSize) {
         scheduler.yield_cpu();
         const size_t count = std::min(kVectorSize, row_count - begin);
@@ -132,7 +145,7 @@ void WindowFunction::ComputePrefixSums(const BuildScheduler& scheduler) {
         for (size_t index = 0; index < count; ++index) {
             prefix_counts_[begin + index + 1] = prefix_counts_[begin + index] + (validity.RowIsValid(index) ? 1 : 0);
         }
-        if (IntegerVector integers; call_.kind == Kind::kSum && TryWidenVector(values, count, integers)) {
+        if (IntegerVector integers; call_.kind != Kind::kCount && TryWidenVector(values, count, integers)) {
             for (size_t index = 0; index < count; ++index) {
                 prefix_sums_[begin + index + 1] = prefix_sums_[begin + index] + integers.values[index];
             }
@@ -183,7 +196,29 @@ void WindowFunction::VisitRows(size_t row_count, Result* results, const Function
 
 void WindowFunction::EvaluateRows(size_t row_count, duckdb::Vector& output) {
     auto* integers = duckdb::FlatVector::GetDataUnsafe<int64_t>(output);
+    auto* doubles = duckdb::FlatVector::GetDataUnsafe<double>(output);
+    const auto divide_counts = [](int64_t count, int64_t total) {
+        return static_cast<double>(count) / static_cast<double>(std::max<int64_t>(1, total));
+    };
+    const auto write_sums = [&, first = index_](auto* results, const auto& finalize) {
+        VisitRows(row_count, results, [&] {
+            const auto [begin, end] = GetFrame();
+            if (prefix_counts_[end] == prefix_counts_[begin]) {
+                duckdb::FlatVector::Validity(output).SetInvalid(index_ - first);
+            }
+            return finalize(std::bit_cast<duckdb::hugeint_t>(prefix_sums_[end] - prefix_sums_[begin]),
+                            prefix_counts_[end] - prefix_counts_[begin]);
+        });
+    };
     switch (call_.kind) {
+        case Kind::kPercentRank:
+            return VisitRows(row_count, doubles, [&] {
+                return divide_counts(peers_.begin - partition_.begin, partition_.end - partition_.begin - 1);
+            });
+        case Kind::kCumulativeShare:
+            return VisitRows(row_count, doubles, [&] {
+                return divide_counts(peers_.end - partition_.begin, partition_.end - partition_.begin);
+            });
         case Kind::kRowNumber:
             return VisitRows(row_count, integers, [&] { return index_ - partition_.begin + 1; });
         case Kind::kRank:
@@ -198,13 +233,15 @@ void WindowFunction::EvaluateRows(size_t row_count, duckdb::Vector& output) {
                 return arguments_ == nullptr ? end - begin : int64_t{prefix_counts_[end] - prefix_counts_[begin]};
             });
         case Kind::kSum:
-            return VisitRows(row_count, duckdb::FlatVector::GetData<duckdb::hugeint_t>(output), [&, first = index_] {
-                const auto [begin, end] = GetFrame();
-                if (prefix_counts_[end] == prefix_counts_[begin]) {
-                    duckdb::FlatVector::Validity(output).SetInvalid(index_ - first);
-                }
-                return std::bit_cast<duckdb::hugeint_t>(prefix_sums_[end] - prefix_sums_[begin]);
-            });
+            return write_sums(duckdb::FlatVector::GetData<duckdb::hugeint_t>(output),
+                              [](duckdb::hugeint_t sum, int64_t /*count*/) { return sum; });
+        case Kind::kAverage:
+            return write_sums(doubles,
+                              [factor = GetScaleFactor(arguments_->GetType()),
+                               uses_long_double = arguments_->GetType().InternalType() != duckdb::PhysicalType::INT16](
+                                  duckdb::hugeint_t sum, int64_t count) {
+                                  return ComputeAverage(sum, count, factor, uses_long_double);
+                              });
         case Kind::kFirstValue:
         case Kind::kLastValue:
             VectorArray<uint32_t> rows;

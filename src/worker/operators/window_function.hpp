@@ -11,7 +11,19 @@ namespace splitplan {
 
 /// A call whose result follows from row numbers or from prefix sums.
 struct WindowCall {
-    enum class Kind : uint8_t { kRowNumber, kRank, kDenseRank, kNtile, kFirstValue, kLastValue, kCount, kSum };
+    enum class Kind : uint8_t {
+        kRowNumber,
+        kRank,
+        kDenseRank,
+        kNtile,
+        kFirstValue,
+        kLastValue,
+        kCount,
+        kSum,
+        kAverage,
+        kPercentRank,
+        kCumulativeShare
+    };
     struct Bound {
         bool includes_peers = false;
         int64_t row_offset = 0;

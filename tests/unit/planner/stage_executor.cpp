@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <set>
 
+#include <absl/strings/match.h>
 #include "bridge/column_bounds.hpp"
+#include "planner/aggregate_states.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
@@ -168,8 +170,14 @@ private:
     RowList ExecuteTask(const proto::Stage& stage, const RowList& split, const InputRows& inputs) {
         OperatorPointer plan;
         worker_.context->RunFunctionInTransaction([&] {
-            plan = DeserializeClientPlan(*worker_.context, stage.plan());
-            PreparePlan(PlanPhase::kExecutable, {.client = *worker_.context}, plan);
+            // Validation also checks the planner's output, but rejects the functions that only the planner may call.
+            if (absl::StrContains(stage.plan(), kCollectStateName) ||
+                absl::StrContains(stage.plan(), kMergeStatesName)) {
+                plan = DeserializePlan(*worker_.context, stage.plan());
+            } else {
+                plan = DeserializeClientPlan(*worker_.context, stage.plan());
+                PreparePlan(PlanPhase::kExecutable, {.client = *worker_.context}, plan);
+            }
             ReplaceLeaves(plan, split, inputs);
             ReplaceJoins(*worker_.context, plan, {});
         });

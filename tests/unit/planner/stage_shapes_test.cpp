@@ -66,7 +66,7 @@ TEST_F(StageShapesTest, LargeSortsAndWindowsGatherOnlySamples) {
               "SPLITS SINGLE SPLITS PARTITIONS SINGLE PARTITIONS");
     EXPECT_TRUE(DescribeStages("SELECT lag(v) OVER (ORDER BY id) FROM facts").ends_with("PARTITIONS"));
     EXPECT_EQ(DescribeStages("SELECT count(DISTINCT label), count(DISTINCT ratio) FROM facts"),
-              "SPLITS PARTITIONS SINGLE");
+              "SPLITS PARTITIONS SPLITS PARTITIONS SINGLE");
     options.count_scan_rows = [](const auto&) { return 100'000; };
     EXPECT_EQ(DescribeStages("FROM facts ORDER BY v"), "SPLITS SINGLE");
 }

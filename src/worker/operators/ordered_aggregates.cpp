@@ -1,0 +1,54 @@
+#include "worker/operators/ordered_aggregates.hpp"
+
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
+
+#include <algorithm>
+
+#include "planner/determinism.hpp"
+#include "planner/value_summaries.hpp"
+
+namespace splitplan {
+namespace {
+
+bool AreComparedByBytes(const ExpressionList& keys) {
+    return std::ranges::all_of(keys, HasBitwiseEquality, &duckdb::Expression::return_type);
+}
+
+/// Returns nullptr unless all ordered calls have the same order, and a GroupTable computes `aggregate`.
+duckdb::BoundOrderModifier* FindCommonOrder(duckdb::LogicalAggregate& aggregate) {
+    if (aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty() ||
+        !AreComparedByBytes(aggregate.groups)) {
+        return nullptr;
+    }
+    duckdb::BoundOrderModifier* order = nullptr;
+    for (const auto& expression : aggregate.expressions) {
+        const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+        if ((call.IsDistinct() && !AreComparedByBytes(call.children)) || IsVolatile(call) ||
+            (call.order_bys && order != nullptr && !duckdb::BoundOrderModifier::Equals(*order, *call.order_bys))) {
+            return nullptr;
+        }
+        order = call.order_bys ? call.order_bys.get() : order;
+    }
+    return order;
+}
+
+}  // namespace
+
+void SortAggregateInputs(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        auto* aggregate = context.config.force_external ? nullptr : dynamic_cast<duckdb::LogicalAggregate*>(&node);
+        auto* order = aggregate != nullptr ? FindCommonOrder(*aggregate) : nullptr;
+        if (order == nullptr || order->orders.empty()) {
+            return;
+        }
+        auto sort = duckdb::make_uniq<duckdb::LogicalOrder>(std::move(order->orders));
+        sort->children = std::exchange(node.children, {});
+        node.AddChild(std::move(sort));
+        for (const auto& call : node.expressions) {
+            call->Cast<duckdb::BoundAggregateExpression>().order_bys.reset();
+        }
+    });
+}
+
+}  // namespace splitplan
