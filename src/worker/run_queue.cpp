@@ -12,19 +12,21 @@ namespace {
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
 constexpr std::chrono::milliseconds kUpdateInterval{250};
-/// The reference is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
+/// The threshold is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
 /// while large queries wait, which delays them further.
-constexpr double kReferenceQueryCount = 512;
+constexpr double kAveragedQueryCount = 512;
+/// The threshold is this multiple of the mean service, in which a query counts at most the threshold. So fewer than one
+/// query in this many exceeds it, and how far they exceed it has no effect.
+constexpr double kThresholdPerMean = 4;
 /// Preempting a query that has less service than this costs more than it saves.
-constexpr std::chrono::duration<double> kMinReferenceService = std::chrono::milliseconds(5);
+constexpr std::chrono::duration<double> kMinThreshold = std::chrono::milliseconds(10);
 
-// The delay factor is a function of the attained service, in multiples of the reference. It is proportional up to
-// kMinTypicalService, then 1, rises geometrically from kMaxTypicalService to twice that, and is proportional again
-// above kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
-constexpr double kMinTypicalService = 0.25;
-constexpr double kMaxTypicalService = 2;
-constexpr double kMaxLargeService = 16;
-constexpr double kMinBackgroundService = 64;
+// The delay factor is a function of the attained service, in multiples of the threshold. It is proportional up to
+// kMinTypicalService, then 1, rises geometrically from 1 to 2 thresholds, and is proportional again above
+// kMaxLargeService. Equal factors mean arrival order, which minimizes the p99 within each of the two plateaus.
+constexpr double kMinTypicalService = 0.125;
+constexpr double kMaxLargeService = 8;
+constexpr double kMinBackgroundService = 32;
 
 /// Keeps 4 significant bits.
 double RoundDelayFactor(double delay_factor) {
@@ -38,12 +40,12 @@ RunQueue::SizeClass ClassifyService(double relative_service) {
     if (relative_service >= kMinBackgroundService) {
         return kBackground;
     }
-    return relative_service > kMaxTypicalService ? kLarge : kTypical;
+    return relative_service > 1 ? kLarge : kTypical;
 }
 
 }  // namespace
 
-RunQueue::RunQueue(const SchedulerOptions& options) : options_(options), reference_service_(kMinReferenceService) {}
+RunQueue::RunQueue(const SchedulerOptions& options) : options_(options), threshold_(kMinThreshold) {}
 
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
@@ -52,7 +54,7 @@ RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& g
     Group& group = position->second;
     if (is_new) {
         group.start_time = now - profile.age;
-        reference_service_ = std::max(reference_service_ * (1 - (1 / kReferenceQueryCount)), kMinReferenceService);
+        threshold_ = std::max(threshold_ * (1 - (1 / kAveragedQueryCount)), kMinThreshold);
     }
     RaiseService(group, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
@@ -142,8 +144,8 @@ std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_t
 }
 
 double RunQueue::ComputeDelayFactor(const Group& group) const {
-    const double service = std::max(group.attained_service, options_.time_slice) / reference_service_;
-    const double largeness = std::clamp((service / kMaxTypicalService) - 1, 0.0, 1.0);
+    const double service = std::max(group.attained_service, options_.time_slice) / threshold_;
+    const double largeness = std::clamp(service - 1, 0.0, 1.0);
     // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
     return std::min(1.0, service / kMinTypicalService) * std::pow(options_.large_query_delay_factor, largeness) *
            std::max(1.0, service / kMaxLargeService);
@@ -185,7 +187,7 @@ RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
 
 bool RunQueue::UpdateGroup(Group& group) {
     started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
-    group.size_class = std::max(ClassifyService(group.attained_service / reference_service_), group.min_size_class);
+    group.size_class = std::max(ClassifyService(group.attained_service / threshold_), group.min_size_class);
     started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
 
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
@@ -245,11 +247,9 @@ RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const
 }
 
 void RunQueue::RaiseService(Group& group, std::chrono::nanoseconds service) {
-    // Without this bound, one query of several minutes would make every other query typical.
-    const auto counted_service =
-        std::min<std::chrono::duration<double>>(service, kMaxLargeService * reference_service_);
+    const auto counted_service = std::min<std::chrono::duration<double>>(service, threshold_);
     if (counted_service > group.attained_service) {
-        reference_service_ += (counted_service - group.attained_service) / kReferenceQueryCount;
+        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / kAveragedQueryCount;
     }
     group.attained_service = std::max(group.attained_service, service);
 }

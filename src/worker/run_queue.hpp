@@ -22,7 +22,7 @@ struct SchedulerOptions {
     std::chrono::nanoseconds time_slice = std::chrono::milliseconds(2);
     std::chrono::nanoseconds stall_timeout = std::chrono::milliseconds(25);
     /// On a saturated worker, a large query waits this many times as long as a typical one.
-    uint32_t large_query_delay_factor = 100;
+    uint32_t large_query_delay_factor = 300;
     /// The share of a saturated worker's CPU time that goes to background groups, which prevents starvation.
     double background_share = 0.08;
 };
@@ -126,7 +126,7 @@ private:
     std::array<uint32_t, 3> started_task_counts_{};        ///< By SizeClass.
     /// The service that other groups must attain before background groups have priority again.
     std::chrono::duration<double> background_debt_{0};
-    std::chrono::duration<double> reference_service_;  ///< The mean service per query, as a moving average.
+    std::chrono::duration<double> threshold_;  ///< The service above which a query is large.
     TimePoint next_update_time_;
 };
 

@@ -11,8 +11,8 @@ using testing::ElementsAre;
 /// Runs in virtual time. The parameter scales every duration, which must not change any order.
 class RunQueueTest : public testing::TestWithParam<int> {
 protected:
-    /// Establishes a reference service of `time_unit_`.
-    RunQueueTest() { FinishQueries("typical", 3000, /*service=*/1); }
+    /// Establishes a threshold of twice `time_unit_`.
+    RunQueueTest() { FinishQueries("typical", 3000, /*service=*/0.5); }
 
     /// `age` and `service` are multiples of `time_unit_`.
     RunQueue::Group& AddQuery(const std::string& name, int age = 0, double service = 0.5,
@@ -109,10 +109,20 @@ TEST_P(RunQueueTest, CountsLocalServiceAndThatOfOtherWorkers) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large here", "large elsewhere", "large elsewhere"));
 }
 
-TEST_P(RunQueueTest, LimitsTheEffectOfOneHugeQueryOnTheReference) {
+TEST_P(RunQueueTest, LimitsTheEffectOfOneHugeQueryOnTheThreshold) {
     FinishQueries("huge", 1, /*service=*/10'000);
     AddQuery("large", /*age=*/100, /*service=*/10);
     AddQuery("small", /*age=*/10, /*service=*/1);
+    EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
+}
+
+TEST_P(RunQueueTest, FrequentLargeQueriesDoNotMakeSmallerOnesTypical) {
+    for (int round = 0; round < 300; ++round) {
+        FinishQueries("small " + std::to_string(round), 9, /*service=*/0.5);
+        FinishQueries("very large " + std::to_string(round), 1, /*service=*/50);
+    }
+    AddQuery("large", /*age=*/100, /*service=*/8);
+    AddQuery("small", /*age=*/10);
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
 }
 
