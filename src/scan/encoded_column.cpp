@@ -140,17 +140,23 @@ void EncodedColumn::ReadDictionary(std::span<const uint32_t> codes, duckdb::Vect
     IntegerVector offsets;
     DecodeIntegers(heap_offsets, {}, {.rows = codes.data(), .count = codes.size()}, offsets);
     std::fill_n(offsets.values.data() + codes.size(), kPrefetchEntryCount, 0);
+    VectorArray<uint32_t> next_codes;
+    std::ranges::transform(codes, next_codes.begin(), [](uint32_t code) { return code + 1; });
+    IntegerVector end_offsets;
+    DecodeIntegers(heap_offsets, {}, {.rows = next_codes.data(), .count = codes.size()}, end_offsets);
 
     const char* heap = GetHeap();
+    const char* heap_end = heap + header_.heap.GetByteCount();
+    const uint64_t null_code = header_.frame.null_code;
+    auto* strings = duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output);
     for (size_t index = 0; index < codes.size(); ++index) {
         hwy::Prefetch(heap + offsets.values[index + kPrefetchEntryCount]);
         const char* bytes = heap + offsets.values[index];
-        const size_t byte_count = heap_offsets.GetValue(codes[index] + 1) - offsets.values[index];
-        if (codes[index] == header_.frame.null_code) {
+        const size_t byte_count = end_offsets.values[index] - offsets.values[index];
+        if (codes[index] == null_code) {
             duckdb::FlatVector::Validity(output).SetInvalid(index);
         } else if (is_string) {
-            duckdb::FlatVector::GetDataUnsafe<duckdb::string_t>(output)[index] =
-                MakeString(bytes, byte_count, heap + header_.heap.GetByteCount());
+            strings[index] = MakeString(bytes, byte_count, heap_end);
         } else {
             std::memcpy(output.GetData() + (index * byte_count), bytes, byte_count);
         }

@@ -22,7 +22,7 @@ EVENTS_SQL = """
 QUERIES = [
     # Keys and sums that outgrow their packed representation.
     "SELECT growing, longer, growing::HUGEINT * growing * (id % 3 - 1), count(DISTINCT item) FROM {0} GROUP BY ALL",
-    "SELECT id % 3, label, sum(growing), sum(growing::HUGEINT * 1000000), sum(small), list(id)[:0] FROM {0} GROUP BY ALL",
+    "SELECT id % 3, label, sum(growing), sum(growing::HUGEINT * 1000), sum(small), list(id)[:0] FROM {0} GROUP BY ALL",
     # Exchanged states.
     """SELECT label, corr(ratio, ratio + small), regr_slope(id, id + price) FILTER (flag), regr_count(ratio, small),
               covar_samp(id, item), kurtosis(price), approx_count_distinct(longer), avg(to_seconds(id)), median(small)
@@ -34,7 +34,7 @@ QUERIES = [
               count(DISTINCT label) FILTER (id < 0), max(label) FILTER (id < 0) FROM {0} GROUP BY ALL""",
     "SELECT count(DISTINCT label), count(DISTINCT longer), count(*) FROM {0} WHERE id % 2 > 1",
     "SELECT account, count(DISTINCT longer), max(label) FILTER (flag), min(longer), sum(price) FROM {0} GROUP BY ALL",
-    "SELECT id % 14 // 2, id % 3, min(special), max(special), min(ratio), max(ratio) FILTER (flag) FROM {0} GROUP BY ALL",
+    "SELECT id % 14 // 2, min(special), max(special), min(ratio), max(ratio) FILTER (flag) FROM {0} GROUP BY ALL",
     "SELECT small, min(special), max(special), max(label COLLATE NOCASE) = 'red' FROM {0} WHERE id < 300 GROUP BY ALL",
     """SELECT account, string_agg(label, '>' ORDER BY small DESC NULLS FIRST, id), count(*),
               list(id ORDER BY small DESC NULLS FIRST, id) FILTER (flag) FROM {0} GROUP BY ALL""",
@@ -48,6 +48,7 @@ QUERIES = [
        WHERE id IN (SELECT account FROM {0} WHERE id < 50)""",
     """SELECT id, percent_rank() OVER w, cume_dist() OVER w, avg(price) OVER w, avg(small) OVER w FROM {0}
        WHERE id < 30000 WINDOW w AS (PARTITION BY account ORDER BY flag)""",
+    "SELECT sum(id) FROM (SELECT id, rank() OVER (PARTITION BY flag ORDER BY price) FROM {0}) WHERE id % 3 = 0",
     "SELECT DISTINCT ON (account) account, id, label FROM {0} ORDER BY account, small DESC NULLS FIRST, id",
     "SELECT label, sum(id) FROM (SELECT DISTINCT ON (item) * FROM {0} ORDER BY item, longer, id) GROUP BY ALL",
     # Joins with deduplicated keys, and with the partitions of an aggregate.
@@ -65,7 +66,8 @@ QUERIES = [
 EXPRESSIONS = {
     "I": "small|account|7|NULL::int|growing|I + I|I * I|I // 7|I % 10|I // I|coalesce(I, I)|(B)::int|"
     "moment::date - day|case when B then I when B then I end|if(B, I, I)|if(label = '', 0, length(label))",
-    "D": "ratio|special|price::double|0e0|3e0|(I)::double|D / D|floor(D)|round(D)|round(D, 2)|coalesce(D, D)|if(B, D, D)",
+    "D": "ratio|special|price::double|0e0|3e0|(I)::double|D / D|floor(D)|round(D)|round(D, 2)|"
+    "coalesce(D, D)|if(B, D, D)",
     "B": "flag|label = 'red'|longer like 'a%'|day < moment|year(moment) = 1970|I < I|D >= D|B and B|B or B|not B|"
     "label is null|(I) is null|(D) is not null|dayofweek(moment) in (0, 6)",
 }

@@ -228,6 +228,10 @@ Fragment DistributeOperator(StageBuilder& builder, OperatorPointer plan, const B
     if (plan->children.empty() || !IsDistributed(*plan)) {
         return SelectColumns(MakeFragment(std::move(plan), row_count), required);
     }
+    if (plan->type == LOGICAL_WINDOW &&
+        std::ranges::count(required, plan->GetTableIndex()[0], &duckdb::ColumnBinding::table_index) == 0) {
+        return DistributeOperator(builder, std::move(plan->children[0]), required);  // DuckDB keeps an unused window.
+    }
     const auto distribute = GetDistributionRule(builder, *plan);
     auto fragment = distribute(builder, std::move(plan), required);
     fragment.row_count = row_count;
