@@ -20,6 +20,8 @@ constexpr auto kWriteTimeout = 1500ms;
 constexpr auto kCompactionTimeout = 5min;
 constexpr auto kFailoverTimeout = 10s;
 constexpr auto kBackgroundTimeout = 2500ms;
+/// The first timeout is normal during an election.
+constexpr int kMaxReadTimeoutCount = 2;
 constexpr int64_t kPageKeyCount = 1000;
 
 etcdserverpb::LeaseRequest MakeLeaseRequest(LeaseId lease_id) {
@@ -35,6 +37,12 @@ Message& SetRange(Message& message, const KeyRange& range) {
     message.set_key(range.begin);
     message.set_range_end(range.end);
     return message;
+}
+
+/// After a change of leader, all reads of a member can wait for one unanswered read index request until etcd's timeout
+/// of almost 6 s. A transaction that could write is ordered by the Raft log instead. See journal/slow-hosts.md.
+void RouteThroughLog(etcdserverpb::TxnRequest& request) {
+    request.add_failure()->mutable_request_delete_range()->set_key("absent");
 }
 
 /// A NOSPACE alarm persists across restarts, and blocks writes even on members that have no quota. Ignores failures,
@@ -136,14 +144,20 @@ EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels
 EtcdClient::~EtcdClient() = default;
 
 etcdserverpb::TxnResponse EtcdClient::RunTransaction(const EtcdTransaction& transaction, size_t* member_index) {
-    const auto& request = transaction.GetRequest();
+    auto request = transaction.GetRequest();
     const bool is_read_only = std::ranges::all_of(request.success(), &etcdserverpb::RequestOp::has_request_range);
     etcdserverpb::TxnResponse response;
+    int timeout_count = 0;
     const auto attempt = [&](Member& member, grpc::ClientContext& context) {
         if (member_index != nullptr) {
             *member_index = &member - members_.data();
         }
-        return member.values->Txn(&context, request, &response);
+        grpc::Status status = member.values->Txn(&context, request, &response);
+        if (is_read_only && traffic_ == CatalogTraffic::kInteractive &&
+            status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED && ++timeout_count == kMaxReadTimeoutCount) {
+            RouteThroughLog(request);
+        }
+        return status;
     };
     if (!CallWithFailover(is_read_only ? kReadTimeout : kWriteTimeout, attempt)) {
         throw Error(ErrorCode::kLeaseExpired, "a catalog lease expired before its first use; repeat the operation");

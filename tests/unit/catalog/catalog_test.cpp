@@ -63,6 +63,43 @@ struct CatalogTest : testing::Test {
     EtcdClient& client = catalog.GetClient();
 };
 
+/// Forwards the transactions that can write, and never answers the others, like a member that lost a read index
+/// request.
+class StalledReadProxy final : public etcdserverpb::KV::Service {
+public:
+    explicit StalledReadProxy(EtcdServer& server)
+        : stub_(server.GetChannels().GetChannel(server.GetConfig().endpoints(0))) {}
+
+    grpc::Status Txn(grpc::ServerContext* context, const etcdserverpb::TxnRequest* request,
+                     etcdserverpb::TxnResponse* response) override {
+        if (request->failure().empty() && request->success(0).has_request_range()) {
+            while (!context->IsCancelled()) {
+                std::this_thread::sleep_for(10ms);
+            }
+            return {grpc::StatusCode::DEADLINE_EXCEEDED, ""};
+        }
+        grpc::ClientContext client_context;
+        return stub_.Txn(&client_context, *request, response);
+    }
+
+private:
+    etcdserverpb::KV::Stub stub_;
+};
+
+TEST_F(CatalogTest, StalledReadIsRepeatedThroughTheLogAndChangesNothing) {
+    const auto revision = client.RunTransaction(EtcdTransaction().PutValue("key", "value")).header().revision();
+    StalledReadProxy proxy(server);
+    const ReservedPort port;
+    const auto proxy_server = StartInternalServer(port.GetAddress(), {}, {&proxy});
+    proto::CatalogConfig config;
+    config.add_endpoints(port.GetAddress());
+    const auto response =
+        EtcdClient(config, server.GetChannels()).RunTransaction(EtcdTransaction().ReadRange({.begin = "key"}));
+    ASSERT_EQ(response.responses_size(), 1);
+    EXPECT_EQ(response.responses(0).response_range().kvs(0).value(), "value");
+    EXPECT_EQ(response.header().revision(), revision);
+}
+
 TEST_F(CatalogTest, SwapRequiresParentAbsentBatchAndLiveWriter) {
     const auto first = MakeRecord(1, "a");
     const auto second = MakeRecord(2, "b");
