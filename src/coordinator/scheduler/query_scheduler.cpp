@@ -219,18 +219,16 @@ void QueryScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
     if (is_connection_lost && failed_worker == part.worker) {
         RecordWorkerCrash(stage, task, *FindAttempt(task, part.attempt_id), error, workers_->size(), now);
     }
-    RecordTaskFailure(task, error, now);
+    std::set<std::string> lost_addresses = ListLostAddresses(graph_, outcome.result, RefreshWorkers());
+    if (!RecordLostOutput(graph_, lost_addresses, error, now)) {
+        RecordTaskFailure(task, error, now);
+    }
     task.retry_cause = {.name = error.GetCodeName(), .worker = failed_worker};
     if (outcome.result.worker_state() != proto::TaskResult::RESPONSIVE) {
         task.retry_cause.name = failed_worker == part.worker ? "WORKER_DISCONNECTED" : "RELAY_DISCONNECTED";
     }
     graph_.FailAttempt(stage, task, outcome.result.attempt_id());
 
-    // A worker that has lost one unit has almost certainly lost all; discarding them together saves repeated failures.
-    std::set<std::string> lost_addresses;
-    for (const proto::Unit& unit : outcome.result.lost_units()) {
-        lost_addresses.insert(unit.worker_address());
-    }
     if (lost_addresses.empty()) {
         task.failed_workers.push_back(failed_worker);
     }

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/retry_policy.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace splitplan {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::chrono::seconds kCorrelatedFailureWindow{2};
 constexpr size_t kWorkersPerFurtherCrash = 64;
 /// A plan that crashes a worker does so sooner than this; see IsPreviousCrashUnrelated.
 constexpr std::chrono::seconds kUnrelatedCrashInterval{10};
+
+SchedulerDuration GetBackoff(uint32_t failure_count) { return kBackoffUnit * ((1U << (failure_count - 1)) - 1); }
 
 // The tasks of a long scan are in flight for many seconds, so they meet failures that they did not cause. A committed
 // task of similar size shows that the plan can run. See journal/fault-harness.md.
@@ -62,8 +65,49 @@ void RecordTaskFailure(TaskState& task, const Error& error, SchedulerTime now) {
     if (!can_retry || ++task.failure_count >= kMaxFailureCount) {
         throw Error(error);
     }
-    task.earliest_start_time =
-        std::max(task.crash_window_end_time, now + (kBackoffUnit * ((1U << (task.failure_count - 1)) - 1)));
+    task.earliest_start_time = std::max(task.crash_window_end_time, now + GetBackoff(task.failure_count));
+}
+
+std::set<std::string> ListLostAddresses(TaskGraph& graph, const proto::TaskResult& result, const WorkerList& workers) {
+    std::set<std::string> addresses;
+    for (const proto::Unit& unit : result.lost_units()) {
+        addresses.insert(unit.worker_address());
+    }
+    if (addresses.empty()) {
+        return addresses;
+    }
+    const std::set registered_workers(workers.begin(), workers.end());
+    for (const StageState& stage : graph.GetStages()) {
+        for (const AttemptPart& part : stage.tasks | std::views::transform(&TaskState::output) | std::views::join) {
+            if (part.has_retained_units &&
+                (!registered_workers.contains(part.worker) || part.worker->GetJoinTime() > part.end_time)) {
+                addresses.insert(part.worker->GetDescription().address);
+            }
+        }
+    }
+    return addresses;
+}
+
+bool RecordLostOutput(TaskGraph& graph, const std::set<std::string>& addresses, const Error& error, SchedulerTime now) {
+    if (addresses.empty()) {
+        return false;
+    }
+    const auto is_lost = [&](const AttemptPart& part) {
+        return part.has_retained_units && addresses.contains(part.worker->GetDescription().address);
+    };
+    bool has_lost_output = false;
+    for (StageState& stage : graph.GetStages()) {
+        for (TaskState& task : stage.tasks) {
+            if (std::ranges::any_of(task.output, is_lost)) {
+                has_lost_output = true;
+                if (++task.lost_output_count >= kMaxFailureCount) {
+                    throw Error(error);
+                }
+                task.earliest_start_time = now + GetBackoff(task.lost_output_count);
+            }
+        }
+    }
+    return has_lost_output;
 }
 
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers, SchedulerTime now) {

@@ -14,6 +14,14 @@ void RecordWorkerCrash(const StageState& stage, TaskState& task, const Attempt& 
 /// Counts a failure of `task` and sets its backoff. Throws if the query must fail instead of retrying.
 void RecordTaskFailure(TaskState& task, const Error& error, SchedulerTime now);
 
+/// Returns the workers of `result.lost_units`, which have almost certainly lost all their output. If there are any,
+/// adds those that have left `workers` or refused a probe since they produced output, so that one round recomputes it
+/// all.
+std::set<std::string> ListLostAddresses(TaskGraph& graph, const proto::TaskResult& result, const WorkerList& workers);
+/// Counts a consumer's `error` against the tasks whose output is at `addresses`, because one consumer meets the losses
+/// of all workers in turn. Returns false if there are none. Throws `error` if a task's output was lost too often.
+bool RecordLostOutput(TaskGraph& graph, const std::set<std::string>& addresses, const Error& error, SchedulerTime now);
+
 /// Returns the members of `workers` on which a new attempt of `task` can run. It is empty only for a running task.
 WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers, SchedulerTime now);
 

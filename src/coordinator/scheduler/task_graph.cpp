@@ -140,6 +140,7 @@ void TaskGraph::FinishPart(StageState& stage, TaskState& task, proto::TaskResult
     const auto attempt = FindAttempt(task, result.attempt_id());
     AttemptPart& part = *FindRunningPart(task, result.attempt_id());
     part.is_finished = true;
+    part.end_time = now;
     part.units = std::move(*result.mutable_units());
     part.has_retained_units =
         std::ranges::any_of(part.units, [](const proto::Unit& unit) { return !unit.worker_address().empty(); });

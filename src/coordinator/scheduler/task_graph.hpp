@@ -15,6 +15,7 @@ struct AttemptPart {
     std::shared_ptr<WorkerStatus> worker;  ///< Becomes the relay if that merges the output.
     std::shared_ptr<WorkerStatus> relay;   ///< The worker that the coordinator calls, which can be `worker`.
     bool is_finished = false;
+    SchedulerTime end_time;
     google::protobuf::RepeatedPtrField<proto::Unit> units;  ///< As in TaskResult. Empty if merged into another part.
     bool has_retained_units = false;
     bool is_late = false;  ///< It has been counted in its worker's share of late tasks.
@@ -52,6 +53,7 @@ struct TaskState {
     RetryCause retry_cause;  ///< Set if `has_started`.
     WorkerList failed_workers;
     uint32_t failure_count = 0;
+    uint32_t lost_output_count = 0;  ///< How often a consumer could not read its output.
     uint32_t crash_count = 0;
     /// The loss of an attempt that started before this time is part of the last counted crash.
     SchedulerTime crash_window_end_time;

@@ -266,6 +266,19 @@ TEST_F(QueryExecutorTest, WithdrawsDeliveredRowsWhenANondeterministicStageRunsAg
     ExpectRecovery();
 }
 
+TEST_F(QueryExecutorTest, RecoversWhenMoreWorkersLoseTheirOutputThanATaskHasAttempts) {
+    StartWorkers(
+        [this](MockWorker& /*worker*/, const proto::RunTasksRequest& request) {
+            if (request.tasks(0).splits().empty() && ++event_count == 1) {
+                std::ranges::for_each(workers, &MockWorker::DiscardUnits);
+            }
+        },
+        /*count=*/16);
+    AddConsumer(proto::Stage::SINGLE, {&AddScan(200)});
+    EXPECT_GE(RunQuery().statistics().retry_count(), workers.size());
+    EXPECT_EQ(rows, expected_rows);
+}
+
 TEST_F(QueryExecutorTest, RowLimitSkipsMostTasks) {
     StartWorkers();
     DisableStragglerHedges();
