@@ -16,6 +16,22 @@ void ClientEndpoint::OpenPorts() {
     if (!health_server_ && !coordinator.health_address().empty()) {
         health_server_.emplace(coordinator.health_address());
     }
+    OpenClientPort();
+    is_diverted_ = false;
+}
+
+void ClientEndpoint::DivertClients(std::string_view reason) {
+    // Until its health checks have failed, a load balancer would send the clients back.
+    constexpr std::chrono::seconds kHealthCheckDelay{4};
+    if (!std::exchange(is_diverted_, true)) {
+        ClosePorts(reason);
+    } else if (std::chrono::steady_clock::now() - close_time_ > kHealthCheckDelay) {
+        OpenClientPort();
+    }
+}
+
+void ClientEndpoint::OpenClientPort() {
+    const proto::CoordinatorConfig& coordinator = config_.coordinator();
     if (!server_) {
         server_ = StartClientServer(coordinator.client_address(), config_.security(), services_);
         spdlog::info("coordinator is serving: client_address={}", coordinator.client_address());
@@ -27,6 +43,7 @@ void ClientEndpoint::ClosePorts(std::string_view reason) {
     if (const auto server = std::move(server_)) {
         spdlog::warn("closing client_address={}: {}", config_.coordinator().client_address(), reason);
         server->Shutdown(gpr_inf_past(GPR_CLOCK_MONOTONIC));
+        close_time_ = std::chrono::steady_clock::now();
     }
 }
 

@@ -22,12 +22,20 @@ public:
     void OpenPorts();
     /// Closes the connections too, so clients repeat their calls on another coordinator. Waits for the handlers.
     void ClosePorts(std::string_view reason);
+    /// Like ClosePorts, but a call some seconds later reopens the client port, for the clients that have no
+    /// alternative.
+    void DivertClients(std::string_view reason);
+    [[nodiscard]] bool IsServing() const { return server_ && !is_diverted_; }
 
 private:
+    void OpenClientPort();
+
     const proto::NodeConfig& config_;
     std::vector<grpc::Service*> services_;
     std::unique_ptr<grpc::Server> server_;
     std::optional<HealthServer> health_server_;
+    std::chrono::steady_clock::time_point close_time_;
+    bool is_diverted_ = false;
 };
 
 }  // namespace splitplan

@@ -14,6 +14,7 @@
 #include "coordinator/history/history_service.hpp"
 #include "coordinator/history/view_advice_service.hpp"
 #include "coordinator/query/query_service.hpp"
+#include "coordinator/starvation_detector.hpp"
 #include "coordinator/views/view_service.hpp"
 #include "coordinator/write/manifest_service.hpp"
 #include "coordinator/write/write_service.hpp"
@@ -24,7 +25,7 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kResultMemoryBytes = 256 << 20;
-constexpr std::chrono::milliseconds kPartitionCheckInterval{200};
+constexpr std::chrono::milliseconds kPeerComparisonInterval{100};
 
 /// The tree of a table with 250,000 segments takes about 2 GB.
 uint64_t ChooseMetadataCacheBytes() {
@@ -34,15 +35,19 @@ uint64_t ChooseMetadataCacheBytes() {
 
 /// Returns after a shutdown signal, once the running calls have drained.
 void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> services,
-                  PartitionDetector& partition_detector, const NodeDirectory& coordinators) {
+                  PartitionDetector& partition_detector, StarvationDetector& starvation_detector,
+                  const NodeDirectory& coordinators) {
     ClientEndpoint endpoint(config, std::move(services));
     endpoint.OpenPorts();
-    const PeriodicTask partition_check("catalog partition check", kPartitionCheckInterval, [&] {
+    const PeriodicTask peer_comparison("peer comparison", kPeerComparisonInterval, [&] {
         if (partition_detector.DetectPartition(*coordinators.ListNodes())) {
             endpoint.ClosePorts("the catalog answers another coordinator, but not this one");
+        } else if (starvation_detector.DetectStarvation(*coordinators.ListNodes())) {
+            endpoint.DivertClients("this coordinator waits far longer for a core than another");
         } else {
             endpoint.OpenPorts();
         }
+        starvation_detector.SetServing(endpoint.IsServing());
     });
     WaitForShutdownSignal();
 }
@@ -104,12 +109,14 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     ViewAdviceService advice_service(tokens, history_service, database, workers);
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
-    const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
-                                                     {&upload_service, &registry_service, &membership_service,
-                                                      &partition_detector, &manifest_service, &history_peer_service});
+    StarvationDetector starvation_detector(config, channels);
+    const auto internal_server =
+        StartInternalServer(config.internal_address(), config.security(),
+                            {&upload_service, &registry_service, &membership_service, &partition_detector,
+                             &starvation_detector, &manifest_service, &history_peer_service});
     ServeClients(
         config, {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
-        partition_detector, registry_service.GetCoordinatorDirectory());
+        partition_detector, starvation_detector, registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

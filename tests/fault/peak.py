@@ -21,7 +21,8 @@ from fault.recorder import record_history
 from fault.runner import finish_round, inject_fault
 from fault.stall_report import FAULTS_FILE_NAME, print_stall_report
 from fault.testbed import DEFAULT_SETTINGS, IsolatedHost, start_testbed
-from harness.cluster import BUILD_DIRECTORY, wait_until
+from harness.cluster import wait_until
+from harness.deployment import is_member_leader
 
 FAULT_INTERVAL_SECONDS = 25
 SESSION_COUNT = 100
@@ -56,16 +57,8 @@ ALL_HOST_FAULT_NAMES = ("restart_hosts_in_turn", "terminate_role")
 
 
 def is_catalog_leader(host: IsolatedHost) -> bool:
-    security = json.loads((host.disk_directory / "config.json").read_text())["security"]
     address = next(process["address"] for process in host.processes if process["name"] == host.node_name)
-    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, "--write-out=json"]
-    command += ["--cacert", security["ca_file"], "--cert", security["certificate_file"]]
-    command += ["--key", security["private_key_file"], "endpoint", "status"]
-    result = subprocess.run(command, capture_output=True, check=False)
-    if result.returncode != 0:
-        return False
-    status = json.loads(result.stdout)[0]["Status"]
-    return status.get("leader") == status["header"]["member_id"]
+    return is_member_leader(host.disk_directory, address)
 
 
 def select_hosts(hosts: list[IsolatedHost], role: str, host_count: int, generator: random.Random) -> list[IsolatedHost]:

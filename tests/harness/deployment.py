@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -10,7 +11,19 @@ from typing import Any
 
 import duckdb
 
-from harness.cluster import LocalCluster, connect_warehouse
+from harness.cluster import BUILD_DIRECTORY, LocalCluster, connect_warehouse
+
+
+def is_member_leader(member_directory: Path, address: str) -> bool:
+    security = json.loads((member_directory / "config.json").read_text())["security"]
+    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, "--write-out=json"]
+    command += ["--cacert", security["ca_file"], "--cert", security["certificate_file"]]
+    command += ["--key", security["private_key_file"], "endpoint", "status"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    if result.returncode != 0:
+        return False
+    status = json.loads(result.stdout)[0]["Status"]
+    return status.get("leader") == status["header"]["member_id"]
 
 
 class DeployedHost(LocalCluster):
@@ -31,6 +44,10 @@ class DeployedHost(LocalCluster):
         state = json.loads((self.data_directory / "cluster.json").read_text())
         self.endpoint, self.processes = state["endpoint"], state["processes"]
         self.token = (self.generated_directory / "root.token").read_text().strip()
+
+    def is_catalog_leader(self) -> bool:
+        member = next(process for process in self.processes if process["role"] == "catalog")
+        return is_member_leader(self.data_directory / member["name"], member["address"])
 
     def get_environment(self) -> dict[str, str]:
         return {**super().get_environment(), "SPLITPLAN_CA_FILE": str(self.ca_path)}

@@ -33,6 +33,11 @@ proto::CatalogMemberState FetchMemberState(ChannelPool& channels, const std::str
     return CallMember(channels, supervisor_address, &proto::CatalogMemberService::Stub::GetMemberState);
 }
 
+bool IsLeader(ChannelPool& channels, const std::string& client_address) {
+    const auto status = CallMember(channels, client_address, &etcdserverpb::Maintenance::Stub::Status);
+    return status.leader() == status.header().member_id();
+}
+
 QuorumClient::QuorumClient(ChannelPool& channels, std::string client_address)
     : channels_(channels), address_(std::move(client_address)) {
     // MemberList reads local state, which is current only after this read.
@@ -69,6 +74,12 @@ etcdserverpb::MemberAddResponse QuorumClient::AddLearner(const std::string& peer
 
 void QuorumClient::PromoteLearner(uint64_t member_id) const {
     CallMember(channels_, address_, &ClusterStub::MemberPromote, CreateMemberRequest(member_id));
+}
+
+void QuorumClient::TransferLeadership(uint64_t member_id) const {
+    etcdserverpb::MoveLeaderRequest request;
+    request.set_target_id(member_id);
+    CallMember(channels_, address_, &etcdserverpb::Maintenance::Stub::MoveLeader, request);
 }
 
 }  // namespace splitplan

@@ -12,6 +12,7 @@
 namespace splitplan {
 
 proto::CatalogMemberState FetchMemberState(ChannelPool& channels, const std::string& supervisor_address);
+bool IsLeader(ChannelPool& channels, const std::string& client_address);
 
 /// Reads and changes etcd's member list through a member that is part of a quorum.
 class QuorumClient {
@@ -25,6 +26,8 @@ public:
     [[nodiscard]] etcdserverpb::MemberAddResponse AddLearner(const std::string& peer_url) const;
     /// Fails until the learner has caught up.
     void PromoteLearner(uint64_t member_id) const;
+    /// Fails unless the called member is the leader.
+    void TransferLeadership(uint64_t member_id) const;
 
 private:
     ChannelPool& channels_;

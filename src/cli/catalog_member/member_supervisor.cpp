@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "base/shutdown_signal.hpp"
+#include "base/starvation_monitor.hpp"
 #include "cli/catalog_member/etcd_command.hpp"
 #include "cli/catalog_member/member_clients.hpp"
 #include "cli/catalog_member/raft_log.hpp"
@@ -26,7 +27,7 @@ using State = proto::CatalogMemberState;
 
 constexpr auto kStepInterval = 30ms;
 constexpr auto kJoinStagger = 50ms;
-constexpr auto kVoterStepInterval = 500ms;
+constexpr auto kVoterStepInterval = 100ms;
 /// Time for a leader to transfer its leadership. etcd has synced every acknowledged write, so SIGKILL is safe.
 constexpr auto kEtcdStopTimeout = 500ms;
 
@@ -55,6 +56,7 @@ public:
             AuthenticateNode(*context, config_.security());
             const std::scoped_lock lock(mutex_);
             *response = state_;
+            response->set_scheduling_delay_microseconds(starvation_monitor_.GetSchedulingDelay().count());
         });
     }
 
@@ -82,6 +84,7 @@ private:
             SetPhase(State::WAITING);
         }
         if (state_.phase() == State::VOTER) {
+            TransferLeadershipIfStarved();
             return;
         }
         const auto quorum = FindQuorum();
@@ -91,6 +94,30 @@ private:
             JoinAsLearner(*quorum);
         } else if (!etcd_) {
             StartWithoutQuorum();
+        }
+    }
+
+    /// Every query waits for the leader. One that is starved of CPU still sends heartbeats, so no election replaces it.
+    void TransferLeadershipIfStarved() {
+        if (!starvation_monitor_.IsStarved() || !IsLeader(channels_, member_.client_address())) {
+            return;
+        }
+        candidate_index_ = (candidate_index_ + 1) % config_.members_size();
+        if (config_.members(candidate_index_).name() == member_.name()) {
+            candidate_index_ = (candidate_index_ + 1) % config_.members_size();
+        }
+        const proto::CatalogMember& candidate = config_.members(candidate_index_);
+        const State state = FetchMemberState(channels_, candidate.supervisor_address());
+        const std::chrono::microseconds delay(state.scheduling_delay_microseconds());
+        if (state.phase() != State::VOTER || !state.has_scheduling_delay_microseconds() ||
+            !starvation_monitor_.IsStarved(delay)) {
+            return;
+        }
+        const QuorumClient quorum(channels_, member_.client_address());
+        if (const auto member = quorum.FindMember(candidate.peer_url())) {
+            spdlog::warn("transferring the leadership to {}: scheduling_delay={}us here and {}us there",
+                         candidate.name(), starvation_monitor_.GetSchedulingDelay().count(), delay.count());
+            quorum.TransferLeadership(member->id());
         }
     }
 
@@ -194,6 +221,8 @@ private:
     std::filesystem::path learner_marker_path_;
     ChannelPool channels_;
     std::optional<ChildProcess> etcd_;
+    StarvationMonitor starvation_monitor_;
+    int candidate_index_ = 0;  ///< Of the member that was last considered as the next leader.
     std::mutex mutex_;
     State state_;  ///< Only the main thread writes it, so that thread reads it without `mutex_`.
 };

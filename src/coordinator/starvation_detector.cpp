@@ -1,0 +1,50 @@
+#include "coordinator/starvation_detector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/error.hpp"
+#include "rpc/authentication.hpp"
+#include "rpc/unary_call.hpp"
+
+namespace splitplan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPeerTimeout = 1s;
+/// Each return of a coordinator that is still starved delays some queries.
+constexpr auto kRecoveryDuration = 3s;
+
+}  // namespace
+
+bool StarvationDetector::DetectStarvation(std::vector<NodeDescription> coordinators) {
+    std::erase_if(coordinators, [&](const NodeDescription& node) { return node.name == config_.name(); });
+    if (!coordinators.empty() && monitor_.IsStarved()) {
+        const NodeDescription& peer = coordinators[std::random_device()() % coordinators.size()];
+        try {
+            const auto delay =
+                CallUnaryMethod(channels_.GetChannel(peer.address), peer.name,
+                                &proto::SchedulingDelayService::Stub::GetSchedulingDelay, {}, kPeerTimeout);
+            if (delay.is_serving() && monitor_.IsStarved(std::chrono::microseconds(delay.microseconds()))) {
+                recovery_time_ = std::chrono::steady_clock::now() + kRecoveryDuration;
+            }
+        } catch (const Error& error) {
+            spdlog::debug("cannot compare scheduling delays: {}", error.what());
+        }
+    }
+    return std::chrono::steady_clock::now() < recovery_time_;
+}
+
+grpc::Status StarvationDetector::GetSchedulingDelay(grpc::ServerContext* context,
+                                                    const proto::GetSchedulingDelayRequest* /*request*/,
+                                                    proto::SchedulingDelay* response) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, config_.security());
+        response->set_microseconds(monitor_.GetSchedulingDelay().count());
+        response->set_is_serving(is_serving_);
+    });
+}
+
+}  // namespace splitplan
