@@ -9,6 +9,8 @@ namespace {
 
 /// Ends the starvation of a task whose relations never fit beside those of other tasks.
 constexpr std::chrono::seconds kMemoryTimeout{10};
+/// A holder can be a query that never ends, so a waiting task lends it its priority only this long.
+constexpr std::chrono::milliseconds kMaxLendingTime{500};
 constexpr std::chrono::milliseconds kCancellationPollInterval{50};
 /// A relation below this fraction of the capacity never waits. The limit on started tasks bounds their total.
 constexpr uint64_t kSmallRelationDivisor = 128;
@@ -26,37 +28,65 @@ InputRelationPool::Entry::~Entry() {
     }
 }
 
-std::vector<std::shared_ptr<const InputRelation>> InputRelationPool::AcquireRelations(std::span<const Request> requests,
-                                                                                      const BuildScheduler& scheduler) {
+InputRelationPool::Holder::~Holder() {
+    if (pool_ != nullptr) {
+        const std::scoped_lock lock(pool_->mutex_);
+        pool_->large_holders_.remove(&scheduler_);
+    }
+}
+
+std::vector<bool> InputRelationPool::Holder::WaitForMemory(InputRelationPool& pool, std::span<const Request> requests) {
+    std::chrono::nanoseconds wait_time{0};  // Omits the time in the run queue.
+    auto selection = pool.TryAddUsers(requests, true, {});
+    while (!selection) {
+        scheduler_.yield_cpu();
+        scheduler_.run_blocking([&] {
+            const bool is_lending = wait_time < kMaxLendingTime;
+            if (is_lending) {
+                pool.PromoteNextHolder();
+            } else {
+                on_long_wait_();
+            }
+            const auto start_time = std::chrono::steady_clock::now();
+            selection = pool.TryAddUsers(requests, wait_time < kMemoryTimeout,
+                                         is_lending ? scheduler_.time_slice : kCancellationPollInterval);
+            wait_time += std::chrono::steady_clock::now() - start_time;
+        });
+    }
+    return *selection;
+}
+
+std::vector<std::shared_ptr<const InputRelation>> InputRelationPool::Holder::AcquireRelations(
+    std::span<const Request> requests) {
     if (requests.empty()) {
         return {};
     }
     InputRelationPool& pool = requests[0].entry->pool_;
-    const auto deadline = std::chrono::steady_clock::now() + kMemoryTimeout;
-    auto selection = pool.TryAddUsers(requests, true, {});
-    while (!selection) {
-        scheduler.yield_cpu();
-        const bool must_fit = std::chrono::steady_clock::now() < deadline;
-        scheduler.run_blocking([&] { selection = pool.TryAddUsers(requests, must_fit, kCancellationPollInterval); });
-    }
+    const std::vector<bool> selection = WaitForMemory(pool, requests);
     std::vector<std::shared_ptr<Entry>> users(requests.size());
     for (size_t index = 0; index < requests.size(); ++index) {
-        if ((*selection)[index]) {
-            users[index].reset(requests[index].entry, std::mem_fn(&Entry::RemoveUser));
+        if (!selection[index]) {
+            continue;
+        }
+        users[index].reset(requests[index].entry, std::mem_fn(&Entry::RemoveUser));
+        if (pool_ == nullptr && pool.IsLarge(requests[index].estimated_bytes)) {
+            const std::scoped_lock lock(pool.mutex_);
+            pool.large_holders_.push_back(&scheduler_);
+            pool_ = &pool;
         }
     }
     std::vector<std::shared_ptr<const InputRelation>> relations(requests.size());
     for (size_t index = 0; index < requests.size(); ++index) {
         if (const auto& user = users[index]) {
-            const auto decode = [&] { return requests[index].decode(scheduler); };
-            relations[index] = {user, &user->relation_->GetValue(scheduler, decode)};
+            const auto decode = [&] { return requests[index].decode(scheduler_); };
+            relations[index] = {user, &user->relation_->GetValue(scheduler_, decode)};
         }
     }
     return relations;
 }
 
 std::optional<std::vector<bool>> InputRelationPool::TryAddUsers(std::span<const Request> requests, bool must_fit,
-                                                                std::chrono::milliseconds timeout) {
+                                                                std::chrono::nanoseconds timeout) {
     EvictedRelations evicted_relations;
     std::unique_lock lock(mutex_);
     std::vector<bool> selection;
@@ -76,6 +106,18 @@ std::optional<std::vector<bool>> InputRelationPool::TryAddUsers(std::span<const 
     return selection;
 }
 
+void InputRelationPool::PromoteNextHolder() {
+    const std::scoped_lock lock(mutex_);
+    if (!large_holders_.empty()) {
+        large_holders_.front()->promote_task();
+        large_holders_.splice(large_holders_.end(), large_holders_, large_holders_.begin());
+    }
+}
+
+bool InputRelationPool::IsLarge(uint64_t byte_count) const {
+    return byte_count > capacity_bytes_ / kSmallRelationDivisor;
+}
+
 std::vector<bool> InputRelationPool::SelectRequests(std::span<const Request> requests, bool counts_other_tasks) const {
     uint64_t total_bytes = counts_other_tasks ? used_bytes_ : 0;
     std::set<const Entry*> selected_entries;
@@ -84,8 +126,7 @@ std::vector<bool> InputRelationPool::SelectRequests(std::span<const Request> req
         const bool is_counted = selected_entries.contains(entry) || (counts_other_tasks && entry->user_count_ > 0);
         const uint64_t byte_count = entry->relation_ ? std::min(entry->byte_count_, estimated_bytes) : estimated_bytes;
         selection.push_back(estimated_bytes <= capacity_bytes_ &&
-                            (is_counted || byte_count <= capacity_bytes_ / kSmallRelationDivisor ||
-                             total_bytes + byte_count <= capacity_bytes_));
+                            (is_counted || !IsLarge(byte_count) || total_bytes + byte_count <= capacity_bytes_));
         if (selection.back() && !is_counted) {
             selected_entries.insert(entry);
             total_bytes += byte_count;

@@ -44,13 +44,32 @@ public:
         std::function<std::unique_ptr<InputRelation>(const BuildScheduler& scheduler)> decode;
     };
 
-    explicit InputRelationPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+    /// A task's use of the pool. It must not outlive `scheduler`.
+    class Holder {
+    public:
+        /// `on_long_wait` is called if the task stops lending its priority to other holders, and still waits.
+        explicit Holder(
+            const BuildScheduler& scheduler, std::function<void()> on_long_wait = [] {})
+            : scheduler_(scheduler), on_long_wait_(std::move(on_long_wait)) {}
+        Holder(const Holder&) = delete;
+        Holder& operator=(const Holder&) = delete;
+        ~Holder();
 
-    /// Returns the relations of one task's `requests`, whose entries share a pool. Waits until the memory for all of
-    /// them is free and holds none meanwhile, so no deadlock can occur. A relation is nullptr if it exceeds the
-    /// capacity that the preceding ones leave, or if the wait times out.
-    static std::vector<std::shared_ptr<const InputRelation>> AcquireRelations(std::span<const Request> requests,
-                                                                              const BuildScheduler& scheduler);
+        /// Returns the relations of `requests`, whose entries share a pool. Waits until the memory for all of them is
+        /// free and holds none meanwhile, so no deadlock can occur. A relation is nullptr if it exceeds the capacity
+        /// that the preceding ones leave, or if the wait times out.
+        std::vector<std::shared_ptr<const InputRelation>> AcquireRelations(std::span<const Request> requests);
+
+    private:
+        /// Returns the requests that it has added a user for.
+        std::vector<bool> WaitForMemory(InputRelationPool& pool, std::span<const Request> requests);
+
+        const BuildScheduler& scheduler_;
+        std::function<void()> on_long_wait_;
+        InputRelationPool* pool_ = nullptr;  ///< Set while `scheduler_` is in its `large_holders_`.
+    };
+
+    explicit InputRelationPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
 private:
     using EvictedRelations = std::vector<std::unique_ptr<LazyValue<InputRelation>>>;
@@ -58,7 +77,10 @@ private:
     /// Returns the requests that it has added a user for, or nullopt if `must_fit` and other tasks still hold too much
     /// memory after `timeout`.
     std::optional<std::vector<bool>> TryAddUsers(std::span<const Request> requests, bool must_fit,
-                                                 std::chrono::milliseconds timeout);
+                                                 std::chrono::nanoseconds timeout);
+    /// Gives one time slice to each task that holds a large relation in turn.
+    void PromoteNextHolder();
+    [[nodiscard]] bool IsLarge(uint64_t byte_count) const;
 
     // The caller of these methods holds `mutex_`.
     /// Returns whether each request fits beside the preceding ones, and beside other tasks if `counts_other_tasks`.
@@ -75,6 +97,7 @@ private:
     uint64_t used_bytes_ = 0;
     uint64_t idle_bytes_ = 0;
     std::list<Entry*> idle_entries_;  ///< Least recently used first.
+    std::list<const BuildScheduler*> large_holders_;
 };
 
 }  // namespace splitplan

@@ -190,7 +190,7 @@ private:
         for (const auto& [input_id, input] : stage_.complete_inputs) {
             requests.push_back(input.relation_request);
         }
-        auto relations = InputRelationPool::AcquireRelations(requests, scan_task_.build_scheduler);
+        auto relations = relation_holder_.AcquireRelations(requests);
         for (auto relation = relations.begin(); const auto& [input_id, input] : stage_.complete_inputs) {
             if (auto acquired_relation = std::move(*relation++)) {
                 scan_task_.inputs[input_id] = std::move(acquired_relation);
@@ -243,6 +243,8 @@ private:
     std::optional<OutputWriter> output_;
     std::optional<ExecutionGuard> guard_;
     ScanTask scan_task_;
+    InputRelationPool::Holder relation_holder_{scan_task_.build_scheduler,
+                                               [this] { scheduled_task_.MarkQueryLarge(); }};
 };
 
 }  // namespace

@@ -24,7 +24,8 @@ protected:
 
     std::shared_ptr<const InputRelation> AcquireRelation(InputRelationPool::Entry& entry, uint64_t estimated_bytes,
                                                          const BuildScheduler& scheduler = {}) {
-        return InputRelationPool::AcquireRelations(std::array{MakeRequest(entry, estimated_bytes)}, scheduler)[0];
+        return InputRelationPool::Holder(scheduler).AcquireRelations(
+            std::array{MakeRequest(entry, estimated_bytes)})[0];
     }
 
     static constexpr uint64_t kCapacityBytes = 20 * kRelationBytes;
@@ -62,11 +63,22 @@ TEST_F(InputRelationPoolTest, OnlyLargeRelationsWaitForMemory) {
     EXPECT_EQ(held_relation, nullptr);
 }
 
+TEST_F(InputRelationPoolTest, WaitingTaskPromotesHolderUntilItsWaitIsLong) {
+    int promotion_count = 0;
+    const BuildScheduler holding_scheduler{.promote_task = [&] { ++promotion_count; }};
+    InputRelationPool::Holder holder(holding_scheduler);
+    auto held_relations = holder.AcquireRelations(std::array{MakeRequest(first, kCapacityBytes)});
+    const BuildScheduler waiting_scheduler{.time_slice = std::chrono::milliseconds(2)};
+    InputRelationPool::Holder waiter(waiting_scheduler, [&] { held_relations.clear(); });
+    EXPECT_NE(waiter.AcquireRelations(std::array{MakeRequest(second, kCapacityBytes)})[0], nullptr);
+    EXPECT_GT(promotion_count, 0);
+}
+
 TEST_F(InputRelationPoolTest, TaskDoesNotWaitForItsOwnMemory) {
     const BuildScheduler failing_scheduler{.run_blocking = [](const auto&) { throw std::runtime_error("blocked"); }};
     const std::array requests = {MakeRequest(first, kCapacityBytes), MakeRequest(second, kCapacityBytes),
                                  MakeRequest(first, kCapacityBytes)};
-    const auto relations = InputRelationPool::AcquireRelations(requests, failing_scheduler);
+    const auto relations = InputRelationPool::Holder(failing_scheduler).AcquireRelations(requests);
     EXPECT_NE(relations[0], nullptr);
     EXPECT_EQ(relations[1], nullptr);
     EXPECT_EQ(relations[2], relations[0]);
@@ -83,7 +95,7 @@ TEST_F(InputRelationPoolTest, WaitingTaskHoldsNoMemory) {
         wait();
     }};
     const std::array requests = {MakeRequest(first, kCapacityBytes / 2), MakeRequest(second, kCapacityBytes / 2)};
-    const auto relations = InputRelationPool::AcquireRelations(requests, releasing_scheduler);
+    const auto relations = InputRelationPool::Holder(releasing_scheduler).AcquireRelations(requests);
     EXPECT_EQ(held_relation, nullptr);
     EXPECT_EQ(std::ranges::count(relations, nullptr), 0);
 }
