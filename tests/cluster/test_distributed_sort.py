@@ -13,7 +13,7 @@ ROWS = """
            ['nan', '-inf', '-0.0', '0.0', (i % 1000)::VARCHAR][least(1 + i % 20, 5)]::DOUBLE AS real,
            DATE '2024-01-01' + (i // 40)::INTEGER AS day, if(i % 10 = 0, i, 7) AS skewed
     FROM range(12000) source(i)"""
-SETTINGS = {"max_gather_rows": 1, "row_cost_factor": 1000}
+SETTINGS = {"max_gather_rows": 1, "row_cost_factor": 1000, "max_task_milliseconds": 25}
 
 
 @pytest.fixture(scope="module", params=[SETTINGS, {**SETTINGS, "max_fan_out": 2}], ids=["direct", "relays"])

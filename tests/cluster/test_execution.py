@@ -22,7 +22,12 @@ LARGE_RESULT_QUERY = "SELECT id, hash(id), hash(id, 1), hash(id, 2) FROM wh.even
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    settings = {"row_cost_factor": 100, "max_running_queries": MAX_RUNNING_QUERIES, "queue_timeout_seconds": 2}
+    settings = {
+        "row_cost_factor": 100,
+        "max_task_milliseconds": 25,
+        "max_running_queries": MAX_RUNNING_QUERIES,
+        "queue_timeout_seconds": 2,
+    }
     settings_path = tmp_path_factory.mktemp("settings") / "settings.json"
     settings_path.write_text(json.dumps({"coordinator": settings | {"max_upload_bytes": 1_000_000}}))
     arguments = ("--workers", 3, "--worker-threads", 1, "--coordinators", 2, "--settings", settings_path)

@@ -55,7 +55,12 @@ CONDITIONS = [
     "[a.id % 99] = [b.id % 99] AND a.low < b.low",
 ]
 PLACEMENTS = [("wh.large", "small"), ("small", "wh.large"), ("wh.large", "wh.small"), ("wh.small", "wh.large")]
-SHUFFLE_SETTINGS = {"max_broadcast_bytes": 1, "max_gather_rows": 1, "row_cost_factor": 1000}
+SHUFFLE_SETTINGS = {
+    "max_broadcast_bytes": 1,
+    "max_gather_rows": 1,
+    "row_cost_factor": 1000,
+    "max_task_milliseconds": 25,
+}
 
 
 @pytest.fixture(scope="module", params=[{}, SHUFFLE_SETTINGS], ids=["broadcast", "shuffle"])

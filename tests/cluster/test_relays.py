@@ -43,7 +43,12 @@ def run_configured_cluster(directory, worker_count, settings):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     settings = {
-        "coordinator": {"max_fan_out": GRID_SIZE, "row_cost_factor": 100, "max_gather_rows": 100_000},
+        "coordinator": {
+            "max_fan_out": GRID_SIZE,
+            "row_cost_factor": 100,
+            "max_task_milliseconds": 25,
+            "max_gather_rows": 100_000,
+        },
         "worker": {"memory_limit_bytes": 1 << 30},
     }
     with run_configured_cluster(tmp_path_factory.mktemp("relays"), WORKER_COUNT, settings) as running_cluster:

@@ -17,7 +17,9 @@ JOIN_QUERY = "SELECT count(*), sum(id * factor) FROM wh.{} JOIN factors USING (s
 
 def run_cluster_with_settings(directory, **settings):
     """The row cost gives each row group its own task."""
-    (directory / "settings.json").write_text(json.dumps({"coordinator": {"row_cost_factor": 100_000, **settings}}))
+    (directory / "settings.json").write_text(
+        json.dumps({"coordinator": {"row_cost_factor": 100_000, "max_task_milliseconds": 25, **settings}})
+    )
     return run_cluster(directory / "cluster", "--worker-threads", 2, "--settings", directory / "settings.json")
 
 

@@ -27,7 +27,12 @@ WORKER_RESOURCES = {"thread_count": 2, "memory_limit_bytes": 2 << 30}
 SETTINGS = {
     "catalog": {"lease_ttl_seconds": LEASE_TTL_SECONDS},
     # Small tables get many tasks and real shuffles.
-    "coordinator": {"row_cost_factor": 200, "max_broadcast_bytes": 1000, "max_gather_rows": 1000},
+    "coordinator": {
+        "row_cost_factor": 200,
+        "max_task_milliseconds": 25,
+        "max_broadcast_bytes": 1000,
+        "max_gather_rows": 1000,
+    },
     "maintenance": {
         "retention_seconds": 0,
         "compaction_interval_seconds": 2,

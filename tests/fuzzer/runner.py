@@ -123,6 +123,7 @@ def generate_cluster_arguments(generator, directory):
     settings = {name: generator.choice([0, 1, 2000]) for name in names}
     settings["row_cost_factor"] = generator.choice([0, 1000, 100_000])
     settings["max_fan_out"] = generator.choice([0, 1])
+    settings["max_task_milliseconds"] = 25 if settings["row_cost_factor"] else 0
     settings["scan_batch_segments"] = {0: 0, 1000: 16, 100_000: 1}[settings["row_cost_factor"]]
     settings_path = directory / "settings.json"
     settings_path.write_text(json.dumps({"coordinator": settings}))

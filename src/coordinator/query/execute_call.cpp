@@ -288,6 +288,7 @@ private:
         ExecutableQuery query{.plan = std::move(planned.plan),
                               .upload_address = environment_.config.internal_address(),
                               .row_cost_factor = environment_.limits.row_cost_factor,
+                              .max_task_milliseconds = environment_.limits.max_task_milliseconds,
                               .batch_segment_count = environment_.limits.scan_batch_segments,
                               .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr,
                               .result_cache_merger = &environment_.result_cache_merger,

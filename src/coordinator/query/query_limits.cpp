@@ -24,6 +24,7 @@ QueryLimits ReadQueryLimits(const proto::CoordinatorConfig& config) {
     override_limit(limits.query_history_bytes, config.query_history_bytes());
     override_limit(limits.unread_result_timeout, std::chrono::seconds(config.unread_result_timeout_seconds()));
     override_limit(limits.row_cost_factor, std::min(config.row_cost_factor(), kMaxRowCostFactor));
+    override_limit(limits.max_task_milliseconds, config.max_task_milliseconds());
     override_limit(limits.scan_batch_segments, config.scan_batch_segments());
     override_limit(limits.planner_options.max_broadcast_bytes, config.max_broadcast_bytes());
     override_limit(limits.planner_options.max_gather_rows, config.max_gather_rows());

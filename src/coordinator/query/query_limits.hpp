@@ -25,6 +25,7 @@ struct QueryLimits {
     /// Ends a call whose client reads nothing for this long, which frees the query's outputs. The client can resume.
     std::chrono::seconds unread_result_timeout = std::chrono::minutes(5);
     uint32_t row_cost_factor = 1;
+    uint32_t max_task_milliseconds = 1000;
     uint32_t scan_batch_segments = 4096;
     StagePlannerOptions planner_options;
 };

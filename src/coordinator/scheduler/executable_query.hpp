@@ -24,6 +24,8 @@ struct ExecutableQuery {
     std::string upload_address;
     /// Multiplies the cost of a row in task sizing, and lowers the size of the outputs that relays merge.
     uint64_t row_cost_factor = 1;
+    /// Bounds the work that a retry repeats. Tasks are preemptible, so it does not affect other queries.
+    uint64_t max_task_milliseconds = 1000;
     /// The tasks of a scan are created for this many segments at a time.
     uint64_t batch_segment_count = UINT64_MAX;
     ResultCache* result_cache = nullptr;               ///< Null if the query does not use it.

@@ -13,8 +13,6 @@ constexpr double kOutputRowNanoseconds = 30;
 constexpr uint64_t kHashBuildRowsPerMillisecond = 50'000;
 constexpr uint64_t kTaskStartMilliseconds = 1;
 constexpr uint64_t kMinWorkPerFixedCost = 4;
-/// Bounds the work that a retry repeats. Tasks are preemptible, so it does not affect other queries.
-constexpr uint64_t kMaxTaskMilliseconds = 1000;
 /// Bounds the time to the first rows, and the work beyond a LIMIT.
 constexpr uint64_t kMaxIncrementalTaskMilliseconds = 25;
 constexpr uint64_t kMaxTasksPerThread = 64;
@@ -100,7 +98,7 @@ ScanTaskLimits ChooseScanTaskLimits(const ExecutableQuery& query, const proto::S
     // Tasks usually share the index of a broadcast, so the cost of building it limits only the tasks per thread.
     const uint64_t min_milliseconds = kMinWorkPerFixedCost * kTaskStartMilliseconds;
     const uint64_t max_milliseconds = std::max(
-        is_incremental ? kMaxIncrementalTaskMilliseconds : kMaxTaskMilliseconds,
+        is_incremental ? kMaxIncrementalTaskMilliseconds : query.max_task_milliseconds,
         2 * kMinWorkPerFixedCost * (kTaskStartMilliseconds + (broadcast_row_count / kHashBuildRowsPerMillisecond)));
     // The output spreads a scan over more threads, but adds no further tasks, which would aggregate less.
     return {.min_weight = min_milliseconds * EstimateRowsPerMillisecond(query, stage.scan(), output_share),
