@@ -34,6 +34,7 @@ int main(int argc, char** argv) try {
     app.add_option("--slowdown-deviation", options.slowdown_deviation)->check(CLI::PositiveNumber);
     app.add_option("--slow-host-share", options.slow_host_share)->check(CLI::Range(0.0, 1.0));
     app.add_option("--steal-share", options.steal_share)->check(CLI::Range(0.0, 1.0));
+    app.add_option("--stalling-host-share", options.stalling_host_share)->check(CLI::Range(0.0, 1.0));
     app.add_option("--fault", options.fault)->transform(CLI::CheckedTransformer(faults));
     app.add_option("--faulty-workers", options.faulty_worker_count);
     app.add_flag("--tied-requests", options.ties_requests);

@@ -1,5 +1,6 @@
 #include "simulator/simulated_cluster.hpp"
 
+#include <numbers>
 #include <numeric>
 #include <ranges>
 
@@ -14,6 +15,7 @@ constexpr double kSlowHostPeriodSeconds = 10;
 constexpr double kSlowHostSlowdown = 3;
 constexpr double kStarvationSlowdown = 10;
 constexpr double kMeanStealSeconds = 0.05;
+constexpr double kMeanStallSeconds = 0.2;
 constexpr double kMembershipLeaseSeconds = 5;
 constexpr double kDelayMeasurementSeconds = 0.05;
 
@@ -30,8 +32,11 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options, EventQueue&
             SimulatedWorker(events, worker_options, [=, this] { return slowdown * GetSlowdown(index); }));
         const std::string name = std::to_string(index);
         membership->push_back({.name = name, .address = name, .thread_count = options.thread_count});
-        if (options.steal_share > 0) {
-            StealCpu(hosts_.back());
+        if (static_cast<double>(options.worker_count - index) <= options.stalling_host_share * options.worker_count) {
+            // Pauses overlap, so the host runs for a share of exp(-pause / gap).
+            StealCpu(hosts_.back(), kMeanStallSeconds / std::numbers::ln2, kMeanStallSeconds);
+        } else if (options.steal_share > 0) {
+            StealCpu(hosts_.back(), kMeanStealSeconds / options.steal_share, kMeanStealSeconds);
         }
     }
     membership_ = membership;
@@ -137,12 +142,12 @@ double SimulatedCluster::GetSlowdown(size_t host_index) const {
     return std::ldexp(hash, -64) < options_.slow_host_share ? kSlowHostSlowdown : 1;
 }
 
-void SimulatedCluster::StealCpu(SimulatedHost& host) {
-    const double gap_seconds = std::exponential_distribution(options_.steal_share / kMeanStealSeconds)(random_);
-    events_.ScheduleEventAfter(gap_seconds, [this, &host] {
-        const double seconds = std::exponential_distribution(1 / kMeanStealSeconds)(random_);
+void SimulatedCluster::StealCpu(SimulatedHost& host, double mean_gap_seconds, double mean_pause_seconds) {
+    const double gap_seconds = std::exponential_distribution(1 / mean_gap_seconds)(random_);
+    events_.ScheduleEventAfter(gap_seconds, [=, this, &host] {
+        const double seconds = std::exponential_distribution(1 / mean_pause_seconds)(random_);
         host.worker.PauseUntil(events_.GetTime() + ConvertSeconds(seconds));
-        StealCpu(host);
+        StealCpu(host, mean_gap_seconds, mean_pause_seconds);
     });
 }
 

@@ -52,7 +52,7 @@ public:
 
 private:
     [[nodiscard]] double GetSlowdown(size_t host_index) const;
-    void StealCpu(SimulatedHost& host);
+    void StealCpu(SimulatedHost& host, double mean_gap_seconds, double mean_pause_seconds);
     void MeasureQueueDelay(SimulatedCoordinator& coordinator);
 
     const SimulationOptions& options_;

@@ -49,6 +49,7 @@ struct SimulationOptions {
     double slow_host_share = 0;
     /// The share of its time in which the hypervisor stops a worker, for exponential times with a mean of 50 ms.
     double steal_share = 0;
+    double stalling_host_share = 0;  ///< These workers are stopped for half of the time, for a mean of 200 ms.
     SimulatedFault fault = SimulatedFault::kNone;  ///< It lasts from the start of the last window to the end.
     uint32_t faulty_worker_count = 1;
     /// Sends each scan task to a second worker too. The copy that starts first cancels the other. The product does not

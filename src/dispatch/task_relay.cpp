@@ -91,6 +91,7 @@ private:
 
     void HandleResult(proto::TaskResult result) {
         awaited_tasks_.erase(result.attempt_id());
+        result.set_latency_microseconds((SchedulerClock::now() - start_time_) / std::chrono::microseconds(1));
         if (auto merge = running_merges_.extract(result.attempt_id())) {
             FinishMerge(std::move(result), merge.mapped());
         } else if (should_merge_ && HasInlineOutput(result)) {
@@ -177,6 +178,7 @@ private:
             attempt.set_task_index(task_index);
             attempt.set_attempt_id(input.attempt_id());
             attempt.set_backlog(input.backlog());
+            attempt.set_latency_microseconds(input.latency_microseconds());
             attempt.set_is_cache_thrashing(input.is_cache_thrashing());
         }
         unsent_results_.push_back(std::move(result));

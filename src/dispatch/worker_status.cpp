@@ -21,6 +21,8 @@ constexpr std::chrono::duration<double> kBacklogSmoothingTime{0.25};
 constexpr std::chrono::duration<double> kSilenceUnit{0.3};
 /// A longer silence is forgotten, because the tasks may have been abandoned.
 constexpr SchedulerDuration kMaxSilence = std::chrono::seconds(3);
+/// The weight of one task in the moving average of relative latencies.
+constexpr double kLatencyWeight = 0.125;
 /// The weight of one task in the moving average of late tasks.
 constexpr double kLateTaskWeight = 0.0625;
 
@@ -129,10 +131,18 @@ void WorkerStatus::RecordStartedTask(SchedulerTime now) {
     }
 }
 
+void WorkerStatus::RecordRelativeLatency(double ratio) {
+    relative_latency_ = std::lerp(relative_latency_.load(), ratio, kLatencyWeight);
+}
+
 double WorkerStatus::EstimateBacklog(SchedulerTime now) const {
     const SchedulerDuration silence = now - std::min(now, silence_start_time_.load());
     const double growth = silence > kMaxSilence ? 0 : std::pow(silence / kSilenceUnit, 2);
-    return backlog_ * (1 + growth) /
+    const double excess = std::pow(std::max(1.0, relative_latency_.load()), 2) - 1;
+    const double backlog = backlog_;
+    // An idle worker keeps its row groups, because a cache miss on another would take longer.
+    const double offset = kBacklogOffset * std::min(1.0, backlog);
+    return (backlog + (excess * (backlog + offset))) * (1 + growth) /
            std::max(1.0, std::chrono::duration<double>(now - last_task_time_.load()) / kMaxLatency);
 }
 

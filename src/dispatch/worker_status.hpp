@@ -29,6 +29,8 @@ inline constexpr std::chrono::milliseconds kDefaultProbeTimeout{150};
 inline constexpr std::chrono::milliseconds kLargeClusterProbeTimeout{1000};
 /// A timeout is at least this multiple of the delays that were measured recently.
 inline constexpr int kTimeoutPerDelay = 3;
+/// Added to a backlog before it is compared with another, so that a few calls more or less do not matter.
+inline constexpr double kBacklogOffset = 4;
 
 /// Follows the maximum of recent delays. The decay per sample makes it forget a delay after some tens of samples.
 inline SchedulerDuration UpdatePeakDelay(SchedulerDuration peak_delay, SchedulerDuration delay) {
@@ -93,8 +95,11 @@ public:
     /// Records the load that a task's result reports, whether the worker was called directly or by a relay.
     void RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now, bool is_late = false);
     void RecordStartedTask(SchedulerTime now);
+    /// Records that a task took `ratio` times as long as the mean of its scan.
+    void RecordRelativeLatency(double ratio);
     /// Returns a moving average of the reported backlog. It decays while the worker gets no task, and grows while it
-    /// has tasks and finishes none, because a worker that is stuck reports nothing.
+    /// has tasks and finishes none, because a worker that is stuck reports nothing. It is also scaled by the relative
+    /// latency, because a host that stalls often is slow even with a short queue.
     [[nodiscard]] double EstimateBacklog(SchedulerTime now) const;
     /// Records a task that takes far longer than its stage's others. Returns true if most recent tasks did.
     bool RecordLateTask();
@@ -135,6 +140,7 @@ private:
     double late_task_share_ ABSL_GUARDED_BY(mutex_) = 0;
     std::atomic<SchedulerTime> ejection_end_time_ = SchedulerTime::min();
     std::atomic<double> backlog_ = 0;
+    std::atomic<double> relative_latency_ = 1;
     std::atomic<bool> is_cache_thrashing_ = false;
 };
 

@@ -175,8 +175,17 @@ void QueryScheduler::HandleOutcome(TaskOutcome outcome, SchedulerTime now) {
     proto::TaskResult& result = outcome.result;
     StageState& stage = graph_.GetStages()[outcome.stage_id];
     const auto record_load = [&](const auto& report) {
-        if (const auto* part = TaskGraph::FindRunningPart(stage.tasks.at(report.task_index()), report.attempt_id())) {
-            part->worker->RecordFinishedTask(report.backlog(), report.is_cache_thrashing(), now, part->is_late);
+        TaskState& task = stage.tasks.at(report.task_index());
+        const AttemptPart* part = TaskGraph::FindRunningPart(task, report.attempt_id());
+        if (part == nullptr) {
+            return;
+        }
+        part->worker->RecordFinishedTask(report.backlog(), report.is_cache_thrashing(), now, part->is_late);
+        if (!task.row_groups.empty()) {
+            scan_latencies_[outcome.stage_id].emplace_back(
+                part->worker, report.latency_microseconds() > 0
+                                  ? std::chrono::microseconds(report.latency_microseconds())
+                                  : now - FindAttempt(task, report.attempt_id())->start_time);
         }
     };
     std::shared_ptr<WorkerStatus> last_worker = outcome.callee;
@@ -205,6 +214,7 @@ void QueryScheduler::HandleOutcome(TaskOutcome outcome, SchedulerTime now) {
         graph_.FinishPart(stage, task, std::move(result), now);
     }
     if (stage.IsComplete()) {
+        RecordScanLatencies(std::exchange(scan_latencies_[outcome.stage_id], {}));
         actions_.ReportCompleteStage(stage, *last_worker);
     }
 }

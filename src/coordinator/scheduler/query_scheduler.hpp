@@ -91,6 +91,8 @@ private:
     SchedulerTime next_check_time_;
     uint32_t next_attempt_id_ = 0;
     size_t delivered_task_count_ = 0;
+    /// By stage_id: how long each finished task of a running scan took.
+    std::map<uint32_t, std::vector<TaskLatency>> scan_latencies_;
     QueryRoutes routes_;
     TaskGraph graph_;
 };

@@ -7,6 +7,7 @@
 
 #include "coordinator/scheduler/rendezvous_hashing.hpp"
 #include "dispatch/block_checksum_cache.hpp"
+#include "dispatch/worker_status.hpp"
 #include "storage/segment_list.hpp"
 
 namespace splitplan {
@@ -50,9 +51,6 @@ std::vector<std::vector<RowGroupReference>> PlaceRowGroups(std::span<const RowGr
 std::vector<std::vector<RowGroupReference>> PackRowGroups(std::span<const RowGroupReference> row_groups,
                                                           std::span<const uint64_t> worker_hashes,
                                                           std::span<const double> shares, uint64_t call_weight);
-
-/// Added to a backlog before it is compared with another, so that a few calls more or less do not matter.
-inline constexpr double kBacklogOffset = 4;
 
 struct WorkerLoad {
     double backlog = 0;

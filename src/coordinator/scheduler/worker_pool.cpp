@@ -44,6 +44,19 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers) {
     return hashes;
 }
 
+void RecordScanLatencies(const std::vector<TaskLatency>& tasks) {
+    if (tasks.size() <= kMaxIndependentDelayCount) {
+        return;
+    }
+    std::chrono::duration<double> total_latency = std::chrono::microseconds(1);
+    for (const TaskLatency& task : tasks) {
+        total_latency += task.latency;
+    }
+    for (const TaskLatency& task : tasks) {
+        task.worker->RecordRelativeLatency(task.latency * std::ssize(tasks) / total_latency);
+    }
+}
+
 WorkerPool::WorkerPool(Options options, SchedulerTime now)
     : options_(std::move(options)),
       timeouts_(std::make_shared<ProbeTimeouts>(options_.probe_timeout)),

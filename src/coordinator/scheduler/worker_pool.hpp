@@ -10,6 +10,14 @@ std::vector<uint64_t> ListNameHashes(const WorkerList& workers);
 /// Returns the usable workers, or all of them if none is usable. Probes those that failed or are overdue.
 WorkerList SelectUsableWorkers(const WorkerList& workers, const ProbeFunction& probe_worker, SchedulerTime now);
 
+struct TaskLatency {
+    std::shared_ptr<WorkerStatus> worker;
+    SchedulerDuration latency;
+};
+
+/// Compares each task of one scan with the others, which have similar sizes and the same priority.
+void RecordScanLatencies(const std::vector<TaskLatency>& tasks);
+
 /// Maintains one WorkerStatus per registered worker. Performs no I/O and reads no clock. Thread-safe.
 class WorkerPool {
 public:

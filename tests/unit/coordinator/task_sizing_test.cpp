@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/digest.hpp"
-#include "dispatch/worker_status.hpp"
+#include "coordinator/scheduler/worker_pool.hpp"
 
 namespace splitplan {
 namespace {
@@ -112,6 +112,28 @@ TEST(SplitPlacementTest, BacklogGrowsWhileABusyWorkerFinishesNoTask) {
     EXPECT_LT(worker.EstimateBacklog(now + 10s), 5);
     worker.RecordFinishedTask(/*backlog=*/5, /*is_cache_thrashing=*/false, now + 1s);
     EXPECT_EQ(worker.EstimateBacklog(now + 1s), 5);
+}
+
+TEST(SplitPlacementTest, RelativeLatencyRaisesOnlyTheBacklogOfABusyWorker) {
+    using namespace std::chrono_literals;
+    const SchedulerTime now(1h);
+    std::vector<TaskLatency> tasks(20, {.latency = 50ms});
+    for (TaskLatency& task : tasks) {
+        task.worker = std::make_shared<WorkerStatus>(NodeDescription(), std::make_shared<ProbeTimeouts>(1s), now);
+        task.worker->RecordFinishedTask(/*backlog=*/&task == &tasks[1] ? 0 : 2, /*is_cache_thrashing=*/false, now);
+    }
+    const auto record_scans = [&](SchedulerDuration latency) {
+        tasks[0].latency = tasks[1].latency = latency;
+        for (int index = 0; index < 50; ++index) {
+            RecordScanLatencies(tasks);
+        }
+    };
+    record_scans(300ms);
+    EXPECT_GT(tasks[0].worker->EstimateBacklog(now), 20);
+    EXPECT_EQ(tasks[1].worker->EstimateBacklog(now), 0);
+    EXPECT_EQ(tasks[2].worker->EstimateBacklog(now), 2);
+    record_scans(50ms);
+    EXPECT_NEAR(tasks[0].worker->EstimateBacklog(now), 2, 0.1);
 }
 
 TEST(SplitPlacementTest, RaisesTheShareOfANewWorkerGraduallyInABusyCluster) {
