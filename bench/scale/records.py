@@ -13,6 +13,7 @@ def append_record(path: Path, record: Record) -> None:
         file.write(json.dumps(record, separators=(",", ":")).encode() + b"\n")
 
 
-def read_records(directory: Path, pattern: str) -> list[Record]:
-    """Reads the files that match `pattern` in `directory` and its subdirectories."""
-    return [json.loads(line) for path in sorted(directory.rglob(pattern)) for line in path.read_text().splitlines()]
+def read_records(directory: Path, pattern: str, is_recursive: bool = True) -> list[Record]:
+    """Reads the files that match `pattern` in `directory` and, if `is_recursive`, its subdirectories."""
+    paths = directory.rglob(pattern) if is_recursive else directory.glob(pattern)
+    return [json.loads(line) for path in sorted(paths) for line in path.read_text().splitlines()]

@@ -29,9 +29,9 @@ def main() -> None:
         return int(commit["snapshot_id"])
 
     writer = BatchWriter(create_dataset(options), commit_batch, options.interval)
-    writer.snapshot_ids += [
-        commit["snapshot_id"] for commit in read_records(options.output_directory, COMMITS_FILE_NAME)
-    ]
+    # A subdirectory can hold the commits of another cluster.
+    commits = read_records(options.output_directory, COMMITS_FILE_NAME, is_recursive=False)
+    writer.snapshot_ids += [commit["snapshot_id"] for commit in commits]
     with writer:
         stop_event.wait()
 
