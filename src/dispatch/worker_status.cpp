@@ -123,6 +123,11 @@ bool WorkerStatus::RecordLateTask() {
     return late_task_share_ > 0.5;
 }
 
+double WorkerStatus::GetLateTaskShare() const {
+    const MutexLock lock(mutex_);
+    return late_task_share_;
+}
+
 void WorkerStatus::EjectUntil(SchedulerTime time) { ejection_end_time_ = time; }
 
 void WorkerStatus::RecordStartedTask(SchedulerTime now) {

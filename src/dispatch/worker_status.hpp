@@ -103,6 +103,7 @@ public:
     [[nodiscard]] double EstimateBacklog(SchedulerTime now) const;
     /// Records a task that takes far longer than its stage's others. Returns true if most recent tasks did.
     bool RecordLateTask();
+    [[nodiscard]] double GetLateTaskShare() const;
     /// An ejected worker gets no new tasks and its running ones are hedged, but its outputs are still read.
     void EjectUntil(SchedulerTime time);
     [[nodiscard]] bool IsEjected(SchedulerTime now) const { return now < ejection_end_time_.load(); }

@@ -12,6 +12,8 @@ constexpr int kHedgeBurstCount = 16;
 /// Each return of a worker that is still slow delays some queries.
 constexpr std::chrono::seconds kEjectionDuration{5};
 constexpr size_t kWorkersPerEjection = 10;
+/// The substitutes of an ejected worker are overloaded, and can reach the limit on ejections just before it returns.
+constexpr double kReplacementLateTaskShare = 0.7;
 /// This many workers can be slow together by chance.
 constexpr size_t kMaxIndependentDelayCount = 8;
 /// Short enough that the tasks of paused workers are still hedged before their keepalive fails them.
@@ -138,9 +140,18 @@ void WorkerPool::EjectWorker(WorkerStatus& worker, SchedulerTime now) {
     const MutexLock lock(mutex_);
     const size_t unusable_count =
         std::ranges::count_if(*workers_, [&](const auto& item) { return !item->IsUsable(now); });
-    if (workers_->size() > 2 && unusable_count * kWorkersPerEjection < workers_->size() && !worker.IsEjected(now)) {
-        worker.EjectUntil(now + kEjectionDuration);
+    if (workers_->size() <= 2 || worker.IsEjected(now)) {
+        return;
     }
+    if (unusable_count * kWorkersPerEjection >= workers_->size()) {
+        const auto other_worker = std::ranges::find_if(
+            *workers_, [&](const auto& item) { return item->IsEjected(now) && item->IsResponsive(now); });
+        if (other_worker == workers_->end() || worker.GetLateTaskShare() <= kReplacementLateTaskShare) {
+            return;
+        }
+        (*other_worker)->EjectUntil(now);
+    }
+    worker.EjectUntil(now + kEjectionDuration);
 }
 
 bool WorkerPool::TryReserveHedge(SchedulerTime now) {

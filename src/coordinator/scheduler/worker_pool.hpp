@@ -49,7 +49,8 @@ public:
     SchedulerDuration UpdateQueueDelay(SchedulerDuration event_delay, SchedulerTime now);
     /// Limits the rate at which all queries together hedge tasks of responsive workers.
     bool TryReserveHedge(SchedulerTime now);
-    /// Ejects `worker` for a few seconds, unless that would leave too few workers.
+    /// Ejects `worker` for a few seconds. If that would leave too few workers, it can only replace an ejected one, and
+    /// only if a far larger share of its tasks is late than an ejection needs.
     void EjectWorker(WorkerStatus& worker, SchedulerTime now);
 
 private:

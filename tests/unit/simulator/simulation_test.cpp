@@ -52,6 +52,17 @@ TEST(SimulationTest, StarvedWorkerAtMostTriplesTheShortP99) {
     EXPECT_LT(windows[2].short_p99_seconds, 3 * windows[1].short_p99_seconds);
 }
 
+TEST(SimulationTest, StarvedWorkerIsEjectedAgainAlthoughItsSubstituteIsLate) {
+    const auto windows = RunSimulation({.seed = 2,
+                                        .window_seconds = 15,
+                                        .window_count = 3,
+                                        .worker_count = 10,
+                                        .thread_count = 2,
+                                        .coordinator_count = 3,
+                                        .fault = SimulatedFault::kStarvation});
+    EXPECT_LT(windows[2].short_p99_seconds, 3 * windows[1].short_p99_seconds);
+}
+
 /// The parameters are the fault, the worker count and the seed.
 class SimulatedFaultTest : public testing::TestWithParam<std::tuple<SimulatedFault, uint32_t, uint64_t>> {};
 
