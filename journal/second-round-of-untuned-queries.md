@@ -47,6 +47,15 @@ Only the choice of a join's distribution sees the observed count, so an unchange
 decision in it: it is a checksum of the delivered chunks, and a revision precedes them. The tests cover both directions. **Its gain is not measured**, because I know of no benchmark
 query that it revises: one broadcast had 2.8 times its estimate, and was still the better plan. It guards against a broadcast that correlated predicates make 100 times larger than estimated.
 
+## Result
+
+On the new validation half, which was not profiled, the peer takes 1.45 times our weighted CPU time, and on the tuning half 1.6 times. The latency ratio is 0.75, because
+short queries take about 18 ms against 12. [The benchmark page](../docs/benchmarks.md#varied) has the tables.
+
+**A regression that only scale factor 30 showed.** Before the planner's changes, the best of two runs had ratios of 1.65 remote and, in one run, 1.62 hybrid; afterwards they were 1.52 and 1.58.
+Remote q04 went from 0.2 to 1.5 s, and q22 from 0.46 to 0.57 s. Their estimates satisfy the rule that deduplicates a semi join's keys, because it ignored the date range on `orders`.
+q04 then groups about 41 million keys instead of filtering by 1.7 million. I had measured the rule only with 500,000 keys.
+
 ## Wrong guesses
 
 - I expected rows of 16 instead of 40 bytes to halve the group table's time. q18 gained a third, and o01, with three string keys, nothing. A shuffled row still passes through
@@ -60,7 +69,9 @@ query that it revises: one broadcast had 2.8 times its estimate, and was still t
 
 | Kind | Latency, ours / peer | Cause |
 |---|---|---|
-| Hybrid TPC-H q10 at scale factor 30 | About 5 | The client spends 15 s of CPU time in every run. Its 4.5 million customers with five opaque columns probably exceed the 256 MiB cache of encoded inputs. |
+| Hybrid TPC-H q10 at scale factor 30 | 5.8 | The client spent 15 s of CPU time in a repeated run. Its 4.5 million customers with five opaque columns probably exceed the 256 MiB cache of encoded inputs. |
+| t66, formerly v30, a self-join on four keys and an inequality | 4.6 | Unknown. It took 0.4 to 0.7 times the peer's latency with the five sets of literals that I tried, so other literals probably get another plan. |
+| v69; t62; t35 | 2.9; 2.5; 2.2 | v69 is a validation template, and was not examined. t35 has several stages of one task. |
 | `first(x ORDER BY a, b)` with many groups | 2.7 to 2.9 | `arg_min` of sort keys allocates per group. |
 | Ungrouped quantiles of decimals and doubles | 1.6 to 2.4 | One task receives all rows. |
 | Millions of groups on strings (o01, o02), `count(DISTINCT (a, b))` | 2.1 to 2.2 | The exchange, and no group table for nested keys |

@@ -71,6 +71,6 @@ the suspect: an idle cluster now runs small scans as more tasks. A worker with a
 
 | Idea | Reason |
 |---|---|
-| Choosing between a broadcast and a shuffle from actual sizes | It needs both plans in the stage graph, and the decision in resume tokens and cache keys. No profiled query lost much to a wrong choice. Only the build side of a shuffled join, key filters and task counts follow actual sizes. |
+| Choosing between a broadcast and a shuffle from actual sizes | It needs both plans in the stage graph, and the decision in resume tokens and cache keys. No profiled query lost much to a wrong choice. It was [built later](second-round-of-untuned-queries.md#revising-a-plan), by planning again. |
 | Building a large broadcast's index on several threads | A worker's other tasks wait for it, which is why t35 is the slowest template against the peer. |
 | A lower fixed cost | A trivial query still takes about twice the peer's latency. A third of the client's profile is DuckDB's binder and optimizer, and half of the coordinator's is gRPC and the kernel. Planning during the pin would save about 1 ms. |
