@@ -1,7 +1,7 @@
 # Storing and maintaining materialized views
 
 A view must equal its table in every snapshot, cost a query no planning time at 250,000 segments, and survive compaction,
-which rewrites each row several times. All figures are from one 32-core AMD EPYC machine under a load average of 90 to 185, so
+which rewrites each row several times. All figures are from one 32-core AMD EPYC machine under a load average of 20 to 185, so
 CPU times and bytes are comparable and wall times are noisy.
 
 ## Which parts a query reads
@@ -36,12 +36,12 @@ each commit, which is the worst case for parts that follow it. Each cell has thr
 
 | | No views | Per run, after the commit | Delta in the commit |
 |---|---|---|---|
-| `load` latency, s | 2.4, 2.7, 1.7 | 2.3, 1.8, 1.6 | 2.6, 2.2, 1.6 |
-| Slowest `load`, s | 3.0, 4.6, 2.5 | 3.1, 2.5, 3.3 | 4.9, 2.9, 1.8 |
-| Cluster CPU per commit without queries, s | 1.17, 1.15, 1.20 | 1.59, 1.64, 1.81 | 1.30, 1.47, 1.46 |
-| Stored MB per commit | 12.7, 12.7, 12.7 | 16.3, 16.8, 16.8 | 16.8, 16.8, 16.8 |
-| Aggregate query, CPU ms | 14.1, 14.3, 14.6 | 9.4, 8.2, 8.6 | 4.2, 4.7, 4.7 |
-| Filtered query, CPU ms | 7.7, 7.6, 7.1 | 4.6, 4.3, 4.5 | 2.0, 2.0, 2.8 |
+| `load` latency, s | 1.6, 1.3, 1.7 | 1.5, 1.8, 1.6 | 1.4, 2.0, 2.5 |
+| Slowest `load`, s | 2.2, 1.5, 3.6 | 2.3, 2.2, 2.6 | 2.2, 2.5, 3.8 |
+| Cluster CPU per commit without queries, s | 1.34, 1.27, 1.30 | 1.91, 1.89, 1.82 | 1.79, 1.72, 1.77 |
+| Stored MB per commit | 12.7, 12.7, 12.7 | 16.8, 16.8, 16.8 | 16.8, 16.8, 16.8 |
+| Aggregate query, CPU ms | 11.4, 10.6, 11.1 | 7.6, 7.6, 8.1 | 5.1, 4.5, 5.1 |
+| Filtered query, CPU ms | 6.1, 6.0, 5.8 | 3.9, 3.8, 3.4 | 2.6, 2.7, 2.5 |
 
 The delta wins on CPU time, and its added latency is within this machine's noise. It is still off by default
 (`builds_views_in_commits`): it makes every append wait for workers, which were idle here and are not at peak, and the query gain
@@ -66,7 +66,7 @@ meanwhile and merged them into a large part, the commit discarded that part. It 
 
 ## Building and merging
 
-One worker thread, on 31.4 million rows of one day of the 1/64 slice, 15,625 routes:
+The first builder read Parquet from the object store. One worker thread, on 31.4 million rows of one day of the 1/64 slice, 15,625 routes:
 
 | View | CPU s | Rows | MB |
 |---|---|---|---|
@@ -84,8 +84,42 @@ view whose first key has only a few values shows no overlap, and stays unreduced
 
 On the 1/16,000 slice, the eight views of `suggest --apply` took 3.9% of the table's 699 MB, in 1 to 6 segments each.
 
+## Builds are queries
+
+On separate machines with 207 million rows per core, that builder had not finished the first view after 150 s. Each view downloaded and
+decoded its columns again, and ran DuckDB's operators. A monthly view was written by day and then merged.
+
+| Option | Assessment |
+|---|---|
+| One task builds all views from one download | Not built. It still downloads 23 of 27 bytes per row, and needs 1.4 GB for 32 million decoded rows. |
+| Each worker stores view segments for the row groups that it caches | Not built. Row groups are placed by hash, so a day would yield 40 small segments. |
+| **A part is a query with `ORDER BY`; workers store ranges of its result** | Chosen. It reuses the cache, the kernels, the shuffle, spilling and retries. |
+
+A task's size is then bounded per worker, so a part covers a whole period at once. Worker CPU nanoseconds per base row, on five days of the 1/192 slice
+(63 million rows, three one-thread workers), in one run each. Both changes were measured only together.
+
+| View | From Parquet | As a query | Object store's CPU, before and after |
+|---|---|---|---|
+| Totals by route and day | 76 | 10 | 57, 4 |
+| By route, day, service level and transit hours | 265 | 185 | 52, 18 |
+| The same by month, from the daily view | 267 | 116 | 28, 8 |
+| Top 100 by route and month | 240 | 88 | 110, 5 |
+| Lost shipments | 119 | 67 | 93, 15 |
+| By route and carrier | 117 | 31 | 42, 3 |
+| All | 1,084 | 497 | 382, 53 |
+
+- That run still downloaded the row groups that balancing moved to a second worker. Initial builds now use first choices only; its own gain was not measured.
+- What remains follows the output: the second view has 15% of the table's rows, and each is hashed, sorted and encoded. A third of the top 100 is `date_trunc`, which the rank filter evaluates per row.
+- **It costs small commits more.** The two views above add 0.59 s of CPU time per commit, against 0.47 s with the first builder in earlier runs.
+- A build is discarded if compaction replaces one input. Late rows keep compacting the small runs of 30 partitions, so those runs get a separate task. This was reasoned, not observed.
+- The coordinator compares the stored row count with the query's, because a worker of an earlier release would answer the request with no segments.
+
+**A correction still uncovers a whole part.** On the 1/5,000 slice, which is far below the bound of 2 Gi rows, one `--merge-on` row uncovered 6% of the largest view, 42% to 89% of five
+others and all of the five smallest. After 70 s and 45 s of worker CPU time, two were still incomplete; maintenance pauses between its updates.
+
 ## Damage
 
 A query that fails on a view segment is planned again without views, within the same call. Two schedules of the history checker
 with 42 triggered faults, 10 of them the deletion or corruption of every view segment, had no violation and no failed read in 1,986 reads, of
-which 86 used a view.
+which 86 used a view. With builds as queries, `fault.runner --seed 31 --fault-count 30 --filter 'view|(kill|pause)\w* worker'` triggered 29 faults, and had no
+violation and no failed read in 807 reads, of which 43 used a view.

@@ -66,17 +66,32 @@ About 2 ms of each figure is fixed. Each part's own gain:
 
 The last pair comes from separate runs, between which the query without views also went from 98 to 69 ms.
 
+## Weeks, and wide sums
+
+On the 1/5,000 slice (83 million rows), with a plan that holds 199 of its 200 routes:
+
+| Change | Before | After |
+|---|---|---|
+| Weekly and quarterly candidates; a weekly top 100 takes 0.63% of the table. Rows that q03 scans | 4.4 million | 0.8 million |
+| Run kernels for values of over 32 bits, as a view's sums are. Task CPU ms of q02, in three alternating runs | 22.6 to 23.5 | 17.2 to 17.9 |
+
+The new candidates exposed three faults of the advisor. A time range was recorded as needing years, which weeks do not divide. Size bounds
+omitted NULL keys. And a view that had once become redundant was never reconsidered, so a second `suggest` proposed it.
+
 ## Misses
 
-**2 core-seconds per short query is out of reach.** A plan at 60 TB matches about 730 times these rows. Scaling the times above, less the fixed
-part, gives roughly 5 core-seconds for q02, 6 for q03 and 75 for q06, and a weighted mean of about 9. That overstates costs that are per row group here.
+**2 core-seconds per short query is out of reach.** The difference in the workers' CPU time between that plan and one with 9 routes, times 315, gives
+the cost of a plan at 60 TB. That is 2.9 core-seconds for q02, 0.5 for q03, 93 for q06, and nothing measurable for q01 and q05: a weighted mean of 9, or 0.9 without q06.
+q04 takes 7. This omits the costs per row group, which both plans share.
 
-- No view helps q06, which alone exceeds the target. Route, customer and transit hours together are nearly unique, and the median is grouped by a column of another table.
+- No view helps q06. Route, customer and transit hours together are nearly unique, and the median is grouped by a column of another table.
+  Its scan would have to take about 3 ns per row instead of 24. Exchanging its sets as bitmaps gained 2% to 14% with the large plan and nothing with the small one.
+  Unrolling its two scatter loops, which are 37% of the profile, gained nothing. Neither was kept. Not tried: one view for the distinct customers and a view over the join for the median.
 - No view helps q08, which compares each weight with a local value, or q09, which joins on the shipment id.
-- q03 scans about 15 days of base rows, because a daily top 100 no longer fits in the budget.
-
-Not tried: weekly views as candidates. By the row counts they would cut q03's edge to a quarter for about 0.7% of the table.
-The advisor also prices a view row like a base row, although q02's view rows cost about 9 ns to aggregate and its base rows 4 ns.
+- **Views do not pay on the varied benchmark.** They make a few queries 2 to 13 times cheaper, but the long queries that take most of the CPU time need single rows.
+  Rounds with views had 4% to 13% less throughput. The coordinator, catalog and object store used about 2 ms more per query, or 3%. The clients, whose work
+  is the same, also used 5% to 9% more CPU time in those rounds, so the rest may be the shared machine.
+- The advisor prices a view row like a base row, and charges nothing for maintenance. It therefore proposes views for tables of a few thousand rows.
 
 ## Defects and wrong guesses
 
@@ -91,5 +106,7 @@ The advisor also prices a view row like a base row, although q02's view rows cos
 several and 1,337 in a past snapshot. There were four reports, none a wrong answer. In three, the cluster raised an overflow in
 `count(a * b)` with and without views, which plain DuckDB's statistics had optimized away. In one, a DOUBLE sum whose exact value is 0 was
 -4e-10 against 1e-9. The oracle now accepts an error that unoptimized DuckDB also raises, and the DOUBLE factors have one sign.
+
+With builds as queries, two runs with `--seed-count 21`, from the seeds 1100 and 1200, had 40,320 queries each and no report. 21,513 and 21,044 read a view.
 
 The general fuzzer's queries were also repeated after `suggest --apply` with no effective budget: 730 were equal, and about 120 of them read a view.
