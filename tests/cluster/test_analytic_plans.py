@@ -40,6 +40,8 @@ QUERIES = [
               list(id ORDER BY small DESC NULLS FIRST, id) FILTER (flag) FROM {0} GROUP BY ALL""",
     "SELECT flag, md5(string_agg(longer ORDER BY label COLLATE NOCASE, -id)) FROM {0} GROUP BY ALL",
     "SELECT item, list(DISTINCT label ORDER BY label DESC) FROM {0} GROUP BY ALL",
+    """SELECT item, first(id), last(id), list(small), string_agg(DISTINCT label ORDER BY label)
+       FROM (FROM {0} ORDER BY price, id) GROUP BY ALL""",
     # Windows and DISTINCT ON.
     "SELECT id, max(price) OVER w, avg(small) OVER w, count(*) OVER w FROM {0} WINDOW w AS (PARTITION BY account)",
     "SELECT id, sum(price) FILTER (small > 0) OVER (PARTITION BY label, flag) FROM {0} QUALIFY id % 9 = 0",

@@ -15,22 +15,28 @@ bool AreComparedByBytes(const ExpressionList& keys) {
     return std::ranges::all_of(keys, HasBitwiseEquality, &duckdb::Expression::return_type);
 }
 
-/// Returns nullptr unless all ordered calls have the same order, and a GroupTable computes `aggregate`.
+/// Returns nullptr unless all ordered calls have the same order, no other call depends on the order of the input, and a
+/// GroupTable computes `aggregate`.
 duckdb::BoundOrderModifier* FindCommonOrder(duckdb::LogicalAggregate& aggregate) {
     if (aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty() ||
         !AreComparedByBytes(aggregate.groups)) {
         return nullptr;
     }
     duckdb::BoundOrderModifier* order = nullptr;
+    duckdb::LogicalAggregate unordered_calls(0, 0, ExpressionList());
     for (const auto& expression : aggregate.expressions) {
         const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
         if ((call.IsDistinct() && !AreComparedByBytes(call.children)) || IsVolatile(call) ||
             (call.order_bys && order != nullptr && !duckdb::BoundOrderModifier::Equals(*order, *call.order_bys))) {
             return nullptr;
         }
-        order = call.order_bys ? call.order_bys.get() : order;
+        if (call.order_bys) {
+            order = call.order_bys.get();
+        } else {
+            unordered_calls.expressions.push_back(call.Copy());
+        }
     }
-    return order;
+    return IsDeterministic(unordered_calls) ? order : nullptr;
 }
 
 }  // namespace
