@@ -88,3 +88,12 @@ Only the first two rows and the [`ROLLUP`](value-summaries.md#spilling) had thei
 
 The sort remains the worst gap, at 3.7 to 7.5 times DuckDB's latency. A parallel sort needs range partitions from a sample and
 an ordered last stage. Not built.
+
+## A better estimate made q08 slower
+
+Freight throughput fell to 0.78 times that of `ad3ebeb`, and we suspected evicted indexes, smaller partitions and the paged cache. A profile of both builds showed
+DuckDB's hash join in one and our index in the other. The planner now estimated 83,000 rows for q08's scan (304,000 in fact, of 50 million), and a side below
+`max_gather_rows` was broadcast without comparing costs. One task then deduplicated the 6.1 million uploaded rows, and another probed with all of them.
+
+That shortcut now applies only if the other side is distributed. q08's task time fell from 249 to 152 ms with a new upload, and from about 270 to 11 ms
+with a cached one (busy machine). On 40 workers the costs still choose the gather, because each would index the upload.

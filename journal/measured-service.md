@@ -100,9 +100,40 @@ It was not built, because freight has no such gap: q02 and q07 cost about the sa
 On freight, the waiting large queries are mostly q08, whose uploads fill the memory for batches. Every small output then created a spill file, and the
 kernel had 24% of one worker profile, against 9% at `ad3ebeb`. Buffers above 256 KiB now leave a quarter of that memory free. That change's own gain was not measured.
 
+## A threshold that large queries do not inflate
+
+With the step at two means, half of the varied mix's long templates (100 to 200 ms) were typical, because the other half made the mean 90 ms, while
+short templates average 9. With views or dense data the opposite happened: the mean was so close to a typical query that q02, q04 and q06 crossed it.
+The threshold T now solves T = 4 mean(min(service, T)). It is at least four typical services, and by Markov's inequality fewer than a quarter of the queries exceed it.
+
+Single rounds on the tuning half, 8 server cores. Compare rows of one machine. The idle one varied by a quarter in CPU time per query.
+
+| Machine | Threshold | Factor | Queries/s | Short p50, ms | Short p99, ms | Long p99, s |
+|---|---|---|---|---|---|---|
+| Idle | 2 means | 100 | 62 | 182 | 398 | 31 |
+| Idle | 4 capped means | 100 | 65 | 178 | 348 | 26 |
+| Idle | **4 capped means** | **300** | 79 | 81 | 163 | 22 |
+| Idle | 4 capped means | 1,000 | 67 | 47 | 308 | 28 |
+| Busy | 2 means | 100 | 59 | 275 | 443 | 31 |
+| Busy | 3.5 capped means | 100 | 62 | 208 | 324 | 17 |
+| Busy | 3.5 capped means | 300 | 71 | 92 | 213 | 19 |
+| Busy | 3.5 capped means | 1,000 | 58 | 58 | 163 | 20 |
+
+We chose 4 over 3.5 by calculation, to keep freight's q06 typical on dense data. Task threads at a higher nice value gave 273 ms against 324 in one
+pair and 202 against 163 in another, so that was not adopted.
+
+## Priority inversion
+
+Freight could not rank those four settings: its short p99 was 0.85, 1.7, 1.2 and 2.0 s, three to ten times the median, with 12 to 14 s of work evicted for memory.
+Our explanation, from reading the code: a delayed q08 keeps its decoded upload, three of which fill a worker's share. Later ones wait for that memory with no service,
+so they count as typical and fill the room for started tasks; after 10 s they fall back to DuckDB's join.
+
+A task that waits for an input's memory, or for an index that another query builds, now promotes a holder for one slice whenever it gets a turn itself.
+Charging those slices to the waiter was not built, because it would make the waiters large and let them accumulate again. Lending for memory instead
+ends after 0.5 s. This change was measured only together with the others.
+
 ## Not solved
 
-- A large query that builds a shared index can be preempted while a short one waits for that index. The builder does not inherit the waiter's priority.
 - Service is CPU time only. A scan that mostly waits for storage is demoted late, and holds started tasks meanwhile.
-- A short query that exceeds two means waits like a long one. That, or a shared index, is probably why t17's p99 was 27 to 31 s in three of four
+- A short query that exceeds the threshold waits like a long one. That, or a shared index, is probably why t17's p99 was 27 to 31 s in three of four
   rounds on the busy machine; on the idle one it was 0.5 to 1.5 s.

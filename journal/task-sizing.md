@@ -55,3 +55,10 @@ A scan of 300 small segments, median of 15, one run:
 Downloads stay flat because the coordinator re-encodes batches under 4 KiB together. CPU grows by about 0.4 ms per
 worker, which projects to 0.4 s for a query on 1,000 workers. Merging partial results through a tree would not remove
 that; the calls themselves would have to go through one. Neither is built. Only uploads spread through a tree.
+
+## How large a task can be
+
+Tasks of at most 25 estimated ms date from before preemption. At 60 TB's density the estimate is up to 100 times too high, because the scan skips whole runs,
+so one thread ran 11 to 22 tasks of 1 ms, each of which repeated its set-up, its top-n threshold and its value summaries. With 1,000 ms, a worker's CPU time on the
+slice 1/4000 fell from 13.0 to 6.5 ms for q01, 39 to 20 for q02, 18 to 8.5 for q03 and 48 to 30 for q06. The price is that a retry or an eviction repeats more work.
+Stages that stream to the client or have a `LIMIT` keep 25 ms. Tests set `max_task_milliseconds` to 25, so that their small tables still have many tasks.

@@ -74,3 +74,6 @@ traffic was not measured.
 In one warm lookup, the critical path was 2.9 ms for the pin, 0.8 for planning, 1.7 for queueing and 1.0 for the task. Running the
 query on the cached head while the catalog confirms it would hide the pin, at the price of a restart after a commit. It was not built.
 The client's 120 ms are 38% kernel and 26% dynamic linking.
+
+A later profile of eleven short varied templates was as flat. Half of a worker's samples were in tasks, of which deserializing the plan took 4%, binding the scan 6% and DuckDB's
+preparation 6% of the process; gRPC's threads took 31%. On the coordinator, planning took 18% and gRPC's event engine 34%. A plan cache could save at most a tenth, and was not built.
