@@ -54,7 +54,8 @@ short queries take about 18 ms against 12. [The benchmark page](../docs/benchmar
 
 **A regression that only scale factor 30 showed.** Before the planner's changes, the best of two runs had ratios of 1.65 remote and, in one run, 1.62 hybrid; afterwards they were 1.52 and 1.58.
 Remote q04 went from 0.2 to 1.5 s, and q22 from 0.46 to 0.57 s. Their estimates satisfy the rule that deduplicates a semi join's keys, because it ignored the date range on `orders`.
-q04 then groups about 41 million keys instead of filtering by 1.7 million. I had measured the rule only with 500,000 keys.
+q04 then groups about 41 million keys instead of filtering by 1.7 million. I had measured the rule only with 500,000 keys. It now counts range predicates and applies
+to at most a million keys; scale factor 30 was not run again.
 
 ## Wrong guesses
 

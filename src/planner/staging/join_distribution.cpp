@@ -362,13 +362,17 @@ void DeduplicateKeySide(StageBuilder& builder, LogicalOperator& join) {
         keys.push_back(GetOperand(condition, side)->Copy());
     }
     const SideEstimate rows = EstimateSide(builder, join, side);
-    const double other_row_count = EstimateRowCount(builder, *join.children[1 - side]);
+    const double other_row_count = EstimateRowCount(builder, *join.children[1 - side]) *
+                                   EstimateRangeSelectivity(builder.GetOptions(), *join.children[1 - side]);
+    // The grouping forgoes the other side's key filter. This bounds the loss if that side was overestimated.
+    const double max_key_count = kMaxEstimationError * static_cast<double>(builder.GetOptions().max_gather_rows);
     // Workers cache the index of a table's broadcast.
     if (!rows.is_scan_pipeline || (rows.copies_table && rows.fits_broadcast) ||
         other_row_count <= static_cast<double>(builder.GetOptions().max_gather_rows) ||
         !std::ranges::all_of(keys, HasBitwiseEquality, &duckdb::Expression::return_type) ||
         EstimateGroupCount(builder, *join.children[side], keys) >
-            std::min(EstimateRowCount(builder, *join.children[side]) / kMinRowsPerKey, 2 * other_row_count)) {
+            std::min({EstimateRowCount(builder, *join.children[side]) / kMinRowsPerKey, 2 * other_row_count,
+                      max_key_count})) {
         return;
     }
     const auto group_index = builder.AllocateTableIndex();
