@@ -58,6 +58,8 @@ part of the lost call's age. Carrying the attained service over would be exact, 
 
 ## Not solved
 
+[A later run](slow-hosts.md) examines the first two.
+
 - **A starved coordinator answers probes in time**, and some of its queries wait until the starvation ends. We guessed that they wait for admission, and delayed
   probe answers by that wait. The ratios were then 7.2 and 10.9, so the change was dropped. The cause is not known.
 - **Restarting all workers with warm disks** still costs about 20 s of throughput, although they serve again after 2 to 4 s. Ten q08 failed with the retryable `UNIT_LOST`.
