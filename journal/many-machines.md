@@ -1,6 +1,6 @@
 # What broke on 21, 51, 200 and 1,000 machines
 
-The method and the final figures are in `docs/benchmarks-scale.md`. Most failures below had not appeared with 128 worker
+The final figures are in [release-scale-results.md](release-scale-results.md). Most failures below had not appeared with 128 worker
 processes on one machine, where the network is free, all workers are equally fast and one Garage process serves all.
 
 ## Checking answers without the data

@@ -41,3 +41,17 @@ with 12 columns and a faster reaction to silence; the product's settings are in 
 
 The model has no shuffles, merges or connection costs, and overestimated 900 workers by a third. **We therefore predict 90 to 115 queries per second on 920 workers, a ratio
 of 70 to 85%, and a short p50 near 1 s.** With 1,500 in flight we predict no less throughput, a short p50 of about 10 s and a few percent of `OVERLOADED`, as measured on 205 machines.
+
+## Outcome
+
+Only 500 machines were available, so **the prediction for 920 workers is untested**. We found later that its figures for 40 workers and for 4 columns came from a build with earlier constants.
+
+| 422 workers | Measured |
+|---|---|
+| Queries per second, and ratio to 40 workers | 108 and 81%, within the range predicted for 920 |
+| Short p50 | 0.93 s |
+| 1,500 in flight | 166 per second, a short p50 of 3.3 s and 0.2% `OVERLOADED`, all better than predicted |
+
+The profiles support the hypothesis: queueing accounts for the whole difference in latency, and hosts that lost much time to other tenants were last most often.
+With `--stalling-host-share 0.05` and the [correction for such hosts](scaling-limits.md#hosts-that-stall), seeds 1 and 2 give 135 and 173 queries per second for 40 workers,
+119 and 122 for 422 (116 measured), and 117 and 119 for 920. The model thus expects little further loss from 422 to 920, but it omits the shuffles and merges that grow there.
