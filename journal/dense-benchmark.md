@@ -22,9 +22,9 @@ used 76 core-seconds per completed query on the slice 1/64, and the new ones at 
 - q03 and q04 read a few output rows from many row groups, and cost 3 to 4 times more task time per matching row than before.
 - q04 and q02 count as large queries here, which probably explains a short p99 of over ten times the median.
 
-The next steps are one submission of reads for many row groups, and less work per row group. Neither was tried.
+This led to [direct, batched reads](direct-reads.md).
 
-## What went wrong with the run
+## What went wrong with that run
 
 - A rehearsal on 8 machines loaded 50 MB/s per loader. Twenty loaders and 64 one-core Garage nodes reached 19 MB/s each, so a load took 12 minutes instead of 5.
 - To save time we started the second deployment's Garage on the busy storage hosts. It was not ready after 200 s, twice: with the new launcher, whose peer
@@ -32,3 +32,29 @@ The next steps are one submission of reads for many row groups, and less work pe
   That left time only for the slice 1/128, and none for building views.
 - The rehearsal covered only `ad3ebeb`. The new code's cost on virtual disks would have shown on two workers an hour earlier.
 - The machines were released before one client host's records had been copied.
+
+## The slice 1/64 at `452093b`
+
+- **Loading** took 526 s on 54 loaders of 8 cores, each with its own coordinator. The 56 Garage nodes of 2 cores seem to have been the limit:
+  a sampled one was 5% idle, and a sampled loader about half idle.
+- **Warm caches were not warm.** `bench.dense.warm` left 7.5 to 9.7 GB on each worker. In the first 3 minutes of traffic, workers then wrote
+  about 30 MB/s each, up to 15 GB on a sampled one, and the cluster completed about 20 queries in 2 minutes. We take these for the second copies of hot columns,
+  which compete with queries for a worker's only core. The one-machine benchmark hides this, because it waits for an idle cluster first.
+- **`suggest` needed about 190 s for its estimates**, beside the last queries of that traffic. One estimate had a single-task stage of 135 s, and another one of 56 s.
+- **`--apply` builds one view at a time**, and in one sample half of the workers were idle. Its first view, q02's by day, had covered 31% of the rows after
+  about 150 s and was heading for 5 GB. We dropped it and created seven views concurrently, with definitions that `suggest` had given on smaller slices.
+  The daily totals and the lost shipments were complete after about 60 s.
+- No time remained for `--merge-on`, the replacement of a worker, half the cache memory, or a second slice that would separate the fixed cost.
+
+## Compaction stalls behind view builds
+
+In the 30-minute run of the full-rate writer, compaction committed six batches in the first 2 minutes, and then nothing until the traffic ended.
+The workers had no active merge call. The coordinator's stacks were in `RunViewQuery`: a batch of merges commits together with its outputs' view parts,
+and those builds are queries, which a saturated worker delays by their size. Single stages took up to 257 s, and a batch needs builds for ten views.
+The delay feeds itself, because each commit adds 31 segments that queries then scan.
+
+It is not fixed. The candidates are a reserved share of the workers for the builds that a commit waits for, and committing a merge without its parts after a timeout.
+The run predates `b4a3970`, which removes one priority inversion. We do not know whether the stall in an earlier fault run had this cause.
+
+A second known fault also remains. A correction makes a batch repeat only the key ranges that it touched, but the whole batch is discarded after nine conflicts.
+Corrections that arrive faster than one range is merged can therefore keep it from committing.

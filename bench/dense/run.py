@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from bench.dense.costs import print_costs, read_costs
@@ -75,6 +76,16 @@ class DenseBenchmark:
             usage = {"query": arrival.request.query.name, "counters": counters}
             append_record(self.record_directory / f"{phase_index}.usage.jsonl", usage)
 
+    def run_writer_alone(self) -> None:
+        with run_in_background(self._get_command("write", self.record_directory)):
+            time.sleep(self._options.unloaded_duration)
+
+    def print_commit_latency(self, name: str, start_time: float) -> None:
+        commits = read_records(self.record_directory, COMMITS_FILE_NAME)
+        if seconds := [item["end_time"] - item["start_time"] for item in commits if item["start_time"] >= start_time]:
+            p50, p99 = np.quantile(seconds, [0.5, 0.99], method="inverted_cdf")
+            print(f"{name}: commit_count={len(seconds)} p50_seconds={p50:.2f} p99_seconds={p99:.2f}", flush=True)
+
     def run_peak(self) -> None:
         options = self._options
         arguments = [f"--session-count={options.session_count}", f"--concurrency={options.concurrency}"]
@@ -136,6 +147,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--warm-up-count", type=int, default=100, help="requests before the measurements")
     parser.add_argument("--request-count", type=int, default=1000, help="requests that run one at a time")
     parser.add_argument("--duration", type=float, default=120, help="seconds of peak traffic beside the writer")
+    parser.add_argument("--unloaded-duration", type=float, default=0, help="seconds of the writer alone after the peak")
     parser.add_argument("--concurrency", type=int, default=150, help="queries in flight at peak")
     parser.add_argument("--skip-check", action="store_true", help="do not check the answers")
     parser.set_defaults(plan_day_count=MIN_PLAN_DAY_COUNT)
@@ -168,8 +180,14 @@ def main() -> None:
         if options.request_count:
             benchmark.run_serially(SERIAL_PHASE, options.request_count)
             print_costs(read_costs(dataset, benchmark.record_directory, SERIAL_PHASE), {})
-        if options.duration:
-            benchmark.run_peak()
+        for name, duration, run_phase in (
+            ("peak", options.duration, benchmark.run_peak),
+            ("unloaded", options.unloaded_duration, benchmark.run_writer_alone),
+        ):
+            if duration:
+                start_time = time.time()
+                run_phase()
+                benchmark.print_commit_latency(name, start_time)
         if not options.skip_check:
             benchmark.check_answers()
     records = read_records(benchmark.record_directory, "*.requests.jsonl")
