@@ -44,6 +44,10 @@ This led to [direct, batched reads](direct-reads.md).
 - **`--apply` builds one view at a time**, and in one sample half of the workers were idle. Its first view, q02's by day, had covered 31% of the rows after
   about 150 s and was heading for 5 GB. We dropped it and created seven views concurrently, with definitions that `suggest` had given on smaller slices.
   The daily totals and the lost shipments were complete after about 60 s.
+- **We expected views to raise the throughput of the mix, and after two minutes they did not.** Completions per 15 s were 164, 382, 221, 165, 110, 34, 41, 40, 53 and 62.
+  In a closed loop, the 11% of the queries that no view helps (q06, q08 and q09) end up in nearly all slots. From 60 s on, q01 to q05 had p99s of 1.1, 3.5, 2.9, 6.0 and 2.8 s,
+  and q06 of 148 s. Those three queries are the next bottleneck: in the first traffic, single running queries had used 25 to 119 s of CPU time.
+- Without views, workers were still writing about 10 MB/s each 2 minutes after the window. We did not separate spills from cache fills.
 - No time remained for `--merge-on`, the replacement of a worker, half the cache memory, or a second slice that would separate the fixed cost.
 
 ## Compaction stalls behind view builds
