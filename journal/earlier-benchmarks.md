@@ -89,3 +89,18 @@ Of the 43 ms at peak, the workers use 37.3, the coordinator 4.8 and the catalog 
 The three peak rounds were repeated with seed 8117, which development did not use, on a slower idle machine where the peer ran 17
 queries per second. The ratios were 6.8x (6.7 to 8.0) in throughput, 20.1x (19.9 to 22.5) in short p99 and 1.23x (1.09 to 1.24) in
 long p99. No query failed, and the 1,205 sampled answers were right.
+
+## Traffic at 0d870f8
+
+Seed 4102 and 4,000 requests on each system. The host was contended during the second of three rounds.
+
+| | Peak, `0d870f8` | Peak, `ad3ebeb` | Peak, peer | Steady, `0d870f8` | Steady, peer |
+|---|---|---|---|---|---|
+| Queries per second | 122 (108 to 143) | 138 (130 to 176) | 26.6 (19.0 to 27.4) | 18.9, 19.5 | 18.8, 19.3 |
+| Short p50, ms | 564 (562 to 599) | 577 (454 to 590) | 242 (234 to 330) | 25, 24 | 114, 96 |
+| Short p99, ms | 685 (673 to 711) | 716 (558 to 737) | 912 (815 to 1,268) | 90, 96 | 874, 992 |
+| Long p50, s | 0.69 (0.68 to 0.70) | 5.9 (4.4 to 6.1) | 48 (46 to 71) | 0.07, 0.07 | 0.44, 0.39 |
+| Long p99, s | 12.9 (12.5 to 13.1) | 7.0 (5.3 to 7.1) | 56 (54 to 79) | 0.91, 0.86 | 1.20, 1.26 |
+| Server CPU per query, ms | 62 (54 to 64) | 54 (44 to 56) | 292 (284 to 405) | 64, 62 | 319, 298 |
+
+No query failed, and our 301 sampled answers equaled plain DuckDB's on the reported snapshot. Steady load has two rounds of 400 requests.

@@ -119,7 +119,7 @@ preempted, that had taken 195 s on 1 million rows. The peer's configuration was 
 
 ## The second run on the validation half
 
-Commit `1687ef5` alternating with `ad3ebeb`, seed 9203; [the manual](../docs/benchmarks.md#varied) has the commands. The machine's CPUs waited
+Commit `1687ef5` alternating with `ad3ebeb`, seed 9203, with 3,500 varied or 5,000 freight requests a round, on 16 cores each. The machine's CPUs waited
 for the host for under 4 s in each run. No request failed or was retried. The templates are those of the first run, whose results were already known.
 Cells list the runs in order.
 
@@ -174,3 +174,28 @@ first, `ad3ebeb` has about 5 times the throughput and a short p99 1.3 times lowe
 None of our 13,500 queries failed or was retried, and the 1,430 sampled answers equaled plain DuckDB's on the reported
 snapshot. Most uploaded bytes are q08's, which sends about 5 million rows unless its session has sent the same ones before.
 Of the 47 ms at peak, the workers use 40.9, the coordinator 5.1 and the catalog 1.0.
+
+## The run on new validation templates
+
+Commit `ca0af15` alternating with `ad3ebeb`, seed 6151; [the manual](../docs/benchmarks.md#varied) has the commands. The machine's CPUs waited for the host for
+34, 3 and 3 s in our runs, and 66, 1 and 1 s in those of `ad3ebeb`. No request failed or was retried. Cells list the runs in order.
+The tuning half ran repeatedly on `ca0af15` beside both commits, at nice 10, and its clients could also use the validation half's two client cores.
+
+| | Queries per second | Server CPU, ms | Short p50, ms | Short p99, ms | Long p50, s | Long p99, s | Checked answers | Evicted CPU, s | Client CPU, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| Freight | 108, 123, 127 | 67, 61, 60 | 323, 412, 372 | 992, 935, 795 | 0.70, 0.72, 0.63 | 28.8, 27.9, 20.1 | 30, 33, 33 | 0, 0, 0 | 35.2, 30.0, 28.6 |
+| Freight, `ad3ebeb` | 130, 170, 166 | 58, 45, 47 | 574, 424, 462 | 760, 1,335, 588 | 5.5, 4.1, 4.7 | 7.0, 4.9, 5.3 | 23, 23, 23 |  | 29.7, 22.1, 23.1 |
+| Freight, peer with 3,000, 1,000 and 1,000 requests | 23.1, 21.9, 24.7 | 332, 350, 313 | 266, 2,319, 1,834 | 911, 3,025, 2,954 | 45.9, 24.5, 20.2 | 58.2, 26.9, 22.6 |  |  | 0.9, 0.9, 0.9 |
+| Validation | 67.4, 75.3, 78.9 | 112, 103, 98 | 128, 115, 110 | 370, 309, 258 | 4.7, 5.5, 4.3 | 24.0, 20.8, 20.9 | 56, 56, 56 | 5, 5, 4 | 19.4, 17.6, 17.1 |
+| Validation, `ad3ebeb` | 49.5, 67.4, 65.9 | 153, 117, 120 | 1,208, 914, 926 | 11,609, 10,421, 9,719 | 2.7, 2.2, 2.1 | 14.5, 12.7, 12.4 | 46, 56, 56 |  | 18.4, 14.6, 14.2 |
+| Validation, peer | 48.9, 52.8, 61.2 | 149, 138, 120 | 29, 27, 24 | 98, 96, 89 | 14.7, 13.7, 11.5 | 15.6, 15.0, 12.8 |  |  | 0.8, 0.8, 0.7 |
+| Tuning, as the other benchmarks and their peers started | 56.7, 63.3, 66.6 | 133, 122, 116 | 245, 196, 169 | 1,679, 1,434, 1,125 | 9.1, 9.0, 7.1 | 19.7, 18.3, 17.3 | 20, 20, 20 | 0, 1, 3 | 20.9, 18.9, 18.0 |
+| Tuning, other rounds | 78.2, 76.0, 85.4 | 99, 102, 92 | 84, 94, 83 | 151, 252, 175 | 5.8, 5.0, 5.5 | 14.6, 15.5, 13.7 | 20, 20, 20 | 7, 3, 7 | 17.6, 16.0, 15.8 |
+| Tuning with runaway queries | 57.2, 64.8, 73.0, 73.4 | 134, 121, 107, 107 | 97, 92, 88, 90 | 166, 173, 155, 156 | 7.4, 7.1, 5.4, 6.3 | 25.5, 22.6, 19.4, 19.7 | 13, 13, 13, 13 | 27, 18, 23, 21 | 21.1, 19.0, 16.8, 17.0 |
+
+Validation throughput is 1.20x (1.12 to 1.36) that of `ad3ebeb`. The freight regression remains, and now includes the short p99. In the two quiet pairs of runs,
+the workers use 49 to 50 ms per query against 39 to 41, the coordinator 8.2 to 8.5 against 5.0 to 5.2, and the catalog 2.1 against 1.0 to 1.1. Every query's
+task CPU time is higher; q06 has 42 ms against 28 to 31, and q08 400 to 406 against 287 to 310. No freight work was evicted. The causes were not examined.
+The idle peers were resident only in our runs, and the neighboring benchmarks were in different phases, so the machine may explain a part.
+
+A round with five-minute queries reached the measurement's time limit after about 150 s, and gave no figures.
