@@ -16,14 +16,14 @@ from harness.cluster import BUILD_DIRECTORY, LocalCluster, connect_warehouse
 
 def is_member_leader(member_directory: Path, address: str) -> bool:
     security = json.loads((member_directory / "config.json").read_text())["security"]
-    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, "--write-out=json"]
+    command: list[str | Path] = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, "--write-out=json"]
     command += ["--cacert", security["ca_file"], "--cert", security["certificate_file"]]
     command += ["--key", security["private_key_file"], "endpoint", "status"]
     result = subprocess.run(command, capture_output=True, check=False)
     if result.returncode != 0:
         return False
     status = json.loads(result.stdout)[0]["Status"]
-    return status.get("leader") == status["header"]["member_id"]
+    return bool(status.get("leader") == status["header"]["member_id"])
 
 
 class DeployedHost(LocalCluster):
