@@ -97,3 +97,7 @@ DuckDB's hash join in one and our index in the other. The planner now estimated 
 
 That shortcut now applies only if the other side is distributed. q08's task time fell from 249 to 152 ms with a new upload, and from about 270 to 11 ms
 with a cached one (busy machine). On 40 workers the costs still choose the gather, because each would index the upload.
+
+**It was not the main cause.** On 100 million rows, throughput [stayed at 0.76x](varied-benchmark.md#the-run-on-new-validation-templates). On 50 million, with clients as the
+bottleneck and so no delayed queries, the two builds had already used the same CPU time per query (30.5 and 30.0 ms). That points to the delay itself: about 100 waiting
+q08 hold over 1 GiB of uploads, which coordinators and workers then spill. That is untested.

@@ -130,7 +130,8 @@ so they count as typical and fill the room for started tasks; after 10 s they fa
 
 A task that waits for an input's memory, or for an index that another query builds, now promotes a holder for one slice whenever it gets a turn itself.
 Charging those slices to the waiter was not built, because it would make the waiters large and let them accumulate again. Lending for memory instead
-ends after 0.5 s. This change was measured only together with the others.
+ends after 0.5 s. This change was measured only together with the others: freight then had no evicted work, but its short p99
+was still 0.8 to 1.0 s, against 0.3 s at `1687ef5` on another machine. We have not found which change raised it, so the factor of 300 rests on the varied mix alone.
 
 ## Not solved
 
