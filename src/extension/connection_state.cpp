@@ -6,6 +6,7 @@
 #include <duckdb/planner/extension_callback.hpp>
 
 #include "base/error.hpp"
+#include "extension/catalog/pivot_labels.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
@@ -18,6 +19,7 @@ public:
     void OnConnectionOpened(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
         StatementPins::Get(context);
+        PivotLabels::Get(context);
     }
     void OnConnectionClosed(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext({});
@@ -108,8 +110,9 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
     const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
     const auto cause = Error::Parse(error.RawMessage());
-    if (is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) || !VerifyCachedSchemas(context) ||
+    if (!VerifyCachedSchemas(context) || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
         HandleCsvBinderError(context, error)) {
+        PivotLabels::Get(context)->InspectStatement(context, statement);
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
     return duckdb::RebindQueryInfo::DO_NOT_REBIND;
@@ -141,6 +144,7 @@ void RegisterConnectionState(duckdb::DatabaseInstance& database) {
     for (const auto& context : duckdb::ConnectionManager::Get(database).GetConnectionList()) {
         ConnectionState::Get(*context)->SetOpenContext(context);
         StatementPins::Get(*context);
+        PivotLabels::Get(*context);
     }
 }
 

@@ -8,6 +8,7 @@
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/view_explanation.hpp"
+#include "extension/catalog/pivot_labels.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/catalog/statement_pins.hpp"
 #include "extension/catalog/statement_text.hpp"
@@ -79,6 +80,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
 }
 
 void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
+    PivotLabels::Get(input.context)->InspectPlan(input.context, *plan);
     if (!ContainsRemoteTable(*plan)) {
         if (ConnectionState::Get(input.context)->is_bound_to_remote_table) {
             for (const auto phase : {PlanPhase::kOptimized, PlanPhase::kExecutable, PlanPhase::kFinal}) {

@@ -7,8 +7,8 @@
 
 #include "extension/bridge/upload_scan.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/nested_query.hpp"
 #include "planner/placement/input_reduction.hpp"
-#include "planner/plan_codec.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/plan_preparation.hpp"
 #include "planner/plan_statement.hpp"
@@ -85,20 +85,7 @@ SharedRows FragmentRunner::RunLocalPlan(OperatorPointer plan, const std::vector<
     PreparePlan(PlanPhase::kFinal, {.client = context_}, plan);
 
     duckdb::Connection connection(*context_.db);
-    ApplyPlanSettings(*connection.context, CapturePlanSettings(context_));
-    auto pending = connection.PendingQuery(MakePlanStatement(std::move(plan)));
-    ThrowIfFailed(*pending);
-    for (auto state = pending->ExecuteTask(); !duckdb::PendingQueryResult::IsResultReady(state);
-         state = pending->ExecuteTask()) {
-        CheckInterrupt(context_.interrupted);
-        if (state != duckdb::PendingExecutionResult::RESULT_NOT_READY) {
-            pending->WaitForTask();
-        }
-    }
-    ThrowIfFailed(*pending);
-    const auto result = pending->Execute();
-    ThrowIfFailed(*result);
-    return result->Cast<duckdb::MaterializedQueryResult>().TakeCollection();
+    return RunNestedQuery(context_, connection, MakePlanStatement(std::move(plan)));
 }
 
 QueryStatistics FragmentRunner::GetStatistics() const {

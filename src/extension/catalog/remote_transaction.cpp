@@ -162,6 +162,11 @@ void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
     }
 }
 
+uint64_t RemoteTransaction::PinSnapshotId(duckdb::ClientContext& context) {
+    RetainPin(context);
+    return GetSnapshotSelector(context).pin().snapshot().snapshot_id();
+}
+
 proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientContext& context) {
     const std::scoped_lock lock(mutex_);
     PinMultipleStatements(context);
@@ -187,17 +192,22 @@ duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duck
     return duckdb::make_uniq<RemoteTransactionManager>(database);
 }
 
-bool VerifyCachedSchemas(duckdb::ClientContext& context) {
-    if (!context.transaction.HasActiveTransaction()) {
-        return true;
-    }
-    bool is_current = true;
-    // Verifying can open further transactions, so the loop runs over a copy.
-    const auto databases = context.ActiveTransaction().OpenedTransactions();
-    for (duckdb::AttachedDatabase& database : databases) {
-        if (auto* catalog = dynamic_cast<RemoteCatalog*>(&database.GetCatalog())) {
-            is_current = RemoteTransaction::Get(context, *catalog).VerifyCachedSchema(context) && is_current;
+std::vector<RemoteCatalog*> ListOpenWarehouses(duckdb::ClientContext& context) {
+    std::vector<RemoteCatalog*> catalogs;
+    if (context.transaction.HasActiveTransaction()) {
+        for (duckdb::AttachedDatabase& database : context.ActiveTransaction().OpenedTransactions()) {
+            if (auto* catalog = dynamic_cast<RemoteCatalog*>(&database.GetCatalog())) {
+                catalogs.push_back(catalog);
+            }
         }
+    }
+    return catalogs;
+}
+
+bool VerifyCachedSchemas(duckdb::ClientContext& context) {
+    bool is_current = true;
+    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+        is_current = RemoteTransaction::Get(context, *catalog).VerifyCachedSchema(context) && is_current;
     }
     return is_current;
 }

@@ -38,6 +38,8 @@ public:
 
     /// Pins the head until the transaction ends, unless the transaction already has a pin.
     void RetainPin(duckdb::ClientContext& context);
+    /// Calls RetainPin, and returns the id of the pinned snapshot.
+    uint64_t PinSnapshotId(duckdb::ClientContext& context);
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
     /// Returns the number of calls to the cluster since the last call.
     uint64_t TakeRoundTripCount();
@@ -61,6 +63,9 @@ private:
 };
 
 duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database);
+
+/// Returns the warehouses that the active transaction has used.
+std::vector<RemoteCatalog*> ListOpenWarehouses(duckdb::ClientContext& context);
 
 /// Calls VerifyCachedSchema for every warehouse that the active transaction has used. Returns false if any call does.
 bool VerifyCachedSchemas(duckdb::ClientContext& context);

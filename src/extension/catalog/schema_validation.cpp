@@ -67,7 +67,9 @@ bool BindsOnlyOldColumns(duckdb::LogicalOperator& plan, const proto::TableSchema
 class SchemaComparison {
 public:
     SchemaComparison(duckdb::ClientContext& context, const RemoteFragment& fragment)
-        : context_(context), binds_every_column_(fragment.binds_every_column), text_(context) {}
+        : context_(context),
+          binds_every_column_(fragment.binds_every_column),
+          text_(context, context.GetCurrentQuery()) {}
 
     bool HasSameMeaning(const LogicalRemoteScan& scan, const proto::TableSchema& schema) {
         const proto::TableSchema& old_schema = scan.table;

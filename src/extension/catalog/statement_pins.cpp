@@ -36,6 +36,16 @@ bool HasSnapshot(duckdb::ClientContext& context, RemoteSession& session, const p
 
 }  // namespace
 
+bool CreatesPivotEnum(const duckdb::LogicalOperator& plan) {
+    return plan.type == duckdb::LogicalOperatorType::LOGICAL_CREATE_TYPE &&
+           IsPivotEnum(*plan.Cast<duckdb::LogicalCreate>().info);
+}
+
+bool CreatesPivotEnum(const duckdb::SQLStatement& statement) {
+    return statement.type == duckdb::StatementType::CREATE_STATEMENT &&
+           IsPivotEnum(*statement.Cast<duckdb::CreateStatement>().info);
+}
+
 duckdb::shared_ptr<StatementPins> StatementPins::Get(duckdb::ClientContext& context) {
     return context.registered_state->GetOrCreate<StatementPins>("splitplan_pins");
 }
@@ -65,9 +75,13 @@ std::shared_ptr<const PinnedSchema> StatementPins::RetainPin(duckdb::ClientConte
     return pins_[catalog.GetSession().get()] = std::move(pinned);
 }
 
+void StatementPins::CopyPins(StatementPins& source) {
+    const std::scoped_lock lock(mutex_, source.mutex_);
+    pins_ = source.pins_;
+}
+
 void StatementPins::InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan) {
-    if (plan.type == duckdb::LogicalOperatorType::LOGICAL_CREATE_TYPE &&
-        IsPivotEnum(*plan.Cast<duckdb::LogicalCreate>().info)) {
+    if (CreatesPivotEnum(plan)) {
         creates_pivot_enum_ = true;
         // `splitplan sql` can load the extension after QueryBegin.
         if (context.transaction.GetActiveQuery() != duckdb::MAXIMUM_QUERY_ID) {
@@ -119,12 +133,9 @@ bool StatementPins::CanRequestRebind() {
 duckdb::RebindQueryInfo StatementPins::OnExecutePrepared(duckdb::ClientContext& context,
                                                          duckdb::PreparedStatementCallbackInfo& info,
                                                          duckdb::RebindQueryInfo current_rebind) {
-    const auto& statement = *info.prepared_statement.unbound_statement;
     // Planning it again calls InspectPlan, and binds it to the schemas of the pin.
-    return statement.type == duckdb::StatementType::CREATE_STATEMENT &&
-                   IsPivotEnum(*statement.Cast<duckdb::CreateStatement>().info)
-               ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
-               : duckdb::RebindQueryInfo::DO_NOT_REBIND;
+    return CreatesPivotEnum(*info.prepared_statement.unbound_statement) ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
+                                                                        : duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
 void StatementPins::ReleasePins() {

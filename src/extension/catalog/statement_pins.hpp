@@ -21,6 +21,10 @@ struct PinnedSchema {
     PinLease lease;
 };
 
+/// Both return true for the CREATE TYPE that DuckDB's parser generates for a PIVOT column without an IN list.
+bool CreatesPivotEnum(const duckdb::LogicalOperator& plan);
+bool CreatesPivotEnum(const duckdb::SQLStatement& statement);
+
 /// Holds one pin for each attachment. Those of one database are on the same snapshot. They end with the transaction,
 /// unless it is one of those into which DuckDB expands a PIVOT: a CREATE TYPE for each column, and then the query.
 class StatementPins final : public duckdb::ClientContextState {
@@ -31,6 +35,9 @@ public:
     std::shared_ptr<const PinnedSchema> RetainPin(duckdb::ClientContext& context, RemoteCatalog& catalog);
     /// Returns true if the transaction runs a part of a PIVOT, so that it must bind and read under a pin.
     [[nodiscard]] bool IsInPivot() const { return creates_pivot_enum_ || follows_pivot_enum_; }
+    [[nodiscard]] bool FollowsPivotEnum() const { return follows_pivot_enum_; }
+    /// Makes the running transaction read the snapshots that another connection has pinned.
+    void CopyPins(StatementPins& source);
     /// Must be called with the plan of each statement before the statement reads a warehouse.
     void InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan);
 

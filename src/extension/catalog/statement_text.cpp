@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/view_catalog_entry.hpp>
 #include <duckdb/main/attached_database.hpp>
 #include <duckdb/main/client_data.hpp>
 #include <duckdb/main/database.hpp>
@@ -15,6 +16,8 @@
 #include <limits>
 #include <map>
 #include <set>
+
+#include "extension/catalog/pivot_labels.hpp"
 
 namespace splitplan {
 namespace {
@@ -89,7 +92,9 @@ std::multimap<std::string, std::string> ListDefinitions(duckdb::ClientContext& c
         if (!entry.internal &&
             (entry.type == duckdb::CatalogType::VIEW_ENTRY || entry.type == duckdb::CatalogType::MACRO_ENTRY ||
              entry.type == duckdb::CatalogType::TABLE_MACRO_ENTRY)) {
-            definitions.emplace(entry.name, entry.ToSQL());
+            // A view of a relation has no CREATE statement.
+            const auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&entry);
+            definitions.emplace(entry.name, view != nullptr && view->query ? view->query->ToString() : entry.ToSQL());
         }
     };
     for (const auto& database : duckdb::DatabaseManager::Get(context).GetDatabases(context)) {
@@ -118,7 +123,14 @@ duckdb::unique_ptr<duckdb::TableRef> RunObservedScan(duckdb::ClientContext& cont
                                                      duckdb::ReplacementScanInput& input,
                                                      duckdb::optional_ptr<duckdb::ReplacementScanData> data) {
     const duckdb::ReplacementScan& scan = data->Cast<ObservedScan>().scan;
-    auto table = scan.function(context, input, scan.data.get());
+    const auto pivot_labels = PivotLabels::Get(context);
+    auto table = pivot_labels->FindReplacement(input.table_name);
+    if (!table) {
+        table = scan.function(context, input, scan.data.get());
+    }
+    if (table) {
+        pivot_labels->RecordReplacement(context, input.table_name, *table);
+    }
     if (table && table->type == duckdb::TableReferenceType::SUBQUERY) {
         context.registered_state->GetOrCreate<duckdb::ClientContextState>(kHiddenSqlStateName);
     }
@@ -139,8 +151,8 @@ bool HasBoundHiddenSql(duckdb::ClientContext& context) {
     return context.registered_state->Get<duckdb::ClientContextState>(kHiddenSqlStateName) != nullptr;
 }
 
-StatementText::StatementText(duckdb::ClientContext& context) {
-    AddSql(context.GetCurrentQuery());
+StatementText::StatementText(duckdb::ClientContext& context, const std::string& sql) {
+    AddSql(sql);
     auto definitions = ListDefinitions(context);
     const auto find_named_definition = [&] {
         return std::ranges::find_if(definitions, [&](const auto& entry) { return words_.contains(entry.first); });

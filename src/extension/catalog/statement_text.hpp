@@ -1,4 +1,4 @@
-// Finds out from SQL text how the running statement can depend on the columns that a table has.
+// Finds out from SQL text how a statement can depend on the columns that a table has.
 #pragma once
 
 #include <duckdb/common/case_insensitive_map.hpp>
@@ -8,11 +8,13 @@
 
 namespace splitplan {
 
-/// The tokens of the running statement, and of every local view, macro and prepared statement that it can name. It
+/// The tokens of a statement, and of every local view, macro and prepared statement that it can name. It
 /// needs neither the statement's parameters nor its files or data frames. Every answer errs toward a dependency.
 class StatementText {
 public:
-    explicit StatementText(duckdb::ClientContext& context);
+    StatementText(duckdb::ClientContext& context, const std::string& sql);
+
+    [[nodiscard]] bool HasWord(const std::string& word) const { return words_.contains(word); }
 
     /// Returns true if the statement can refer to the column `name` other than by its position or through a plain `*`.
     [[nodiscard]] bool CanSelectColumn(const std::string& name) const {

@@ -1,0 +1,65 @@
+// Keeps the columns of a PIVOT on the snapshot that its query reads.
+#pragma once
+
+#include <duckdb/main/client_context_state.hpp>
+#include <duckdb/parser/statement/create_statement.hpp>
+#include <duckdb/parser/tableref.hpp>
+
+#include <map>
+
+namespace splitplan {
+
+/// DuckDB stores the labels of a PIVOT without an IN list in a temporary ENUM when it first runs the statement. A lazy
+/// relation or a prepared statement runs the query later, so each execution on another snapshot recomputes the labels.
+class PivotLabels final : public duckdb::ClientContextState {
+public:
+    static duckdb::shared_ptr<PivotLabels> Get(duckdb::ClientContext& context);
+
+    /// Throws SCHEMA_CHANGED in the first attempt to plan a statement that creates or can use such an ENUM, because
+    /// DuckDB shows a statement to an extension only after a planning error.
+    void InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan) const;
+    /// Must precede the second attempt. Records the ENUM that `statement` creates, and recomputes those that it uses.
+    void InspectStatement(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
+    /// Records `table`, which a replacement scan has supplied for `name`.
+    void RecordReplacement(duckdb::ClientContext& context, const std::string& name, duckdb::TableRef& table);
+    /// While labels are recomputed, returns the data frame that `name` meant to their PIVOT. Otherwise returns nullptr.
+    [[nodiscard]] duckdb::unique_ptr<duckdb::TableRef> FindReplacement(const std::string& name) const;
+
+    void QueryBegin(duckdb::ClientContext& context) override;
+    bool CanRequestRebind() override;
+    duckdb::RebindQueryInfo OnExecutePrepared(duckdb::ClientContext& context,
+                                              duckdb::PreparedStatementCallbackInfo& info,
+                                              duckdb::RebindQueryInfo current_rebind) override;
+    duckdb::RebindQueryInfo OnRebindPreparedStatement(duckdb::ClientContext& context,
+                                                      duckdb::BindPreparedStatementCallbackInfo& info,
+                                                      duckdb::RebindQueryInfo current_rebind) override;
+
+private:
+    struct Replacement {
+        duckdb::unique_ptr<duckdb::TableRef> table;
+        duckdb::weak_ptr<duckdb::ExternalDependency> dependency;  ///< The PIVOT's relation owns it.
+    };
+    using Replacements = duckdb::case_insensitive_map_t<Replacement>;
+
+    struct PivotEnum {
+        std::string name;
+        duckdb::unique_ptr<duckdb::SQLStatement> definition;
+        std::map<std::string, uint64_t> snapshot_ids;  ///< By the name of the attachment.
+        std::shared_ptr<Replacements> replacements;    ///< Shared by the ENUMs of one statement.
+    };
+
+    /// Returns the indexes of the ENUMs that `sql` names, directly or through views and macros.
+    [[nodiscard]] std::vector<size_t> FindEnums(duckdb::ClientContext& context, const std::string& sql) const;
+    [[nodiscard]] duckdb::RebindQueryInfo CheckPreparedStatement(duckdb::ClientContext& context,
+                                                                 const duckdb::PreparedStatementData& statement) const;
+    void RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement);
+    void RefreshEnum(duckdb::ClientContext& context, PivotEnum& pivot_enum);
+
+    std::vector<PivotEnum> enums_;  ///< A definition can refer to earlier ones only.
+    std::shared_ptr<Replacements> statement_replacements_ = std::make_shared<Replacements>();
+    const Replacements* active_replacements_ = nullptr;
+    std::string replacement_sql_;   ///< Of the relations that the statement being planned reads by their variables.
+    bool has_hidden_enum_ = false;  ///< Such a relation has named an ENUM, so a statement's text may not show it.
+};
+
+}  // namespace splitplan

@@ -1,0 +1,28 @@
+#include "extension/nested_query.hpp"
+
+#include "extension/client/remote_session.hpp"
+#include "planner/plan_codec.hpp"
+#include "planner/plan_statement.hpp"
+
+namespace splitplan {
+
+duckdb::unique_ptr<duckdb::ColumnDataCollection> RunNestedQuery(duckdb::ClientContext& context,
+                                                                duckdb::Connection& connection,
+                                                                duckdb::unique_ptr<duckdb::SQLStatement> statement) {
+    ApplyPlanSettings(*connection.context, CapturePlanSettings(context));
+    auto pending = connection.PendingQuery(std::move(statement));
+    ThrowIfFailed(*pending);
+    for (auto state = pending->ExecuteTask(); !duckdb::PendingQueryResult::IsResultReady(state);
+         state = pending->ExecuteTask()) {
+        CheckInterrupt(context.interrupted);
+        if (state != duckdb::PendingExecutionResult::RESULT_NOT_READY) {
+            pending->WaitForTask();
+        }
+    }
+    ThrowIfFailed(*pending);
+    const auto result = pending->Execute();
+    ThrowIfFailed(*result);
+    return result->Cast<duckdb::MaterializedQueryResult>().TakeCollection();
+}
+
+}  // namespace splitplan
