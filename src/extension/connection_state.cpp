@@ -101,6 +101,7 @@ void ConnectionState::QueryEnd() { receiver_threads_->StopThreads(); }
 
 bool ConnectionState::CanRequestRebind() {
     can_rebind_ = true;
+    remote_lookup_count = 0;
     return true;
 }
 
@@ -113,6 +114,7 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     if (!VerifyCachedSchemas(context) || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
         HandleCsvBinderError(context, error)) {
         PivotLabels::Get(context)->InspectStatement(context, statement);
+        remote_lookup_count = 0;
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
     return duckdb::RebindQueryInfo::DO_NOT_REBIND;
@@ -122,6 +124,7 @@ duckdb::RebindQueryInfo ConnectionState::OnFinalizePrepare(duckdb::ClientContext
                                                            duckdb::PreparedStatementData& statement,
                                                            duckdb::PreparedStatementMode mode) {
     can_rebind_ = false;
+    remote_lookup_count = 0;
     return duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "extension/client/query_statistics.hpp"
 #include "extension/client/receiver_threads.hpp"
@@ -63,6 +64,10 @@ public:
     bool can_fold_enum_labels = false;
     /// The result of BindsEveryColumn for the plan that DuckDB is optimizing.
     bool binds_every_column = false;
+    /// The lookups of remote tables without an AT clause in the current attempt to plan a statement.
+    uint64_t remote_lookup_count = 0;
+    /// The attachment and the name of each remote table that the plan scanned, without an AT clause, when it was bound.
+    std::multiset<std::pair<std::string, std::string>> bound_tables;
 
 private:
     bool can_rebind_ = false;

@@ -45,7 +45,7 @@ bool InvalidateParameters(duckdb::LogicalOperator& plan) {
 }
 
 /// Marks the bridges of `plan` if it can make several remote calls, which must then share one pin.
-void MarkSharedPins(duckdb::LogicalOperator& plan) {
+void MarkBridges(duckdb::LogicalOperator& plan, bool has_unscanned_tables) {
     std::vector<LogicalBridge*> bridges;
     bool has_recursion = false;
     bool lists_snapshots = false;
@@ -59,6 +59,7 @@ void MarkSharedPins(duckdb::LogicalOperator& plan) {
     });
     for (auto* bridge : bridges) {
         bridge->shares_pin = has_recursion || lists_snapshots || bridges.size() > 1;
+        bridge->has_unscanned_tables = has_unscanned_tables;
     }
 }
 
@@ -67,6 +68,12 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     const auto pins = StatementPins::Get(input.context);
     pins->InspectPlan(input.context, *plan);
     state->is_bound_to_remote_table = ContainsRemoteTable(*plan);
+    state->bound_tables.clear();
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+        if (const auto* table = FindRemoteTable(node); table != nullptr && !table->at_snapshot_id) {
+            state->bound_tables.emplace(table->catalog_name, table->description.schema().name());
+        }
+    });
     if (state->is_bound_to_remote_table) {
         state->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
         HideLocalStatistics(*plan);
@@ -101,20 +108,32 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
                                      ? CollectConstantStrings(*plan)
                                      : std::set<std::string>();
     bool has_bridge = false;
+    // DESCRIBE, for example, looks a table up without scanning it, and the optimizer can remove a scan.
+    auto unscanned_tables = ConnectionState::Get(input.context)->bound_tables;
+    const bool describes_table = ConnectionState::Get(input.context)->remote_lookup_count > unscanned_tables.size();
     const bool is_explained = IsPlainExplain(*plan);
     PlaceOperators(input.optimizer.binder, plan, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
         has_bridge = true;
+        VisitOperators(*fragment.plan, [&](duckdb::LogicalOperator& node) {
+            if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node); scan != nullptr && !scan->at_snapshot_id) {
+                unscanned_tables.erase({fragment.catalog_name, scan->table.name()});
+            }
+        });
         fragment.possible_labels = possible_labels;
-        fragment.binds_every_column = ConnectionState::Get(input.context)->binds_every_column;
+        fragment.binds_every_column = describes_table || ConnectionState::Get(input.context)->binds_every_column;
         fragment.view_description = is_explained ? ExplainViews(input.context, fragment) : "";
         return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
     });
-    if (!has_bridge) {
-        RequireCurrentSchemas(input.context);  // Only CTEs without readers scanned remote tables.
+    const bool has_unscanned_tables = describes_table || !unscanned_tables.empty();
+    if (has_bridge && has_unscanned_tables) {
+        PinOpenWarehouses(input.context);
+    }
+    if (!has_bridge || has_unscanned_tables) {
+        RequireCurrentSchemas(input.context);  // A coordinator checks only the schemas of the scans that it receives.
     }
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
-    MarkSharedPins(*plan);
+    MarkBridges(*plan, has_unscanned_tables);
     AnnotateExplain(*plan);
 }
 

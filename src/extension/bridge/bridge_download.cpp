@@ -46,7 +46,10 @@ public:
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, bridge.types, bridge.estimated_cardinality),
           fragment_(std::move(fragment)),
           remote_description_(remote_description),
-          shares_pin_(bridge.shares_pin) {}
+          shares_pin_(bridge.shares_pin),
+          has_unscanned_tables_(bridge.has_unscanned_tables) {}
+
+    [[nodiscard]] bool HasUnscannedTables() const { return has_unscanned_tables_; }
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
 
@@ -121,9 +124,15 @@ private:
     std::shared_ptr<RemoteFragment> fragment_;
     const duckdb::PhysicalOperator& remote_description_;
     bool shares_pin_;
+    bool has_unscanned_tables_;
 };
 
 }  // namespace
+
+bool HasUnscannedTables(const duckdb::PhysicalOperator& node) {
+    const auto* download = dynamic_cast<const PhysicalBridgeDownload*>(&node);
+    return download != nullptr && download->HasUnscannedTables();
+}
 
 LogicalBridge::LogicalBridge(RemoteFragment fragment,
                              duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs)

@@ -14,6 +14,8 @@ public:
 
     /// True if the statement can make other remote calls, which must read the same snapshot.
     bool shares_pin = false;
+    /// True if the statement was bound to a table whose schema no coordinator will check.
+    bool has_unscanned_tables = false;
 
     duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return fragment_->plan->GetColumnBindings(); }
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
@@ -27,5 +29,8 @@ protected:
 private:
     std::shared_ptr<RemoteFragment> fragment_;
 };
+
+/// Returns true if `node` is the download of a LogicalBridge with has_unscanned_tables.
+bool HasUnscannedTables(const duckdb::PhysicalOperator& node);
 
 }  // namespace splitplan

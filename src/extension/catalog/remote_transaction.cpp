@@ -71,13 +71,15 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
         }
     }
     PinMultipleStatements(context);
-    if (!current_schema_ && ConnectionState::Get(context)->CanRebind()) {
-        if (auto* table = cached_schema_->FindTable(name)) {
-            is_cached_schema_used_ = true;
-            return table;
-        }
+    const auto state = ConnectionState::Get(context);
+    auto* table = !current_schema_ && state->CanRebind() ? cached_schema_->FindTable(name) : nullptr;
+    if (table != nullptr) {
+        is_cached_schema_used_ = true;
+    } else {
+        table = GetCurrentSchema(context).FindTable(name);
     }
-    return GetCurrentSchema(context).FindTable(name);
+    state->remote_lookup_count += table != nullptr ? 1 : 0;
+    return table;
 }
 
 uint64_t RemoteTransaction::FindSnapshotId(duckdb::ClientContext& context, int64_t time_microseconds) {

@@ -1,5 +1,6 @@
 #include "extension/catalog/schema_validation.hpp"
 
+#include <duckdb/execution/operator/scan/physical_table_scan.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/prepared_statement_data.hpp>
 #include <duckdb/parser/parser.hpp>
@@ -10,6 +11,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "extension/bridge/bridge_download.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
@@ -119,8 +121,21 @@ void ReplaceSchema(LogicalRemoteScan& scan, const proto::TableSchema& schema) {
     scan.table = schema;
 }
 
-bool HasDownload(const duckdb::PhysicalOperator& plan) {
-    return plan.GetName() == "BRIDGE_DOWNLOAD" || std::ranges::any_of(plan.GetChildren(), HasDownload);
+bool ContainsOperator(const duckdb::PhysicalOperator& plan, bool (*predicate)(const duckdb::PhysicalOperator&)) {
+    return predicate(plan) || std::ranges::any_of(plan.GetChildren(), [&](const duckdb::PhysicalOperator& child) {
+               return ContainsOperator(child, predicate);
+           });
+}
+
+bool IsDownload(const duckdb::PhysicalOperator& node) { return node.GetName() == "BRIDGE_DOWNLOAD"; }
+
+/// These functions keep a reference to a table's catalog entry without registering its database. The entry of a remote
+/// table is valid only in the transaction that bound it.
+bool HoldsCatalogEntry(const duckdb::PhysicalOperator& node) {
+    static const std::set<std::string> kFunctionNames = {"pragma_table_info", "pragma_show", "pragma_storage_info",
+                                                         "duckdb_table_sample"};
+    return node.type == duckdb::PhysicalOperatorType::TABLE_SCAN &&
+           kFunctionNames.contains(node.Cast<duckdb::PhysicalTableScan>().function.name);
 }
 
 }  // namespace
@@ -139,12 +154,28 @@ void RequireCurrentSchemas(duckdb::ClientContext& context) {
     }
 }
 
+void PinOpenWarehouses(duckdb::ClientContext& context) {
+    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+        RemoteTransaction::Get(context, *catalog).RetainPin(context);
+    }
+}
+
 bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement) {
-    const auto is_warehouse = [&](const auto& database) {
-        return dynamic_cast<RemoteCatalog*>(duckdb::Catalog::GetCatalogEntry(context, database.first).get()) != nullptr;
+    if (!statement.physical_plan) {
+        return false;
+    }
+    const duckdb::PhysicalOperator& plan = statement.physical_plan->Root();
+    const auto is_unchecked = [&](const auto& database) {
+        auto* catalog = dynamic_cast<RemoteCatalog*>(duckdb::Catalog::GetCatalogEntry(context, database.first).get());
+        if (catalog == nullptr || !ContainsOperator(plan, HasUnscannedTables)) {
+            return catalog != nullptr && !ContainsOperator(plan, IsDownload);
+        }
+        auto& transaction = RemoteTransaction::Get(context, *catalog);
+        transaction.RetainPin(context);
+        return !(transaction.GetSchemaVersion(context) == database.second.catalog_version);
     };
-    return statement.physical_plan && std::ranges::any_of(statement.properties.read_databases, is_warehouse) &&
-           !HasDownload(statement.physical_plan->Root());
+    return ContainsOperator(plan, HoldsCatalogEntry) ||
+           std::ranges::any_of(statement.properties.read_databases, is_unchecked);
 }
 
 bool TryRebindScans(duckdb::ClientContext& context, const RemoteFragment& fragment,

@@ -14,8 +14,10 @@ bool BindsEveryColumn(duckdb::LogicalOperator& plan);
 /// Throws SCHEMA_CHANGED if the statement being planned used outdated schemas. ConnectionState then rebinds it.
 void RequireCurrentSchemas(duckdb::ClientContext& context);
 
-/// Returns true if `statement` was bound to a remote table but sends no plan, as with DESCRIBE, so that no coordinator
-/// would check its schemas.
+/// Makes the running statement read the snapshot whose schemas it checks, in every warehouse that it has used.
+void PinOpenWarehouses(duckdb::ClientContext& context);
+
+/// Returns true if `statement` can depend on an outdated schema that no coordinator would check, as with DESCRIBE.
 bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement);
 
 /// Rebinds the scans of `remote_plan` to the current schemas of the warehouse of `fragment`, after a coordinator has

@@ -38,10 +38,14 @@ def assert_column_names(cluster, *statements):
     assert json.loads(result.stdout) == [["shipment_id"], ["weight_kg"]]
 
 
-@pytest.mark.xfail(reason="prepared_table_info_reads_freed_memory", strict=False)
 def test_prepared_table_info(warehouse):
     assert_column_names(warehouse, f"PREPARE list_columns AS {QUERY}", "EXECUTE list_columns")
 
 
 def test_unprepared_table_info_control(warehouse):
     assert_column_names(warehouse, QUERY)
+
+
+def test_prepared_table_info_in_uploaded_input(warehouse):
+    query = f"{QUERY} WHERE name NOT IN (SELECT route_id::VARCHAR FROM wh.routes) ORDER BY cid"
+    assert_column_names(warehouse, f"PREPARE list_columns AS {query}", "SHOW ALL TABLES", "EXECUTE list_columns")

@@ -7,6 +7,7 @@ QUERIES = {
     "removed_scan": "FROM wh.routes LEFT JOIN (FROM wh.{table_name} WHERE false) USING (id)",
     "describe": "SELECT (SELECT count(*) FROM (DESCRIBE wh.{table_name})), max(id) FROM wh.routes",
     "describe_scanned": "SELECT (SELECT count(*) FROM (DESCRIBE wh.{table_name})), max(id) FROM wh.{table_name}",
+    "table_info": "SELECT (SELECT count(*) FROM pragma_table_info('wh.{table_name}')), max(id) FROM wh.routes",
     "kept_scan": "FROM wh.routes LEFT JOIN (FROM wh.{table_name} WHERE id < 0) USING (id)",
 }
 
@@ -33,11 +34,23 @@ def assert_current_schema(cluster, table_name):
         assert rows == connection.execute(query).fetchall()
 
 
-@pytest.mark.parametrize("table_name", ["removed_scan", "describe", "describe_scanned"])
-@pytest.mark.xfail(reason="unscanned_table_keeps_old_schema", strict=True)
+@pytest.mark.parametrize("table_name", ["removed_scan", "describe", "describe_scanned", "table_info"])
 def test_prepared_statement_sees_added_column(warehouse, table_name):
     assert_current_schema(warehouse, table_name)
 
 
 def test_kept_scan_control(warehouse):
     assert_current_schema(warehouse, "kept_scan")
+
+
+@pytest.mark.parametrize("query_name", ["removed_scan", "describe", "describe_scanned", "table_info"])
+def test_statement_with_cached_schema_sees_added_column(warehouse, query_name):
+    table_name = f"cached_{query_name}"
+    warehouse.create_table(table_name, "SELECT 1 AS id, 2 AS weight_kg")
+    query = QUERIES[query_name].format(table_name=table_name)
+    with warehouse.connect() as connection:
+        old_rows = connection.execute(query).fetchall()
+        warehouse.run_command("table", "add-column", table_name, "note", "VARCHAR")
+        rows = connection.execute(query).fetchall()
+    with warehouse.connect() as connection:
+        assert old_rows != rows == connection.execute(query).fetchall()
