@@ -8,11 +8,18 @@ row's first value. With a delimiter of several bytes, a quoted value across the 
 **Cause.** `StringValueScanner::ProcessOverBufferValue` in DuckDB 1.4.3 joins the two parts of a value with other rules
 than the main loop.
 
-**Fix.** `load` no longer uses that reader. A query examines the bytes at each boundary when it binds, and reads an
-affected file as one buffer. A pipe cannot be examined, so the bug is open for pipes.
+**Fix.** `load` does not use that reader. For queries, `RowAlignedScanner` cuts the decoded text into blocks of whole
+rows, and gives each to DuckDB's scanner as a file of one buffer, so that code never runs. A first pass of DuckDB's own
+scan loop finds the row ends. In 8,000 generated files, malformed ones included, rows and error lines equalled those of
+DuckDB with one buffer, except for 3 unclosed quotes that only the extension reports.
 
-**Cost.** An affected file must fit in `memory_limit`. A compressed file with CRLF or such a delimiter is decompressed
-once more.
+The comparison also showed that DuckDB returns no row if both `strict_mode = true` and `new_line = '\r\n'` are given.
+The binding now clears the flag that selects that code.
 
-**Tests.** `tests/bugs/inherited/test_csv_buffer_boundary_alters_values.py`; `test_rows_survive_small_buffers` in
-`tests/cluster/test_csv_round_trip.py`.
+**Failed attempt.** Examining the bytes at each boundary in advance, and reading an affected file as one buffer, missed
+pipes, [other encodings](bug-csv_boundary_check_ignores_encoding.md) and long lines.
+
+**Cost.** The first pass: 2.4 s of CPU time for 293 MB, against 1.8 s for DuckDB's sequential reader, on a busy machine.
+No file is decompressed twice or held whole in memory any more. Earlier entries of the file cache are not used.
+
+**Tests.** `tests/bugs/inherited/test_csv_buffer_boundary_alters_values.py`; `tests/cluster/test_csv_row_blocks.py`.

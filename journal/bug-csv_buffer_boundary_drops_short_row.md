@@ -8,10 +8,8 @@ and `"Lyon"  ,` became `'Lyon '`.
 **Cause.** DuckDB has separate code for a value that spans two buffers. It does not finish a row at the end of the file,
 and takes spaces after a quote for an escape.
 
-**Fix.** The check before the scan examines 64 KiB on each side of each boundary. A padded quote in the boundary's line
-selects one buffer for the file, and a last row without a line ending moves the boundaries. Pipes, and lines that extend
-beyond that margin, are not covered.
+**Fix.** The scan [cuts the text at row ends](bug-csv_buffer_boundary_alters_values.md), so no value spans two buffers.
 
-**Cost.** Every compressed file is decompressed twice, and a file with such padding must fit in `memory_limit`.
+**Failed attempt.** A check of 64 KiB on each side of each boundary missed pipes, other encodings and longer lines.
 
 **Tests.** `tests/bugs/inherited/test_csv_buffer_boundary_drops_short_row.py`.

@@ -31,12 +31,10 @@ def check_short_row(cluster, path, encoding):
 
 
 @pytest.mark.parametrize("check", [check_blank_line, check_short_row])
-@pytest.mark.xfail(reason="csv_boundary_check_ignores_encoding", strict=True)
 def test_latin_1_file(small_cluster, tmp_path, check):
     check(small_cluster, tmp_path / "plan.csv", "latin-1")
 
 
-@pytest.mark.xfail(reason="csv_boundary_check_ignores_encoding", strict=True)
 def test_utf_16_file(small_cluster, tmp_path):
     check_blank_line(small_cluster, tmp_path / "plan.csv", "utf-16")
 

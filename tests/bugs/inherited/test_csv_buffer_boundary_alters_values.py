@@ -3,8 +3,6 @@
 import os
 import threading
 
-import pytest
-
 BUFFER_BYTES = 400
 FIRST_VALUE = "a" * (BUFFER_BYTES - len("name,id\r\n,1\r\n"))
 CONTENT = f"name,id\r\n{FIRST_VALUE},1\r\n\r\nb,2\r\n".encode()
@@ -21,7 +19,6 @@ def test_file_keeps_value(small_cluster, tmp_path):
     check_rows(small_cluster, tmp_path / "input.csv")
 
 
-@pytest.mark.xfail(reason="csv_buffer_boundary_alters_values", strict=True)
 def test_pipe_keeps_value(small_cluster, tmp_path):
     path = tmp_path / "input.csv"
     os.mkfifo(path)

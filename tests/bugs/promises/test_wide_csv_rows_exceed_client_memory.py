@@ -1,6 +1,5 @@
 """A query must stream a CSV file with wide rows within memory_limit, as DuckDB and c996b9a do (C9)."""
 
-import pytest
 
 NARROW_ROW_COUNT = 25_000  # Beyond the sniffer's sample.
 
@@ -18,7 +17,6 @@ def count_rows(cluster, path, wide_row_count, row_bytes):
         path.unlink()
 
 
-@pytest.mark.xfail(reason="wide_csv_rows_exceed_client_memory", strict=True)
 def test_wide_rows_are_streamed(small_cluster, tmp_path):
     assert count_rows(small_cluster, tmp_path / "routes.csv", 1_500, 200_000) == 1_500
 

@@ -1,0 +1,214 @@
+#include "extension/file_cache/row_aligned_scanner.hpp"
+
+#include <duckdb/common/local_file_system.hpp>
+#include <duckdb/execution/operator/csv_scanner/csv_file_scanner.hpp>
+
+#include <limits>
+
+namespace splitplan {
+namespace {
+
+constexpr uint64_t kBlockBytes = 1 << 20;
+
+/// Returns buffers of an empty file, in which the scanner finds no successor of a block.
+duckdb::shared_ptr<duckdb::CSVBufferManager> CreateEmptyBuffers(duckdb::ClientContext& context,
+                                                                const duckdb::OpenFileInfo& file) {
+    static duckdb::LocalFileSystem file_system;
+    duckdb::CSVReaderOptions options;
+    options.buffer_size_option = 1;
+    auto handle = duckdb::make_uniq<duckdb::CSVFileHandle>(
+        context, file_system.OpenFile("/dev/null", duckdb::FileFlags::FILE_FLAGS_READ), file, options);
+    return duckdb::make_shared_ptr<duckdb::CSVBufferManager>(context, options, file, true, std::move(handle));
+}
+
+}  // namespace
+
+/// Callbacks for DuckDB's scan loop, which thus finds the same rows as when it parses values.
+class RowAlignedScanner::RowEnds : public duckdb::ScannerResult {
+public:
+    explicit RowEnds(RowAlignedScanner& scanner)
+        : ScannerResult(scanner.states, *scanner.state_machine, 0), final_states(scanner.states) {}
+
+    static bool AddRow(RowEnds& ends, uint64_t position) {
+        ends.last_end = position + 1;
+        ends.first_end = ends.first_end == 0 ? ends.last_end : ends.first_end;
+        ends.quoted = false;
+        return false;
+    }
+    static bool EmptyLine(RowEnds& ends, uint64_t position) { return AddRow(ends, position); }
+    static void AddValue(RowEnds& ends, uint64_t /*position*/) { ends.quoted = false; }
+    static void QuotedNewLine(RowEnds& /*ends*/) {}
+    static void InvalidState(RowEnds& ends) { ends.has_fatal_error |= !ends.quoted; }
+
+    duckdb::CSVStates final_states;
+    uint64_t first_end = 0;  ///< 0 if no row ends.
+    uint64_t last_end = 0;
+    bool has_fatal_error = false;  ///< The scanner throws within the text, even if errors are ignored.
+};
+
+RowAlignedScanner::RowAlignedScanner(duckdb::StringValueScanner& original)
+    : StringValueScanner(original.scanner_idx, original.buffer_manager, original.state_machine, original.error_handler,
+                         original.csv_file_scan, false, original.GetIterator()),
+      source_(buffer_manager),
+      source_position_(iterator.pos) {
+    original.GetIterator().done = true;
+    original.buffer_tracker->buffer_idx = std::numeric_limits<uint64_t>::max();  // It would free a buffer twice.
+    auto& context = source_->context;
+    const auto& options = state_machine->options;
+    // When DuckDB rereads a sniffed or evicted buffer, it disregards the decoder's state and the decoded offsets.
+    if (!source_->file_handle->IsPipe() && options.encoding != "utf-8") {
+        source_ = duckdb::make_shared_ptr<duckdb::CSVBufferManager>(context, options, csv_file_scan->file, true);
+        if (const uint64_t row_count = options.GetSkipRows() + (options.GetHeader() ? 1 : 0); row_count > 0) {
+            source_position_ = SkipCSVRows(source_, state_machine, row_count).pos;
+        }
+    }
+    source_buffer_ = source_->GetBuffer(source_position_.buffer_idx);
+    text_offset_ = (source_position_.buffer_idx * source_->GetBufferSize()) + source_position_.buffer_pos;
+    buffer_manager = CreateEmptyBuffers(context, csv_file_scan->file);
+    states.Initialize();
+    iterator.done = true;
+    result_ = &StringValueScanner::ParseChunk();  // Parses nothing, and is the only access to the result.
+    result_->last_position = {};
+}
+
+void RowAlignedScanner::ReadChunk(duckdb::DataChunk& chunk) {
+    while (chunk.size() == 0) {
+        if (iterator.done) {
+            const uint64_t byte_count = is_last_block_ ? 0 : ReadBlock();
+            if (byte_count == 0) {
+                return;
+            }
+            StartBlock(byte_count);
+        }
+        Flush(chunk);
+        // Only DuckDB's parallel scanner reports this.
+        if (iterator.done && states.IsQuotedCurrent() && state_machine->state_machine_options.strict_mode.GetValue()) {
+            ReportUnclosedQuote();
+        }
+    }
+}
+
+bool RowAlignedScanner::ReadText(uint64_t byte_count) {
+    auto& [buffer_index, position] = source_position_;
+    while (byte_count > 0 && source_buffer_) {
+        if (position < source_buffer_->actual_size) {
+            const auto bytes =
+                std::string_view(source_buffer_->Ptr(), source_buffer_->actual_size).substr(position, byte_count);
+            text_ += bytes;
+            position += bytes.size();
+            byte_count -= bytes.size();
+            continue;
+        }
+        position -= source_buffer_->actual_size;
+        source_buffer_ = source_->GetBuffer(++buffer_index);
+        // DuckDB would keep these until the end of the file or the memory limit.
+        while (source_buffer_ && freed_buffer_count_ < buffer_index) {
+            source_->ResetBuffer(freed_buffer_count_++);
+        }
+    }
+    return byte_count == 0;
+}
+
+void RowAlignedScanner::ConsumeText(uint64_t byte_count) {
+    text_.erase(0, byte_count);
+    text_offset_ += byte_count;
+}
+
+void RowAlignedScanner::FindRowEnds(RowEnds& row_ends) {
+    const auto old_states = std::exchange(states, row_ends.final_states);
+    const uint64_t old_line_count = lines_read;
+    cur_buffer_handle =
+        duckdb::make_shared_ptr<duckdb::CSVBufferHandle>(duckdb::BufferHandle(), text_.size(), 0, false, 0);
+    buffer_handle_ptr = text_.data();
+    for (iterator.pos.buffer_pos = 0; iterator.pos.buffer_pos < text_.size();) {
+        Process(row_ends);
+    }
+    row_ends.final_states = std::exchange(states, old_states);
+    lines_read = old_line_count;
+}
+
+uint64_t RowAlignedScanner::ReadBlock() {
+    const auto& options = state_machine->options;
+    const uint64_t buffer_bytes = options.buffer_size_option.GetValue();
+    while (ReadText(std::max<uint64_t>(text_.size(), std::min(kBlockBytes, buffer_bytes)))) {
+        RowEnds row_ends(*this);
+        FindRowEnds(row_ends);
+        if (row_ends.has_fatal_error) {
+            return text_.size();
+        }
+        if (row_ends.last_end > 0) {
+            return row_ends.last_end;
+        }
+        if (text_.size() > std::max(buffer_bytes, options.maximum_line_size.GetValue()) + 1) {
+            RejectLongRow(row_ends);
+        }
+    }
+    is_last_block_ = true;
+    return text_.size();
+}
+
+void RowAlignedScanner::RejectLongRow(RowEnds& row_ends) {
+    if (row_ends.final_states.IsQuotedCurrent()) {
+        ReportUnclosedQuote();
+    } else {
+        std::string row_text = text_;
+        duckdb::FullLinePosition::SanitizeError(row_text);
+        error_handler->Error(duckdb::CSVError::LineSizeError(state_machine->options, {GetBoundaryIndex(), lines_read},
+                                                             row_text, text_offset_, csv_file_scan->GetFileName()));
+    }
+    for (bool has_more_text = true; has_more_text && row_ends.first_end == 0;) {
+        ConsumeText(text_.size());
+        has_more_text = ReadText(std::min(kBlockBytes, source_->GetBufferSize()));
+        FindRowEnds(row_ends);
+    }
+    const uint64_t row_end = row_ends.first_end > 0 ? row_ends.first_end : text_.size();
+    const bool ends_within_crlf =
+        row_end > 0 && text_[row_end - 1] == '\r' &&
+        state_machine->state_machine_options.new_line.GetValue() == duckdb::NewLineIdentifier::CARRY_ON;
+    states.Initialize(ends_within_crlf ? duckdb::CSVState::CARRIAGE_RETURN : duckdb::CSVState::RECORD_SEPARATOR);
+    result_->last_position.buffer_pos = block_end_ + (ends_within_crlf ? 1 : 0);
+    ++lines_read;
+    ConsumeText(row_end);
+}
+
+void RowAlignedScanner::StartBlock(uint64_t byte_count) {
+    // Errors compute a file offset from a position, with either `requested_size` or the chunk size as the size of a
+    // buffer. The scanner takes the index 1 for the end of `buffer_manager`.
+    constexpr uint64_t kStepBytes = STANDARD_VECTOR_SIZE;
+    const uint64_t index = text_offset_ < 2 * kStepBytes ? 0 : text_offset_ / kStepBytes;
+    const uint64_t start = text_offset_ - (index * kStepBytes);
+    // The LF of a CRLF can belong to the previous block's last row.
+    const uint64_t value_start = start + std::max(result_->last_position.buffer_pos, block_end_) - block_end_;
+    block_end_ = start + byte_count;
+
+    auto& allocator = duckdb::BufferManager::GetBufferManager(source_->context);
+    auto memory = allocator.Allocate(duckdb::MemoryTag::CSV_READER, std::max(allocator.GetBlockSize(), block_end_ + 1));
+    cur_buffer_handle =
+        duckdb::make_shared_ptr<duckdb::CSVBufferHandle>(std::move(memory), block_end_, kStepBytes, true, index);
+    buffer_handle_ptr = cur_buffer_handle->Ptr();
+    buffer_handle_ptr[start + text_.copy(&buffer_handle_ptr[start], byte_count)] = '\0';
+    csv_file_scan->bytes_read = text_offset_;
+    ConsumeText(byte_count);
+
+    initialized = true;
+    iterator.done = false;
+    iterator.pos = {index, start};
+    result_->buffer_handles = {{index, cur_buffer_handle}};
+    result_->buffer_ptr = buffer_handle_ptr;
+    result_->buffer_size = block_end_;
+    result_->requested_size = kStepBytes;
+    result_->last_position = {index, value_start, block_end_};
+    result_->current_line_position.begin = result_->current_line_position.end = {index, start, block_end_};
+    for (auto& column : result_->parse_chunk.data) {
+        column.SetAuxiliary(nullptr);  // It holds every value that had an escape.
+    }
+}
+
+/// The error handler applies ignore_errors.
+void RowAlignedScanner::ReportUnclosedQuote() {
+    std::string row_text;
+    error_handler->Error(duckdb::CSVError::UnterminatedQuotesError(
+        state_machine->options, 0, {GetBoundaryIndex(), lines_read}, row_text, 0, {}, csv_file_scan->GetFileName()));
+}
+
+}  // namespace splitplan
