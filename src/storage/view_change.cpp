@@ -63,7 +63,8 @@ void RestoreViews(const PinnedSnapshot& parent, proto::TableState& table) {
     for (const auto& view : current_table->views()) {
         if (const auto past_view = std::ranges::find(past_views, GetViewId(view), GetViewId);
             past_view != past_views.end()) {
-            past_view->set_last_entry_id(view.last_entry_id());
+            // The rollback of a dropped table can have lowered the counter below the ids in the restored trees.
+            past_view->set_last_entry_id(std::max(past_view->last_entry_id(), view.last_entry_id()));
             *table.add_views() = *past_view;
         } else if (std::ranges::all_of(view.base_column_ids(), [&](uint32_t column_id) {
                        return HasSameColumn(current_table->schema(), table.schema(), column_id);
