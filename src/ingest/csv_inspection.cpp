@@ -6,6 +6,7 @@
 
 #include <ranges>
 #include <regex>
+#include <set>
 
 #include "base/digest.hpp"
 #include "base/file.hpp"
@@ -16,6 +17,7 @@
 namespace splitplan {
 namespace {
 
+constexpr size_t kMaxSniffedRowCount = 2048;
 constexpr uint64_t kMaxSampleRowCount = 100'000;
 constexpr uint64_t kMaxSampleValueCount = 2'000'000;
 
@@ -26,9 +28,8 @@ std::string GenerateSamplePath(const IngestSession& session) {
 }
 
 std::string DetectDelimiter(IngestSession& session, const CsvBlock& block) {
-    constexpr size_t kMaxRowCount = 2048;
     std::string sample;
-    for (const auto& row : block.rows | std::views::take(kMaxRowCount)) {
+    for (const auto& row : block.rows | std::views::take(kMaxSniffedRowCount)) {
         if (std::string text(block.GetText(row)); !IsBlankRow(text, "")) {
             // The sniffer takes the first line break for the line end, even within quotes, and skips invalid UTF-8.
             std::ranges::replace_if(
@@ -46,6 +47,32 @@ std::string DetectDelimiter(IngestSession& session, const CsvBlock& block) {
                               QuoteSqlPath(sample_path), kQuotingSql))
         ->GetValue(0, 0)
         .ToString();
+}
+
+/// Returns the number of fields if `delimiter` splits each of the first rows into that many, and otherwise 0.
+size_t CountUniformFields(const CsvBlock& block, const std::string& delimiter) {
+    CsvFieldSplitter splitter("", delimiter);
+    std::set<size_t> field_counts;
+    try {
+        for (const auto& row : block.rows | std::views::take(kMaxSniffedRowCount)) {
+            if (const std::string_view text = block.GetText(row); !IsBlankRow(text, "")) {
+                field_counts.insert(splitter.SplitRow(text, row.line_number).size());
+            }
+        }
+    } catch (const duckdb::Exception&) {
+        return 0;  // The reader reports a malformed row.
+    }
+    return field_counts.size() == 1 ? *field_counts.begin() : 0;
+}
+
+/// Spreadsheets do not quote the commas of a file with another delimiter, and the sniffer prefers the comma.
+void RejectAmbiguousDelimiter(const CsvBlock& block, const std::string& delimiter) {
+    for (const std::string other : {";", "\t", "|"}) {
+        if (delimiter == "," && CountUniformFields(block, other) > 1) {
+            throw Error(ErrorCode::kInvalidInput, "both ',' and '{}' split every row evenly; pass --delimiter",
+                        other == "\t" ? "\\t" : other);
+        }
+    }
 }
 
 /// Returns the first rows, from the header or else from the first row that is not blank.
@@ -210,6 +237,8 @@ InputFile InspectCsvFile(IngestSession& session, const std::string& path, const 
     const auto& fields = splitter.SplitRow(first_row, block.rows.front().line_number);
     if (is_delimiter_detected && fields.size() == 1) {
         RejectUnsplitRows(block, dialect.delimiter);
+    } else if (is_delimiter_detected && dialect.has_header) {
+        RejectAmbiguousDelimiter(block, dialect.delimiter);
     }
     file.column_names = dialect.has_header ? ReadColumnNames(fields, options) : GenerateColumnNames(fields.size());
     for (const auto& name : file.column_names) {

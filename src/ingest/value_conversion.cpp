@@ -145,6 +145,28 @@ std::string BuildTypedCast(const std::string& value, const LogicalType& source_t
 
 bool ContainsBlob(const LogicalType& type) { return duckdb::TypeVisitor::Contains(type, LogicalTypeId::BLOB); }
 
+/// Returns true if a cast from `input` to `output` can convert between binary data and text, which uses escapes.
+bool ConvertsBlob(const LogicalType& input, const LogicalType& output) {
+    if (input == output || (!ContainsBlob(input) && !ContainsBlob(output))) {
+        return false;
+    }
+    if (input.id() != output.id() || input.id() == LogicalTypeId::UNION) {
+        return true;
+    }
+    if (input.InternalType() == duckdb::PhysicalType::LIST) {
+        return ConvertsBlob(duckdb::ListType::GetChildType(input), duckdb::ListType::GetChildType(output));
+    }
+    if (input.id() != LogicalTypeId::STRUCT) {
+        return true;
+    }
+    const auto& output_fields = duckdb::StructType::GetChildTypes(output);
+    return std::ranges::any_of(duckdb::StructType::GetChildTypes(input), [&](const auto& field) {
+        const auto match = std::ranges::find_if(
+            output_fields, [&](const auto& other) { return duckdb::StringUtil::CIEquals(other.first, field.first); });
+        return match == output_fields.end() ? ContainsBlob(field.second) : ConvertsBlob(field.second, match->second);
+    });
+}
+
 }  // namespace
 
 ValueConversion BuildValueConversion(const std::string& input, const LogicalType& input_type, const std::string& output,
@@ -175,7 +197,7 @@ ValueConversion BuildValueConversion(const std::string& input, const LogicalType
     } else if (duckdb::TypeVisitor::Contains(input_type, std::mem_fn(&LogicalType::IsFloating))) {
         is_exact_sql += std::format(" AND {}::VARCHAR = {}::VARCHAR", restored_input, input);
     }
-    if (input_type.IsNested() && ContainsBlob(input_type) != ContainsBlob(output_type)) {
+    if (input_type.IsNested() && ConvertsBlob(input_type, output_type)) {
         is_exact_sql += std::format(R"( AND NOT contains({}::VARCHAR, '\x'))", input);
     }
     return {.cast_sql = BuildTypedCast(input, input_type, output_type),

@@ -46,7 +46,7 @@ def test_recursive_wildcard_follows_each_linked_directory_once(small_cluster, tm
     (tmp_path / "export/day=1/rows.csv").write_text("shipment_id\n1\n")
     (tmp_path / "export/.staging/rows.csv").write_text("shipment_id\n1\n")
     (tmp_path / "stored/rows.csv").write_text("shipment_id\n2\n")
-    for link, target in {"day=2": "stored", "latest": "export/day=1", "parent": ".", "dangling": "missing"}.items():
+    for link, target in {"day=2": "stored", "latest": "export/day=1", "parent": ".", "dangling.txt": "missing"}.items():
         (tmp_path / "export" / link).symlink_to(tmp_path / target)
     result = small_cluster.run_command("load", generate_table_name(), tmp_path / "exp*/**/*.csv", "--create")
     assert json.loads(result.stdout)["row_count"] == 2
