@@ -4,9 +4,12 @@
 
 **Symptom.** A local script that reads a pipe fails if the cluster is unreachable.
 
-**Cause.** The shell attaches the warehouse before it opens any pipe. This is the tester's reading, not confirmed by a
-fix.
+**Cause.** The shell attaches the warehouse before it opens any pipe, because a statement that has read a pipe cannot be
+planned again. A failure to attach ended the statement.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** The shell keeps that error and plans the statement without the warehouse. It reports the error if the
+statement names an unknown table or reads catalog metadata.
+
+**Cost.** While the cluster is unreachable, each statement that opens a pipe first waits for the attempt to connect.
 
 **Test.** `tests/bugs/promises/test_piped_csv_needs_warehouse.py`

@@ -21,6 +21,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/extension_callback.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/planner.hpp>
 
 #include <sys/resource.h>
@@ -41,6 +42,11 @@ constexpr auto kExtensionName = "splitplan_shell";
 /// True while the shell's thread plans a statement without the warehouse, and can still plan it again.
 thread_local bool is_planning_locally = false;
 
+/// True once the statement has been interrupted because it opens a pipe.
+thread_local bool is_opening_pipe = false;
+/// Set while a statement that opens a pipe is planned again although the warehouse could not be attached.
+thread_local std::exception_ptr attach_error;
+
 void RequireWarehouse() {
     if (is_planning_locally) {
         throw duckdb::CatalogException("the statement must be planned with the warehouse attached");
@@ -59,6 +65,7 @@ public:
 
     duckdb::unique_ptr<duckdb::FileHandle> OpenFile(const std::string& path, duckdb::FileOpenFlags flags,
                                                     duckdb::optional_ptr<duckdb::FileOpener> opener) override {
+        is_opening_pipe = is_planning_locally;
         RequireWarehouse();
         return LocalFileSystem::OpenFile(path, flags, opener);
     }
@@ -68,13 +75,33 @@ duckdb::unique_ptr<duckdb::TableRef> HandleUnknownTable(duckdb::ClientContext& c
                                                         duckdb::ReplacementScanInput& input,
                                                         duckdb::optional_ptr<duckdb::ReplacementScanData> data) {
     RequireWarehouse();
+    if (attach_error) {
+        std::rethrow_exception(attach_error);
+    }
     return nullptr;
+}
+
+bool IsMetadataFunction(const duckdb::TableFunction& function) {
+    return function.name.starts_with("duckdb_") || function.name.starts_with("pragma_");
+}
+
+/// DuckDB calls no ClientContextState for a statement's second plan, which would omit the warehouse's metadata.
+void CheckMetadataIsComplete(duckdb::OptimizerExtensionInput& input,
+                             duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+    if (!attach_error) {
+        return;
+    }
+    if (const auto* get = dynamic_cast<duckdb::LogicalGet*>(plan.get()); get && IsMetadataFunction(get->function)) {
+        std::rethrow_exception(attach_error);
+    }
+    for (auto& child : plan->children) {
+        CheckMetadataIsComplete(input, child);
+    }
 }
 
 bool ReadsCatalogMetadata(const duckdb::PhysicalOperator& plan) {
     const auto* scan = dynamic_cast<const duckdb::PhysicalTableScan*>(&plan);
-    return (scan != nullptr &&
-            (scan->function.name.starts_with("duckdb_") || scan->function.name.starts_with("pragma_"))) ||
+    return (scan != nullptr && IsMetadataFunction(scan->function)) ||
            std::ranges::any_of(plan.GetChildren(), ReadsCatalogMetadata);
 }
 
@@ -102,11 +129,23 @@ public:
           attach_sql_(parameters.values[1].ToString()),
           search_path_(parameters.values[2].ToString()) {}
 
-    bool CanRequestRebind() override { return is_planning_locally = true; }
+    bool CanRequestRebind() override {
+        is_opening_pipe = false;
+        attach_error = nullptr;
+        return is_planning_locally = true;
+    }
 
     RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
                                     duckdb::ErrorData& error) override {
         is_planning_locally = false;
+        if (is_opening_pipe) {
+            try {
+                return AttachWarehouse(context);
+            } catch (const std::exception&) {  // The statement may not need the warehouse.
+                attach_error = std::current_exception();
+                return RebindQueryInfo::ATTEMPT_TO_REBIND;
+            }
+        }
         if (error.Type() == duckdb::ExceptionType::BINDER) {
             ExplainBinderError(context, statement);
             try {
@@ -314,6 +353,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan_shell, loader) {
     duckdb::OptimizerExtension marking;
     marking.pre_optimize_function = splitplan::ResultMarking::InspectPlan;
     config.optimizer_extensions.push_back(std::move(marking));
+    config.optimizer_extensions.emplace_back().pre_optimize_function = splitplan::CheckMetadataIsComplete;
     loader.RegisterFunction(duckdb::PragmaFunction::PragmaStatement("mark_results", splitplan::MarkResults));
     loader.RegisterFunction(
         duckdb::PragmaFunction::PragmaCall("check_format", splitplan::CheckFormat, {duckdb::LogicalTypeId::VARCHAR}));
