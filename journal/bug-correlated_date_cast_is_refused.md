@@ -2,12 +2,14 @@
 
 **Found by.** An independent tester (a model) of the last CSV and client fixes.
 
-**Symptom.** A cast of a CSV column with month names fails in a correlated subquery.
+**Symptom.** A cast of a CSV column with month names failed in a correlated subquery.
 
-**Cause.** Since the fix of `date_cast_switches_csv_reader`, the column must be traced to its casts, and the tracer does
-not enter the subquery. That fix stays, because it ended wrong answers. This is the tester's reading, not confirmed by a
-fix.
+**Cause.** The tracer did not follow a column into the subquery, and took the join that returns the subquery's result
+for a use of the text.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** [The new tracer](bug-date_cast_switches_csv_reader.md) follows correlated columns, and an equality of a column
+with itself is no use of its text.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/promises/test_correlated_date_cast_is_refused.py`

@@ -8,9 +8,13 @@ without an error.
 **Cause.** The fix of `guarded_date_cast_is_refused` let the cast succeed while the column stayed text, which removed
 the only error that showed the column's type.
 
-**Fix.** A cast of a column that is also compared or sorted as text is not rewritten, so it fails as in DuckDB.
-One case is open: if the comparison of text rejects every row, no cast runs, and the result is empty.
+**Fix.** A comparison with a date literal no longer prevents the date type, so these statements compare dates, as in
+c996b9a. If the column must stay text and is compared or sorted, its cast fails as in DuckDB.
+[The tracer](bug-date_cast_switches_csv_reader.md) follows text through subqueries, CTEs and set operations.
 
-**Cost.** c996b9a answered such statements with dates. They now need a cast at every use.
+**Failed attempt.** Leaving every such cast to fail: if the comparison of text rejected every row, no cast ran, and the
+result was empty.
+
+**Cost.** That empty result is DuckDB's, so this is a deliberate difference from DuckDB.
 
 **Test.** `tests/bugs/wrong_answers/test_month_names_compare_as_text.py`

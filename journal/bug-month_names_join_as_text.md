@@ -7,13 +7,11 @@
 
 **Cause.** Only a direct operand of a comparison counted as compared, and the sides of a join condition did not count.
 
-**Fix.** `AddComparedColumns` follows text-valued expressions to their columns, for join conditions, comparisons, sort
+**Fix.** The tracer follows text-valued expressions to their columns, for join conditions, comparisons, sort
 keys, `greatest` and `least`. The cast then fails as in DuckDB.
 
 **Rejected or failed.** Counting equality joins too refused the join on text of `test_cast_of_join_key`, so only the
 other conditions count.
-Text that a subquery computes, such as `trim(day) AS d`, is not traced to its column. No test
-covers that yet.
 
 **Cost.** More statements must cast every use of such a column.
 

@@ -115,11 +115,9 @@ std::optional<std::string> CsvFallback::FindDateFormat(duckdb::ClientContext& co
     return format == formats.end() ? std::nullopt : std::optional(format->second);
 }
 
-void CsvFallback::EnableDateFormat(duckdb::ClientContext& context, const std::string& pattern,
-                                   const std::string& column_name) {
-    if (const auto format = FindDateFormat(context, pattern, column_name)) {
-        enabled_formats_[pattern].emplace(column_name, *format);
-    }
+void CsvFallback::EnableDateFormat(const std::string& pattern, const std::string& column_name,
+                                   const std::string& format) {
+    enabled_formats_[pattern].emplace(column_name, format);
 }
 
 duckdb::unique_ptr<duckdb::TableRef> CsvFallback::TryApplyDateFormats(duckdb::TableFunctionBindInput& input) const {

@@ -20,9 +20,9 @@ public:
     /// refuses the file.
     bool TryEnable(duckdb::ClientContext& context, const std::string& pattern,
                    const duckdb::named_parameter_map_t& options);
-    /// If `load` detects a date format for the column, which DuckDB's cast lacks, makes the statement's later binds of
-    /// `pattern` parse that column with it, and requests a rebind. The other columns stay as DuckDB reads them.
-    void EnableDateFormat(duckdb::ClientContext& context, const std::string& pattern, const std::string& column_name);
+    /// Makes the statement's later binds of `pattern` parse the column with `format`, and requests a rebind. The other
+    /// columns stay as DuckDB reads them.
+    void EnableDateFormat(const std::string& pattern, const std::string& column_name, const std::string& format);
 
     /// Returns the format that `load` detects for the column, if DuckDB's cast lacks it.
     std::optional<std::string> FindDateFormat(duckdb::ClientContext& context, const std::string& pattern,

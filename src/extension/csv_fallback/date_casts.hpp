@@ -5,8 +5,7 @@
 
 namespace splitplan {
 
-/// Enables CsvFallback's date format for each text column that a statement casts to a date or timestamp without a
-/// guard, and that it does not also examine as text.
+/// Makes casts of such a column parse its dates, or gives the column the date type if CsvColumnUses calls for it.
 void RegisterDateCastInspection(duckdb::DatabaseInstance& database);
 
 }  // namespace splitplan

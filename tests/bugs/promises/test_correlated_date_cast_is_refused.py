@@ -26,7 +26,6 @@ def query_plan(cluster, path, sql):
     ],
     ids=["scalar", "lateral"],
 )
-@pytest.mark.xfail(reason="correlated_date_cast_is_refused", strict=True)
 def test_cast_in_correlated_subquery(small_cluster, tmp_path, sql):
     assert query_plan(small_cluster, tmp_path / "plan.csv", sql) == [(FIRST_DAY, 0), (SECOND_DAY, 3)]
 

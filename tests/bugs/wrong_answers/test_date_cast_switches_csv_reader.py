@@ -43,7 +43,27 @@ def test_without_date_cast_control(small_cluster, paths):
     compare_with_duckdb(small_cluster, sql.format(path=paths["sparse"]))
 
 
-@pytest.mark.xfail(reason="date_cast_switches_csv_reader", strict=True)
 def test_cast_that_no_row_reaches_keeps_text(small_cluster, paths):
     sql = "SELECT closed_on, (SELECT max(closed_on::DATE) FROM '{0}' WHERE route_id = 9) FROM '{0}' ORDER BY route_id"
+    compare_with_duckdb(small_cluster, sql.format(paths["months"]))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT closed_on FROM (SELECT *, closed_on::DATE AS day FROM '{0}') ORDER BY route_id",
+        "SELECT closed_on, CASE WHEN route_id = 9 AND closed_on::DATE > DATE '2026-01-01' THEN 1 END FROM '{0}'",
+        "WITH plan AS (FROM '{0}') SELECT closed_on, (SELECT max(closed_on::DATE) FROM plan WHERE route_id = 9) "
+        "FROM plan ORDER BY route_id",
+    ],
+    ids=["unused_column", "conjunction", "second_cte_reader"],
+)
+def test_rows_that_bypass_cast_keep_text(small_cluster, paths, sql):
+    compare_with_duckdb(small_cluster, sql.format(paths["months"]))
+
+
+@pytest.mark.xfail(reason="date_cast_switches_csv_reader", strict=True)
+def test_outer_join_with_empty_table_keeps_text(small_cluster, paths):
+    sql = """SELECT closed_on FROM '{}' LEFT JOIN (SELECT current_date AS day FROM wh.routes WHERE route_id < 0)
+             ON day = closed_on ORDER BY route_id"""
     compare_with_duckdb(small_cluster, sql.format(paths["months"]))

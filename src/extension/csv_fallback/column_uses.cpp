@@ -1,0 +1,387 @@
+#include "extension/csv_fallback/column_uses.hpp"
+
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <deque>
+#include <set>
+
+#include "planner/plan_builder.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+/// A text column of one scan. Each reader of a CTE and each correlated subquery has its own copy.
+struct ScannedColumn {
+    CsvColumnName name;
+    bool is_used = false;             ///< Returned, compared or sorted without a cast.
+    bool is_used_as_text = false;     ///< In a way that the date type would break.
+    bool is_filtered = false;         ///< An operator that has been traced so far can drop its rows.
+    bool is_cast = false;             ///< Every row that remains passes a cast.
+    bool is_cast_unfiltered = false;  ///< Every row of the file passes a cast.
+};
+
+/// What an expression or an operator's output column has to do with the scanned columns.
+struct Lineage {
+    ScannedColumn* column = nullptr;        ///< The column that it equals.
+    std::set<ScannedColumn*> text_sources;  ///< The columns from whose text it is computed, including `column`.
+    std::set<ScannedColumn*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
+};
+
+bool IsCsvScan(LogicalOperator& node) {
+    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
+    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
+           get->named_parameters.empty();
+}
+
+/// Such an operator writes or prepares the rows of its children, and has no real column bindings.
+bool IsStatement(const LogicalOperator& node) {
+    return node.type >= LogicalOperatorType::LOGICAL_INSERT || node.type == LogicalOperatorType::LOGICAL_COPY_TO_FILE;
+}
+
+bool IsEquality(ExpressionType type) {
+    return type == ExpressionType::COMPARE_EQUAL || type == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+}
+
+bool IsDateLiteral(const Expression& expression) {
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression)) {
+        return IsDateLiteral(*cast->child);
+    }
+    const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(&expression);
+    return constant != nullptr && duckdb::Value(constant->value).DefaultTryCastAs(duckdb::LogicalType::DATE);
+}
+
+/// A test for '' means the same for a date and for its text, so it does not count.
+bool IsComparison(const Expression& expression) {
+    if (const auto* comparison = dynamic_cast<const duckdb::BoundComparisonExpression*>(&expression)) {
+        return !comparison->right->Equals(duckdb::BoundConstantExpression(duckdb::Value("")));
+    }
+    if (const auto* function = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression)) {
+        return function->function.name == "greatest" || function->function.name == "least";
+    }
+    return expression.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN ||
+           expression.type == ExpressionType::COMPARE_IN || expression.type == ExpressionType::COMPARE_NOT_IN;
+}
+
+bool IsIndependentOfOperandType(const Expression& expression) {
+    const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&expression);
+    return (call != nullptr && call->function.name == "count") || expression.type == ExpressionType::OPERATOR_IS_NULL ||
+           expression.type == ExpressionType::OPERATOR_IS_NOT_NULL;
+}
+
+/// Visits a plan from its scans upwards.
+class ColumnTracer {
+public:
+    std::map<CsvColumnName, CsvColumnUses> TracePlan(LogicalOperator& plan) {
+        TraceOperator(plan);
+        ReturnColumns(plan);
+        for (auto& [name, uses] : uses_) {
+            const auto has_scan = [&](const auto& matches) {
+                return std::ranges::any_of(columns_, [&](const ScannedColumn& column) {
+                    return column.name == name && std::invoke(matches, column);
+                });
+            };
+            const auto bypasses_cast = [](const ScannedColumn& column) { return column.is_used && !column.is_cast; };
+            uses.needs_date_type = has_scan(&ScannedColumn::is_used) && !has_scan(&ScannedColumn::is_used_as_text) &&
+                                   (has_scan(&ScannedColumn::is_cast_unfiltered) || !has_scan(bypasses_cast));
+        }
+        return std::move(uses_);
+    }
+
+private:
+    struct Operand {
+        const Expression* expression;
+        Lineage lineage;
+    };
+
+    void TraceOperator(LogicalOperator& node) {
+        TraceChildren(node);
+        if (IsCsvScan(node)) {
+            TraceScan(node.Cast<duckdb::LogicalGet>());
+        } else if (auto* projection = dynamic_cast<duckdb::LogicalProjection*>(&node)) {
+            DefineColumns(projection->table_index, TraceExpressions(node.expressions));
+        } else if (auto* window = dynamic_cast<duckdb::LogicalWindow*>(&node)) {
+            DefineColumns(window->window_index, TraceExpressions(node.expressions));
+        } else if (auto* unnest = dynamic_cast<duckdb::LogicalUnnest*>(&node)) {
+            DefineColumns(unnest->unnest_index, TraceExpressions(node.expressions));
+        } else if (auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node)) {
+            const auto groups = TraceExpressions(aggregate->groups);
+            const auto aggregates = TraceExpressions(node.expressions);
+            std::ranges::for_each(groups.empty() ? aggregates : groups, MarkEvaluated);
+            DefineColumns(aggregate->group_index, groups);
+            DefineColumns(aggregate->aggregate_index, aggregates);
+        } else if (auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(&node)) {
+            DefineColumns(reader->table_index, CopyLineages(cte_columns_[reader->cte_index]));
+        } else if (auto* subquery_input = dynamic_cast<duckdb::LogicalDelimGet*>(&node)) {
+            DefineColumns(subquery_input->table_index, CopyLineages(correlated_columns_));
+        } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&node) != nullptr ||
+                   node.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE) {
+            TraceSetOperation(node);
+        } else {
+            TraceConsumer(node);
+        }
+    }
+
+    void TraceChildren(LogicalOperator& node) {
+        const auto outer_columns = correlated_columns_;
+        for (const auto& child : node.children) {
+            TraceOperator(*child);
+            if (child != node.children.front()) {
+                continue;
+            }
+            if (const auto* cte = dynamic_cast<duckdb::LogicalCTE*>(&node)) {
+                cte_columns_[cte->table_index] = GetLineages(*child);
+            } else if (node.type == LogicalOperatorType::LOGICAL_DELIM_JOIN) {
+                correlated_columns_ =
+                    TraceExpressions(node.Cast<duckdb::LogicalComparisonJoin>().duplicate_eliminated_columns);
+            }
+        }
+        correlated_columns_ = outer_columns;
+    }
+
+    void TraceScan(const duckdb::LogicalGet& get) {
+        for (size_t index = 0; index < get.GetColumnIds().size(); ++index) {
+            if (const auto& id = get.GetColumnIds()[index];
+                !id.IsVirtualColumn() && get.returned_types[id.GetPrimaryIndex()] == duckdb::LogicalType::VARCHAR) {
+                auto* column =
+                    &columns_.emplace_back(CsvColumnName(get.parameters[0].ToString(), get.GetColumnName(id)));
+                lineages_[{get.table_index, index}] = {.column = column, .text_sources = {column}};
+            }
+        }
+    }
+
+    void TraceSetOperation(LogicalOperator& node) {
+        const auto bindings = node.GetColumnBindings();
+        for (const auto& child : node.children) {
+            ReturnColumns(*child);
+            auto inputs = GetLineages(*child);
+            for (size_t index = 0; index < std::min(bindings.size(), inputs.size()); ++index) {
+                lineages_[bindings[index]].text_sources.merge(inputs[index].text_sources);
+            }
+        }
+    }
+
+    /// Traces an operator that evaluates its expressions even if no column of its output is used.
+    void TraceConsumer(LogicalOperator& node) {
+        const bool is_filter = node.type == LogicalOperatorType::LOGICAL_FILTER;
+        const bool is_join = dynamic_cast<duckdb::LogicalJoin*>(&node) != nullptr;
+        if (is_join || (is_filter && node.expressions.size() > 1)) {
+            MarkFiltered(node);  // DuckDB chooses which condition it applies first.
+        }
+        if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+            for (auto& condition : join->conditions) {
+                const std::vector operands{TraceOperand(*condition.left, false), TraceOperand(*condition.right, false)};
+                MarkComparison(operands, IsEquality(condition.comparison), !IsEquality(condition.comparison));
+                std::ranges::for_each(operands, MarkEvaluated, &Operand::lineage);
+            }
+            if (join->predicate) {
+                MarkEvaluated(TraceExpression(*join->predicate, false));
+            }
+            return;
+        }
+        const auto* distinct = dynamic_cast<duckdb::LogicalDistinct*>(&node);
+        const bool is_sort = node.type == LogicalOperatorType::LOGICAL_ORDER_BY || (distinct && distinct->order_by);
+        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
+            const Lineage lineage = TraceExpression(**expression, false);
+            MarkEvaluated(lineage);
+            if (is_sort) {
+                MarkCompared(lineage);
+            }
+        });
+        if (IsStatement(node)) {
+            std::ranges::for_each(node.children, [&](const OperatorPointer& child) { ReturnColumns(*child); });
+        } else if (is_filter || node.type == LogicalOperatorType::LOGICAL_LIMIT) {
+            MarkFiltered(node);
+        }
+    }
+
+    /// `is_caught` tells whether TRY encloses `expression`.
+    Lineage TraceExpression(Expression& expression, bool is_caught) {
+        if (const auto* reference = dynamic_cast<duckdb::BoundColumnRefExpression*>(&expression)) {
+            return lineages_[reference->binding];
+        }
+        std::vector<Operand> operands;
+        duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& child) {
+            operands.push_back(TraceOperand(child, is_caught || expression.type == ExpressionType::OPERATOR_TRY));
+        });
+        Lineage lineage{.cast_columns = FindCastColumns(expression, operands)};
+        if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
+            cast && !cast->try_cast && !is_caught && cast->return_type.IsTemporal() && operands[0].lineage.column) {
+            uses_[operands[0].lineage.column->name].date_casts.push_back(cast);
+            lineage.cast_columns.insert(operands[0].lineage.column);
+            return lineage;
+        }
+        if (IsComparison(expression)) {
+            MarkComparison(operands, IsEquality(expression.type), true);
+        } else if (!IsIndependentOfOperandType(expression)) {
+            const bool is_aggregate = expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||
+                                      expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW;
+            for (const Operand& operand : operands) {
+                is_aggregate ? MarkCompared(operand.lineage) : MarkUsedAsText(operand.lineage);
+            }
+        }
+        if (expression.return_type.id() == duckdb::LogicalTypeId::VARCHAR || expression.return_type.IsNested()) {
+            for (Operand& operand : operands) {
+                lineage.text_sources.merge(operand.lineage.text_sources);
+            }
+        }
+        return lineage;
+    }
+
+    Operand TraceOperand(Expression& expression, bool is_caught) {
+        return {.expression = &expression, .lineage = TraceExpression(expression, is_caught)};
+    }
+
+    std::vector<Lineage> TraceExpressions(const duckdb::vector<ExpressionPointer>& expressions) {
+        std::vector<Lineage> lineages;
+        for (const auto& expression : expressions) {
+            lineages.push_back(TraceExpression(*expression, false));
+        }
+        return lineages;
+    }
+
+    /// CASE and coalesce always evaluate only their first operand, and AND and OR can start with any operand.
+    std::set<ScannedColumn*> FindCastColumns(const Expression& expression, const std::vector<Operand>& operands) {
+        std::set<ScannedColumn*> columns;
+        for (const Operand& operand : operands) {
+            columns.insert(operand.lineage.cast_columns.begin(), operand.lineage.cast_columns.end());
+            if (expression.type == ExpressionType::CASE_EXPR || expression.type == ExpressionType::OPERATOR_COALESCE) {
+                break;
+            }
+        }
+        if (expression.GetExpressionClass() == ExpressionClass::BOUND_CONJUNCTION) {
+            for (const Operand& operand : operands) {
+                std::erase_if(columns, [&](ScannedColumn* column) {
+                    return !operand.lineage.cast_columns.contains(column) && !IsNullTest(*operand.expression, column);
+                });
+            }
+        }
+        return columns;
+    }
+
+    bool IsNullTest(const Expression& expression, const ScannedColumn* column) {
+        const auto* test = dynamic_cast<const duckdb::BoundOperatorExpression*>(&expression);
+        const auto* reference = test != nullptr && IsIndependentOfOperandType(*test)
+                                    ? dynamic_cast<const duckdb::BoundColumnRefExpression*>(test->children[0].get())
+                                    : nullptr;
+        return reference != nullptr && lineages_[reference->binding].column == column;
+    }
+
+    /// The date type fits a comparison of a column with itself or with date literals. An equality with itself does not
+    /// depend on the type.
+    void MarkComparison(const std::vector<Operand>& operands, bool is_equality, bool counts_as_compared) {
+        for (const Operand& operand : operands) {
+            const auto is_same_column = [&](const Operand& other) {
+                return operand.lineage.column && other.lineage.column &&
+                       operand.lineage.column->name == other.lineage.column->name;
+            };
+            if (is_equality && std::ranges::all_of(operands, is_same_column)) {
+                return;
+            }
+            if (!std::ranges::all_of(operands, [&](const Operand& other) {
+                    return is_same_column(other) || IsDateLiteral(*other.expression);
+                })) {
+                MarkUsedAsText(operand.lineage);
+            }
+            if (counts_as_compared) {
+                MarkCompared(operand.lineage);
+            }
+        }
+    }
+
+    void MarkCompared(const Lineage& lineage) {
+        for (ScannedColumn* column : lineage.text_sources) {
+            column->is_used = true;
+            uses_[column->name].is_compared = true;
+        }
+    }
+
+    static void MarkUsedAsText(const Lineage& lineage) {
+        if (lineage.column != nullptr) {
+            lineage.column->is_used_as_text = true;
+        }
+    }
+
+    /// DuckDB removes the expression of a column that nothing uses, so a cast counts only from here on.
+    static void MarkEvaluated(const Lineage& lineage) {
+        for (ScannedColumn* column : lineage.cast_columns) {
+            column->is_cast = true;
+            column->is_cast_unfiltered |= !column->is_filtered;
+        }
+    }
+
+    void MarkFiltered(LogicalOperator& node) {
+        for (const auto& child : node.children) {
+            for (Lineage& lineage : GetLineages(*child)) {
+                lineage.text_sources.merge(lineage.cast_columns);
+                for (ScannedColumn* column : lineage.text_sources) {
+                    column->is_filtered = true;
+                }
+            }
+        }
+    }
+
+    void ReturnColumns(LogicalOperator& node) {
+        for (const Lineage& lineage : GetLineages(node)) {
+            MarkEvaluated(lineage);
+            for (ScannedColumn* column : lineage.text_sources) {
+                column->is_used = true;
+            }
+        }
+    }
+
+    std::vector<Lineage> GetLineages(LogicalOperator& node) {
+        std::vector<Lineage> lineages;
+        if (!IsStatement(node)) {
+            for (const auto& binding : node.GetColumnBindings()) {
+                lineages.push_back(lineages_[binding]);
+            }
+        }
+        return lineages;
+    }
+
+    void DefineColumns(uint64_t table_index, const std::vector<Lineage>& lineages) {
+        for (size_t index = 0; index < lineages.size(); ++index) {
+            lineages_[{table_index, index}] = lineages[index];
+        }
+    }
+
+    /// Returns `lineages` with one new copy of each scanned column.
+    std::vector<Lineage> CopyLineages(std::vector<Lineage> lineages) {
+        std::map<ScannedColumn*, ScannedColumn*> copies;
+        for (Lineage& lineage : lineages) {
+            for (auto* columns : {&lineage.text_sources, &lineage.cast_columns}) {
+                for (ScannedColumn* column : std::exchange(*columns, {})) {
+                    auto& copy = copies[column];
+                    copy = copy != nullptr ? copy : &columns_.emplace_back(*column);
+                    columns->insert(copy);
+                }
+            }
+            lineage.column = copies[lineage.column];
+        }
+        return lineages;
+    }
+
+    std::deque<ScannedColumn> columns_;
+    duckdb::column_binding_map_t<Lineage> lineages_;
+    std::map<uint64_t, std::vector<Lineage>> cte_columns_;  ///< By table index.
+    std::vector<Lineage> correlated_columns_;               ///< Of the innermost correlated subquery.
+    std::map<CsvColumnName, CsvColumnUses> uses_;
+};
+
+}  // namespace
+
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan) {
+    return ContainsOperator(plan, IsCsvScan) ? ColumnTracer().TracePlan(plan)
+                                             : std::map<CsvColumnName, CsvColumnUses>();
+}
+
+}  // namespace splitplan

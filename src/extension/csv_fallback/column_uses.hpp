@@ -1,0 +1,28 @@
+// Finds out how a statement uses the text columns of its CSV files.
+#pragma once
+
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/logical_operator.hpp>
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace splitplan {
+
+/// The path as the statement gives it, and the name of the column. It covers every scan of the file.
+using CsvColumnName = std::pair<std::string, std::string>;
+
+struct CsvColumnUses {
+    std::vector<duckdb::BoundCastExpression*> date_casts;  ///< Those that can fail: not TRY_CAST, and not under TRY.
+    /// The statement compares or sorts the text, or text that it computes from it.
+    bool is_compared = false;
+    /// The statement returns, compares or sorts the column without a cast, but never as text that only a text function
+    /// or literal fits, and only where a failing cast would prevent DuckDB's result.
+    bool needs_date_type = false;
+};
+
+/// Covers the calls of read_csv that have no options. `plan` must be bound and not yet optimized.
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan);
+
+}  // namespace splitplan
