@@ -1,10 +1,12 @@
 #include "planner/corrections/sort_keys.hpp"
 
 #include <duckdb/common/type_visitor.hpp>
+#include <duckdb/common/vector_operations/unary_executor.hpp>
 #include <duckdb/main/settings.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
 
@@ -90,6 +92,39 @@ void PreserveCallKeys(duckdb::ClientContext& context, duckdb::Expression& expres
     }
 }
 
+/// A suffix of NUL bytes keeps the order of strings, and makes each too long to be inlined.
+void AppendPadding(duckdb::DataChunk& arguments, duckdb::ExpressionState& /*state*/, duckdb::Vector& result) {
+    duckdb::UnaryExecutor::Execute<duckdb::string_t, duckdb::string_t>(
+        arguments.data[0], result, arguments.size(), [&](const duckdb::string_t& key) {
+            constexpr size_t kPaddingBytes = duckdb::string_t::INLINE_LENGTH + 1;
+            duckdb::string_t padded_key = duckdb::StringVector::EmptyString(result, key.GetSize() + kPaddingBytes);
+            std::fill_n(std::copy_n(key.GetData(), key.GetSize(), padded_key.GetDataWriteable()), kPaddingBytes, '\0');
+            padded_key.Finalize();
+            return padded_key;
+        });
+}
+
+/// ASOF and range joins use an older sort. Once it spills, it takes the last bytes of an inlined string for an offset.
+void PadJoinKeys(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& join) {
+    duckdb::idx_t range_count = 0;
+    const bool is_hash_join =
+        join.HasEquality(range_count) && !duckdb::DBConfig::GetSetting<duckdb::PreferRangeJoinsSetting>(context);
+    if (join.type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN && (is_hash_join || range_count == 0)) {
+        return;
+    }
+    for (auto& condition : join.conditions) {
+        for (auto* key : {&condition.left, &condition.right}) {
+            if ((*key)->return_type.InternalType() == duckdb::PhysicalType::VARCHAR) {
+                duckdb::ScalarFunction function("pad_join_key", {(*key)->return_type}, LogicalType::BLOB,
+                                                AppendPadding);
+                *key = duckdb::make_uniq<duckdb::BoundFunctionExpression>(LogicalType::BLOB, std::move(function),
+                                                                          MakeExpressionList(std::move(*key)), nullptr);
+                join.filter_pushdown.reset();
+            }
+        }
+    }
+}
+
 }  // namespace
 
 bool IsChangedBySort(duckdb::ClientContext& context, const LogicalType& type) {
@@ -118,6 +153,8 @@ void PreserveSortedValues(const PassContext& context, OperatorPointer& plan) {
         } else if (auto* distinct = dynamic_cast<duckdb::LogicalDistinct*>(&node);
                    distinct != nullptr && distinct->order_by) {
             PreserveOrderKeys(context.client, distinct->order_by->orders);
+        } else if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
+            PadJoinKeys(context.client, *join);
         }
         for (auto& expression : node.expressions) {
             PreserveCallKeys(context.client, *expression);

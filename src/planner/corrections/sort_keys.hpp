@@ -18,7 +18,8 @@ void PinBinaryCollation(duckdb::ClientContext& context, ExpressionPointer& key);
 void PinCollatedKeys(const PassContext& context, OperatorPointer& plan);
 
 /// Makes each sort, window and ordered aggregate compare its string keys by their bytes, because the binder has applied
-/// the requested collations, and keep the key columns for which IsChangedBySort holds in its payload.
+/// the requested collations, and keep the key columns for which IsChangedBySort holds in its payload. Also pads
+/// the string keys of the joins that sort.
 void PreserveSortedValues(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan
