@@ -2,11 +2,12 @@
 
 **Found by.** An independent tester (a model) of the operator's tools.
 
-**Symptom.** An interrupted `backup restore` can refuse its repetition; restore into a new cluster.
+**Symptom.** A `backup restore` that was interrupted just before it set the head refused its repetition.
 
-**Cause.** The test for an empty database does not accept every record that the first attempt wrote. This is the
-tester's reading, not confirmed by a fix.
+**Cause.** The test for an empty database did not accept the `restore` record that the first attempt had stored.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** While the catalog has no head, the test ignores `restore` records that follow the backup's head.
+
+**Cost.** The repetition adds one more empty snapshot.
 
 **Test.** `tests/bugs/promises/test_backup_restore_not_repeatable.py`

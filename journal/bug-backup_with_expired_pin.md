@@ -2,11 +2,13 @@
 
 **Found by.** An independent tester (a model) of the operator's tools.
 
-**Symptom.** `backup create` reports `OBJECT_NOT_FOUND` after its pin has expired.
+**Symptom.** `backup create` reported `OBJECT_NOT_FOUND` after its pin had expired.
 
-**Cause.** The listing of the snapshot's objects is outside the check of retention. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** The listing of the snapshot's objects was outside the check of retention.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** `CheckNotCollected` (storage/retention_check.hpp) turns a missing object into the retryable `SNAPSHOT_EXPIRED`
+if the horizon has passed the snapshot. It covers the listing and the copy.
+
+**Cost.** One catalog read after a missing object.
 
 **Test.** `tests/bugs/promises/test_backup_with_expired_pin.py`

@@ -12,6 +12,7 @@
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/record_object.hpp"
+#include "storage/retention_check.hpp"
 #include "storage/snapshot_objects.hpp"
 
 namespace splitplan {
@@ -122,11 +123,29 @@ BackupResult MakeResult(std::string backup_id, const proto::CommitRecord& head, 
             .object_count = objects.size()};
 }
 
+/// The id starts with the current time, or with a later one if it would not sort after every id in `repository`.
+std::string MakeBackupId(ObjectStore& repository, uint64_t snapshot_id) {
+    constexpr const char* kTimeFormat = "%E4Y%m%dT%H%M%E6SZ";
+    absl::Time time = absl::Now();
+    for (const std::string& backup_id : ListBackupIds(repository)) {
+        if (absl::Time other_time;
+            absl::ParseTime(kTimeFormat, backup_id.substr(0, backup_id.find('-')), &other_time, nullptr)) {
+            time = std::max(time, other_time + absl::Microseconds(1));
+        }
+    }
+    return std::format("{}-{}", absl::FormatTime(kTimeFormat, time, absl::UTCTimeZone()), snapshot_id);
+}
+
 /// Accepts the commit records of an interrupted restore of `backup`.
 void RequireEmptyDatabase(Catalog& catalog, CommitLog& commit_log, const proto::BackupRecord& backup) {
     uint64_t snapshot_id = catalog.ReadHead().head.value_or(proto::CommitRecord()).snapshot().snapshot_id();
     std::vector<LogPosition> positions = commit_log.ListPositions();
     std::erase_if(positions, [](const LogPosition& position) { return position.snapshot_id == 0; });
+    // RestoreCatalog stores its own record, which changes no table, before it sets the head.
+    while (snapshot_id == 0 && !positions.empty() && positions.back() > GetLogPosition(backup.head()) &&
+           commit_log.ReadRecord(positions.back()).operation() == "restore") {
+        positions.pop_back();
+    }
     if (snapshot_id == 0 && !positions.empty()) {
         const std::string manifest_key = commit_log.ReadRecord(positions.back()).snapshot().manifest_key();
         const auto is_last_record = [&](const auto& record) {
@@ -150,19 +169,15 @@ BackupResult CreateBackup(Database& database, ObjectStore& repository, SharedObj
         throw Error(ErrorCode::kInvalidArgument, "the database has no commit; there is nothing to back up");
     }
     ClaimBackupLocation(repository);
-    SnapshotObjects objects = ListSnapshotObjects(database.GetManifests(), snapshot->GetReference());
-    const std::string time = absl::FormatTime("%Y%m%dT%H%M%E6SZ", absl::Now(), absl::UTCTimeZone());
-    BackupResult result = MakeResult(std::format("{}-{}", time, snapshot->GetId()), snapshot->GetRecord(), objects);
+    SnapshotObjects objects = ReadRetainedSnapshot(
+        database, *snapshot, [&] { return ListSnapshotObjects(database.GetManifests(), snapshot->GetReference()); });
+    BackupResult result = MakeResult(MakeBackupId(repository, snapshot->GetId()), snapshot->GetRecord(), objects);
     if (check == SharedObjectCheck::kExistence) {
         ExcludeSharedObjects(repository, objects);
     }
     ReachFaultPoint("backup.before_copy");
-    try {
-        CopyObjects(objects, database.GetObjectStore(), repository, result);
-    } catch (const Error&) {
-        database.CheckRetained(snapshot->GetId());
-        throw;
-    }
+    ReadRetainedSnapshot(database, *snapshot,
+                         [&] { CopyObjects(objects, database.GetObjectStore(), repository, result); });
     ReachFaultPoint("backup.before_record");
     ClaimBackupLocation(repository);  // A first commit can have checked the location before the first claim.
     WriteRecordObject(repository, kBackupPrefix + result.backup_id + kBackupSuffix,

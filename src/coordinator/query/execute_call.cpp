@@ -76,11 +76,11 @@ public:
         ScanResolver scans(environment_.database, principal_, selected.snapshot,
                            environment_.limits.scan_batch_segments);
         plan_query_ = [&] { return PlanQuery(uploads, scans); };
-        PlannedQuery planned = plan_query_();
-        redacted_plan_ = std::move(planned.redacted_plan);
-        view_decisions_ = std::move(planned.view_decisions);
-        AnnouncePin(selected.pin);
         try {
+            PlannedQuery planned = plan_query_();
+            redacted_plan_ = std::move(planned.redacted_plan);
+            view_decisions_ = std::move(planned.view_decisions);
+            AnnouncePin(selected.pin);
             SendSummary(ExecuteWithViewFallback(std::move(planned), uploads, scans, selected));
         } catch (const Error& error) {
             if (has_created_pin_ && registration_.IsCancelled()) {
@@ -89,7 +89,7 @@ public:
             }
             if (error.GetCode() == ErrorCode::kObjectNotFound) {
                 scans.CheckSnapshotsRetained();
-            } else if (error.GetCode() == ErrorCode::kDownloadLimitExceeded) {
+            } else if (error.GetCode() == ErrorCode::kDownloadLimitExceeded && result_) {
                 result_->ThrowDownloadLimitExceeded();  // A worker's message does not name the local consumer.
             }
             throw;

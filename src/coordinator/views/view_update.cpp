@@ -7,6 +7,7 @@
 #include "coordinator/views/view_layout.hpp"
 #include "coordinator/views/view_tasks.hpp"
 #include "storage/fault_point.hpp"
+#include "storage/retention_check.hpp"
 #include "storage/segment_tree.hpp"
 #include "storage/view_planner.hpp"
 
@@ -160,10 +161,12 @@ ViewLocation LocateView(const PinnedSnapshot& snapshot, const std::string& name)
 ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrites, std::span<const std::string> names,
                                uint64_t last_segment_id, std::chrono::steady_clock::time_point deadline) {
     Database& database = committer.GetDatabase();
-    const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
-        UpdatePlanner(database.GetManifests(), location, rewrites.CountWorkers(), tasks).PlanTasks(last_segment_id);
-    };
     SnapshotPointer head = database.PinHead();
+    const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
+        ReadRetainedSnapshot(database, *head, [&] {
+            UpdatePlanner(database.GetManifests(), location, rewrites.CountWorkers(), tasks).PlanTasks(last_segment_id);
+        });
+    };
     const std::string table_name = LocateView(*head, names.front()).table->schema().name();
     // The elections only avoid duplicate work.
     std::map<uint64_t, LeaderElection> elections;
@@ -199,6 +202,9 @@ ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrit
     tasks.LimitTasks(database, deadline);
     std::vector<Error> errors = tasks.RunTasks(rewrites, lease->GetId(), change);
     CommitEdits(committer, lease->GetId(), change);
+    for (const Error& error : errors) {
+        CheckNotCollected(database, *head, error);
+    }
     std::erase_if(errors, [&](const Error& error) {
         return std::ranges::any_of(table.views(), [&](const proto::ViewState& view) {
             return database.GetDamagedViewSegments().AddLostSegment(

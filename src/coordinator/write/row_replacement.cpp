@@ -10,6 +10,7 @@
 #include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
+#include "storage/retention_check.hpp"
 #include "storage/schema_validation.hpp"
 
 namespace splitplan {
@@ -91,15 +92,26 @@ proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient
         const SnapshotPointer head = committer.GetDatabase().PinHead();
         TableChange change = append;
         change.operation = TableOperation::kReplace;
-        const SegmentGroup segments = FindCandidates(*head, change);
-        *request.mutable_table() = change.table;
-        DiscardStaleRewrites(segments, completed_rewrites);
-        for (Rewrite& rewrite :
-             rewrites.RewriteGroups(request, GroupUnexaminedSegments(segments, completed_rewrites))) {
-            if (rewrite.error) {
-                std::rethrow_exception(rewrite.error);
+        try {
+            const SegmentGroup segments = FindCandidates(*head, change);
+            *request.mutable_table() = change.table;
+            DiscardStaleRewrites(segments, completed_rewrites);
+            for (Rewrite& rewrite :
+                 rewrites.RewriteGroups(request, GroupUnexaminedSegments(segments, completed_rewrites))) {
+                if (rewrite.error) {
+                    std::rethrow_exception(rewrite.error);
+                }
+                completed_rewrites.push_back(std::move(rewrite));
             }
-            completed_rewrites.push_back(std::move(rewrite));
+        } catch (const Error& error) {
+            // The segments of a merge's keys are collected once the writer's lease has ended, which this reports.
+            if (auto record = error.GetCode() == ErrorCode::kObjectNotFound
+                                  ? committer.FindCommit(write, append.table.name())
+                                  : std::nullopt) {
+                return std::move(*record);
+            }
+            CheckNotCollected(committer.GetDatabase(), *head, error);
+            throw;
         }
         for (const Rewrite& rewrite : completed_rewrites) {
             rewrite.AddToChange(change);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "storage/retention_check.hpp"
 #include "storage/segment_tree.hpp"
 
 namespace splitplan {
@@ -71,7 +72,8 @@ proto::CompactResponse TableCompactor::CompactTable(const RewriteClient& rewrite
     while (true) {
         rewrites.CheckNotCancelled();
         const SnapshotPointer head = committer_.GetDatabase().PinHead();
-        const auto layout = ReadLayout(*head, table_name);
+        const auto layout =
+            ReadRetainedSnapshot(committer_.GetDatabase(), *head, [&] { return ReadLayout(*head, table_name); });
         std::vector<PartitionRuns> partitions = ExcludeRuns(*layout, total.failed_segment_ids);
         for (PartitionRuns& partition : partitions) {
             std::erase_if(partition.runs, [&](const auto& run) { return run.first_arrival_id > last_arrival_id; });
@@ -96,8 +98,11 @@ proto::CompactResponse TableCompactor::CompactTable(const RewriteClient& rewrite
             return total.response;
         }
         BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/false);
-        if (batch.error && batch.error->IsRetryable()) {
-            throw Error(*batch.error);
+        if (batch.error) {
+            CheckNotCollected(committer_.GetDatabase(), *head, *batch.error);
+            if (batch.error->IsRetryable()) {
+                throw Error(*batch.error);
+            }
         }
         if (batch.response.removed_segment_count() == 0) {
             std::this_thread::sleep_for(kBusyPollInterval);
@@ -217,6 +222,7 @@ bool TableCompactor::RunBackgroundBatch(const RewriteClient& rewrites, const pro
     }
     BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/true);
     if (batch.error) {
+        CheckNotCollected(committer_.GetDatabase(), *head, *batch.error);
         LogFailure(listed_table.schema(), *batch.error);
     }
     RecordBackgroundResult(table_id, batch);

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, get_config_path
 from harness.cluster import BINARY_PATH
 
@@ -20,7 +18,6 @@ def crash_and_repeat_restore(start_cluster, fault_point):
     assert fetch_rows(target, "SELECT count(*), sum(n)::BIGINT FROM wh.shipments") == [(1000, 499500)]
 
 
-@pytest.mark.xfail(reason="backup_restore_not_repeatable", strict=True)
 def test_restore_is_repeated_after_crash_before_head(start_cluster):
     crash_and_repeat_restore(start_cluster, "restore.before_head")
 

@@ -5,8 +5,6 @@ import os
 import signal
 import subprocess
 
-import pytest
-
 from bugs.operator_support import SMALL_CLUSTER, append_rows, get_bucket_config, get_config_path, kill_role, write_json
 from harness.cluster import BINARY_PATH, wait_until
 
@@ -43,7 +41,6 @@ def stall_backup(start_cluster, runs_collection):
     return backup.returncode, error
 
 
-@pytest.mark.xfail(reason="backup_with_expired_pin", strict=False)
 def test_backup_with_expired_pin_is_retryable(start_cluster):
     status, error = stall_backup(start_cluster, runs_collection=True)
     assert status in (0, 75), error

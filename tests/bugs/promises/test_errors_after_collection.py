@@ -11,7 +11,6 @@ import threading
 import time
 
 import duckdb
-import pytest
 
 from harness.cluster import BINARY_PATH
 
@@ -130,7 +129,6 @@ def check_merge_with_expired_lease(start_cluster, tmp_path, runs_collection):
     assert merge.returncode in (0, 75), error
 
 
-@pytest.mark.xfail(reason="errors_after_collection", strict=True)
 def test_merge_with_expired_lease(start_cluster, tmp_path):
     check_merge_with_expired_lease(start_cluster, tmp_path, runs_collection=True)
 
@@ -171,7 +169,6 @@ def check_planning_with_expired_pin(start_cluster, tmp_path, runs_collection):
         assert "(retryable)" in str(error)  # noqa: PT017 (success is correct too)
 
 
-@pytest.mark.xfail(reason="errors_after_collection", strict=True)
 def test_planning_with_expired_pin(start_cluster, tmp_path):
     check_planning_with_expired_pin(start_cluster, tmp_path, runs_collection=True)
 

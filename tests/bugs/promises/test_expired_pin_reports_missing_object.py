@@ -64,7 +64,6 @@ def check_paused_command(start_cluster, tmp_path, fault_point, runs_collection):
     assert future.result().returncode in (0, RETRYABLE_EXIT_STATUS), future.result().stderr
 
 
-@pytest.mark.xfail(reason="expired_pin_reports_missing_object", strict=False)
 @pytest.mark.parametrize("fault_point", COMMANDS)
 def test_error_is_retryable(start_cluster, tmp_path, fault_point):
     check_paused_command(start_cluster, tmp_path, fault_point, runs_collection=True)
