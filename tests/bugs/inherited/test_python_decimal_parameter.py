@@ -1,23 +1,73 @@
 """A Python Decimal parameter with a positive exponent must keep its magnitude."""
 
+import subprocess
+import sys
+import weakref
 from decimal import Decimal
 
+import pandas
 import pytest
 
+import splitplan
 from bugs.loading_support import generate_table_name
+from harness.cluster import EXTENSION_PATH
+
+
+def connect_package(cluster):
+    return splitplan.connect(cluster.endpoint, cluster.state["token"], extension_path=EXTENSION_PATH)
 
 
 def count_lighter_shipments(cluster, weight_limit):
     table_name = generate_table_name()
     cluster.create_table(table_name, "SELECT range::DECIMAL(9,2) AS weight_kg FROM range(1000)")
     sql = f"SELECT count(*) FROM wh.{table_name} WHERE weight_kg < ?"
-    return cluster.connect().execute(sql, [weight_limit]).fetchone()[0]
+    return connect_package(cluster).execute(sql, [weight_limit]).fetchone()[0]
 
 
-@pytest.mark.xfail(reason="python_decimal_parameter", strict=True)
 def test_normalized_decimal(cluster):
     assert count_lighter_shipments(cluster, Decimal("500.00").normalize()) == 500
 
 
 def test_decimal_control(cluster):
     assert count_lighter_shipments(cluster, Decimal("500.00")) == 500
+
+
+@pytest.mark.parametrize("text", ["5E+2", "-1.25E+7", "0E+3", "9E+37", "1E+38", "123.450", "5E-3", "Infinity"])
+def test_every_way_to_pass_a_parameter(cluster, text):
+    cursor, value = connect_package(cluster).cursor(), Decimal(text)
+    cursor.execute("CREATE TABLE copies (value DOUBLE)")
+    cursor.executemany("INSERT INTO copies VALUES (?)", [(value,)])
+    rows = [
+        cursor.execute("FROM copies").fetchone(),
+        cursor.execute("SELECT $limit::DOUBLE", parameters={"limit": value}).fetchone(),
+        cursor.execute("SELECT (?).weights[1]::DOUBLE", [{"weights": [value]}]).fetchone(),
+        cursor.sql("SELECT ?::DOUBLE", params=[value]).fetchone(),
+    ]
+    assert rows == [(pytest.approx(float(value), rel=1e-15),)] * 4
+
+
+def test_variables_of_the_caller_are_visible_and_not_retained(cluster):
+    connection = connect_package(cluster)
+    value = pandas.DataFrame({"id": [7]})
+    reference = weakref.ref(value)
+    connection.execute("SELECT 1")
+    del value
+    assert reference() is None
+    method = pandas.DataFrame({"id": [8]})  # noqa: F841
+    assert connection.execute("FROM method").fetchall() == connection.sql("FROM method").fetchall() == [(8,)]
+
+
+@pytest.mark.xfail(reason="python_decimal_parameter", strict=True, raises=AssertionError)
+def test_decimal_in_data_frame(cluster):
+    limits = pandas.DataFrame({"weight_kg": [Decimal("5E+2")]})  # noqa: F841
+    assert connect_package(cluster).execute("FROM limits").fetchall() == [(500,)]
+
+
+@pytest.mark.xfail(reason="python_decimal_parameter", strict=True, raises=AssertionError)
+def test_parameter_without_the_package():
+    """Runs in a process of its own, because any call of splitplan.connect corrects this one."""
+    program = f"""import decimal, duckdb
+connection = duckdb.connect(config={{"allow_unsigned_extensions": True}})
+connection.load_extension("{EXTENSION_PATH}")
+print(connection.execute("SELECT ?::INTEGER", [decimal.Decimal("5E+2")]).fetchone()[0])"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "500\n"
