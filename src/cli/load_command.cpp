@@ -1,4 +1,3 @@
-#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -101,22 +100,15 @@ void RunLoad(LoadArguments arguments) {
         auto resources = ChooseResources(arguments.memory_limit_bytes, directory.GetPath());
         resources.thread_count = std::min(resources.thread_count, arguments.max_thread_count);
         const auto commit = LoadFiles(connection, arguments.load, resources, MakeTerminalObserver());
-        std::cout << std::format(R"({{"snapshot_id": {}, "row_count": {}}})", commit.snapshot_id(), commit.row_count())
-                  << '\n';
+        PrintCommitResult(
+            std::format(R"({{"snapshot_id": {}, "row_count": {}}})", commit.snapshot_id(), commit.row_count()),
+            arguments.load.batch_id);
     } catch (const Error& error) {
         if (error.IsRetryable()) {
             throw Error(error.GetCode(), "{}; {}", error.GetMessage(), retry_advice);
         }
         throw;
     }
-}
-
-CLI::Option* AddColumnListOption(CLI::App& command, const std::string& name, std::vector<std::string>& columns,
-                                 const std::string& description) {
-    return command.add_option(name, columns, description)
-        ->delimiter(',')
-        ->allow_extra_args(false)
-        ->transform([](const std::string& column) { return std::string(absl::StripAsciiWhitespace(column)); });
 }
 
 void AddCsvFlags(CLI::App& command, CsvOptions& csv) {
@@ -150,8 +142,8 @@ void AddLoadCommand(CLI::App& app) {
     command.add_option("FILE", load.file_patterns, "Files or glob patterns");
     command.add_flag("--create", load.creates_table, "Create the table if it does not exist");
     command.add_option("--partition-by", load.table.partition_by, "SQL expression that partitions a new table");
-    AddColumnListOption(command, "--cluster-by", load.table.cluster_by,
-                        "Comma-separated columns that sort a new table");
+    AddColumnListOption(command, "--cluster-by", load.table.cluster_by, "Comma-separated columns that sort a new table")
+        ->allow_extra_args(false);
     command.add_option("--column-type", arguments->column_types, "NAME=TYPE for a column of a new table; repeatable")
         ->allow_extra_args(false);
     command.add_flag("--allow-missing-columns", load.allows_missing_columns, "Load NULL for columns that a file lacks");
@@ -163,6 +155,7 @@ void AddLoadCommand(CLI::App& app) {
         "In the same commit, delete the existing rows that satisfy this SQL predicate");
     AddColumnListOption(command, "--merge-on", load.merge_on,
                         "Comma-separated key columns; a new row replaces the existing rows with its key")
+        ->allow_extra_args(false)
         ->excludes("--replace-where");
     command
         .add_option("--memory-limit", arguments->memory_limit_bytes, "Default: a third of the memory, at most 12GiB")

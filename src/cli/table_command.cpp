@@ -5,6 +5,7 @@
 #include "base/shutdown_signal.hpp"
 #include "base/thread.hpp"
 #include "cli/client_flags.hpp"
+#include "cli/command_line.hpp"
 #include "cli/commands.hpp"
 #include "ingest/table_definition.hpp"
 #include "ingest/write_client.hpp"
@@ -39,7 +40,7 @@ void CommitTableChange(const TableArguments& arguments, Method method, Request r
     try {
         CommandConnection connection(arguments.client);
         const uint64_t snapshot_id = CallWithLease(connection, method, request).snapshot_id();
-        std::cout << std::format(R"({{"snapshot_id": {}}})", snapshot_id) << '\n';
+        PrintCommitResult(std::format(R"({{"snapshot_id": {}}})", snapshot_id), request.batch_id());
     } catch (const Error& error) {
         if (error.IsRetryable()) {
             throw Error(error.GetCode(), "{}; {}", error.GetMessage(), retry_advice);
@@ -119,7 +120,7 @@ void AddTableCommand(CLI::App& app) {
         CommitTableChange(*arguments, &WriteStub::RollBackTable, request);
     });
     auto* columns =
-        cluster_by.add_option("COLUMNS", arguments->cluster_column_names, "Comma-separated columns")->delimiter(',');
+        AddColumnListOption(cluster_by, "COLUMNS", arguments->cluster_column_names, "Comma-separated columns");
     const auto* none = cluster_by.add_flag("--none", "Remove the cluster key")->excludes(columns);
     cluster_by.callback([arguments, none] {
         const auto& names = arguments->cluster_column_names;
