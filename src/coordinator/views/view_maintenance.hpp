@@ -6,9 +6,9 @@
 #include <map>
 
 #include "base/periodic_task.hpp"
-#include "catalog/leader_election.hpp"
 #include "coordinator/views/view_update.hpp"
 #include "coordinator/write/crash_backoff.hpp"
+#include "coordinator/write/job_election.hpp"
 #include "storage/committer.hpp"
 
 namespace splitplan {
@@ -55,7 +55,7 @@ private:
     Committer& committer_;
     std::stop_source stop_source_;
     RewriteClient rewrites_;
-    LeaderElection election_;
+    JobElection election_;
     std::map<uint64_t, ViewProgress> progress_by_view_id_;
     Clock::time_point next_pass_time_;
     std::list<Update> updates_;  ///< Its destructor waits for them.

@@ -109,7 +109,9 @@ private:
             return row_count <= (kLargePartCount + 1) * max_part_row_count_;
         };
         const auto visit_segment = [&](const proto::Segment& segment) {
-            if (segment.segment_id() <= last_segment_id) {
+            // A compaction gives the rows a new segment_id.
+            const uint64_t arrival_id = segment.run().first_arrival_id();
+            if (segment.segment_id() <= last_segment_id || (arrival_id > 0 && arrival_id <= last_segment_id)) {
                 segments.push_back(segment);
                 row_count += segment.row_count();
             }

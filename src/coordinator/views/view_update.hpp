@@ -17,7 +17,7 @@ enum class ViewUpdateResult : uint8_t {
 ViewLocation LocateView(const PinnedSnapshot& snapshot, const std::string& name);
 
 /// Runs a few builds and merges per worker for the views `names` of one table, and commits their results together.
-/// Ignores the base segments after `last_segment_id`. A task that fails does not prevent the others; its error is
+/// Ignores the rows that arrived after `last_segment_id`. A task that fails does not prevent the others; its error is
 /// thrown after they are committed. Tasks fail with CANCELLED at `deadline`, and when their view is dropped.
 ViewUpdateResult RunViewUpdate(
     Committer& committer, const RewriteClient& rewrites, std::span<const std::string> names,

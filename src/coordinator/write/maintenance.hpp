@@ -5,8 +5,8 @@
 #include <stop_token>
 
 #include "base/periodic_task.hpp"
-#include "catalog/leader_election.hpp"
 #include "coordinator/write/background_scrub.hpp"
+#include "coordinator/write/job_election.hpp"
 #include "coordinator/write/table_compaction.hpp"
 #include "storage/committer.hpp"
 #include "storage/garbage_collector.hpp"
@@ -40,7 +40,7 @@ private:
     int collection_idle_factor_;
     std::stop_source stop_source_;
     RewriteClient rewrites_;
-    LeaderElection election_;
+    JobElection election_;
     Clock::time_point next_collection_time_;
     BackgroundScrub scrub_;
     PeriodicTask small_merge_task_;
