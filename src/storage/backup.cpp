@@ -103,13 +103,20 @@ void ExcludeSharedObjects(ObjectStore& repository, SnapshotObjects& objects) {
 proto::BackupRecord MakeBackupRecord(Database& database, const PinnedSnapshot& snapshot) {
     proto::BackupRecord backup;
     *backup.mutable_head() = snapshot.GetRecord();
+    bool is_history_complete = false;
     database.GetCatalog().ScanHistory(1, [&](const proto::CommitRecord& record) {
+        is_history_complete = record.snapshot().manifest_key() == snapshot.GetReference().manifest_key();
         const bool is_earlier = record.snapshot().snapshot_id() < snapshot.GetId();
         if (is_earlier && !record.batch_id().empty()) {
             *backup.add_earlier_batches() = record;
         }
         return is_earlier;
     });
+    database.PinHead();  // Fails while the catalog is empty, outdated or being restored.
+    if (!is_history_complete) {
+        throw Error(ErrorCode::kUnavailable, "the catalog no longer lists snapshot_id={}; repeat the backup",
+                    snapshot.GetId());
+    }
     // A collection stores a fingerprint before it deletes the record, so this order misses no batch.
     for (std::string& fingerprint : ListExpiredBatches(database.GetObjectStore())) {
         backup.add_expired_batch_fingerprints(std::move(fingerprint));

@@ -1,4 +1,4 @@
-"""A join that restarts with eager spilling must still match text keys of 11 or 12 bytes (B3, A1, A7, I3)."""
+"""A join that restarts with eager spilling must still match text keys of 0, 11 or 12 bytes (B3, A1, A7, I3)."""
 
 import pytest
 
@@ -8,7 +8,9 @@ ROW_COUNT = 600_000
 KEY_COUNT = 50_000
 PINGS_SQL = f"""SELECT printf('MSKU%07d', i % {KEY_COUNT}) AS container,
     printf('MSK%07d', i % {KEY_COUNT}) AS short_code,
-    printf('MSKU%08d', i % {KEY_COUNT}) AS long_code, i AS seen_at, repeat(md5(i::VARCHAR), 8) AS note
+    printf('MSKU%08d', i % {KEY_COUNT}) AS long_code,
+    CASE WHEN i % {KEY_COUNT} = 0 THEN '' ELSE short_code END AS optional_code,
+    i AS seen_at, repeat(md5(i::VARCHAR), 8) AS note
     FROM range({ROW_COUNT}) r(i)"""
 PREVIOUS_PING_SQL = """SELECT count(*), count(previous.seen_at), max({payload})
     FROM wh.pings ping ASOF LEFT JOIN wh.pings previous
@@ -33,6 +35,10 @@ def check_previous_pings(cluster, key, payload="previous.note"):
 @pytest.mark.parametrize("key", ["container", "long_code"])
 def test_key_of_11_or_12_bytes(warehouse, key):
     check_previous_pings(warehouse, key)
+
+
+def test_empty_key(warehouse):
+    check_previous_pings(warehouse, "optional_code")
 
 
 def test_key_of_10_bytes_control(warehouse):
