@@ -4,9 +4,17 @@
 
 **Symptom.** `load` of wide rows takes several times its `--memory-limit`.
 
-**Cause.** The encoder's session has no limit, and its row groups do not shrink with the option. This is the tester's
-reading, not confirmed by a fix.
+**Cause.** Row groups of 128 MiB are encoded outside the limit. Also, DuckDB's buffer for a streamed result counts 16
+bytes for a string of any length, so hundreds of thousands of wide rows waited for the encoder.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** A row group has at most a sixth of a thread's share of the limit, and the buffer shrinks by the share of text
+in the first 256 rows. With 512 MiB, sorting 1.5 GB of rows of 3 KB peaked at 592 MiB.
+
+**Open.** If the first rows are much narrower than the rest, the buffer stays large: 1.8 GiB in the same setting.
+DuckDB fixes the buffer's size when the query starts, and uses no custom collector for a streamed result. A small buffer
+for every load would let only one thread parse. Neither that nor a queue outside DuckDB has been built.
+
+**Cost.** Each load reads its first rows once more. With less than 768 MiB per thread, row groups are smaller. Wide rows
+are produced by fewer threads at a time.
 
 **Test.** `tests/bugs/promises/test_load_memory_limit.py`

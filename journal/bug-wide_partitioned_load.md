@@ -4,9 +4,12 @@
 
 **Symptom.** A load of very many wide partitions fails after its whole upload; split it.
 
-**Cause.** All segment descriptions go into one commit request, which exceeds the message limit. This is the tester's
-reading, not confirmed by a fix.
+**Cause.** All segment descriptions go into one commit request, and their statistics exceeded the message limit.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** Above 240 MiB, `TrimStatistics` removes the sketches, and then the largest bounds. A load that would not fit
+even without them is refused by the limit on partitions, before any is stored. That needs over 1,260 columns.
+
+**Cost.** Such segments give no estimate of distinct values. A column without bounds prunes nothing, and its `min` and
+`max` read the segments.
 
 **Test.** `tests/bugs/promises/test_wide_partitioned_load.py`

@@ -8,6 +8,7 @@
 #include "base/file.hpp"
 #include "base/periodic_task.hpp"
 #include "base/thread.hpp"
+#include "ingest/commit_size.hpp"
 #include "ingest/hive_partitions.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
@@ -144,6 +145,24 @@ std::vector<uint32_t> ResolveMergeColumns(const proto::TableSchema& table, const
     return column_ids;
 }
 
+SegmentLimits ChooseSegmentLimits(IngestSession& session, const proto::TableSchema& table,
+                                  const std::string& source_sql) {
+    // Row groups are encoded outside the session's memory limit. The default thread count keeps their full size.
+    constexpr uint64_t kMemoryBytesPerRowGroupByte = 3;
+    constexpr uint64_t kMinRowGroupBytes = 8 << 20;
+    const IngestResources& resources = session.GetResources();
+    SegmentLimits limits;
+    limits.row_group_bytes =
+        std::clamp(resources.memory_limit_bytes / resources.thread_count / kMemoryBytesPerRowGroupByte,
+                   kMinRowGroupBytes, limits.row_group_bytes);
+    limits.max_partition_count = std::min(limits.max_partition_count, GetMaxCommitSegmentCount(table));
+    // DuckDB does not count the text of strings in the rows that wait for the encoder.
+    limits.queued_bytes_per_thread =
+        std::min(limits.queued_bytes_per_thread, static_cast<uint64_t>(static_cast<double>(limits.row_group_bytes) *
+                                                                       MeasureFixedSizeShare(session, source_sql)));
+    return limits;
+}
+
 /// Stores the rows of `files` as segments.
 proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
                                const proto::TableSchema& table, const std::vector<InputFile>& files,
@@ -168,12 +187,16 @@ proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transac
             read_percent = std::max(read_percent, session.GetProgressPercent());
             observer.report_progress(read_percent, stored_bytes);
         });
-        const auto segments = WriteSegments(session, table, source_sql, [&](const std::filesystem::path& path) {
+        const auto store_file = [&](const std::filesystem::path& path) {
             auto segment = transaction.PutSegment(path);
             stored_bytes += segment.byte_count();
             return segment;
-        });
-        request.mutable_added_segments()->Add(segments.begin(), segments.end());
+        };
+        for (auto& segment : WriteSegments(session, table, source_sql, store_file, {},
+                                           ChooseSegmentLimits(session, table, source_sql))) {
+            *request.add_added_segments() = std::move(segment);
+        }
+        TrimStatistics(request, kMaxCommitBytes);
     }
     return request;
 }

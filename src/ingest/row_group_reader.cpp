@@ -81,17 +81,30 @@ void RowGroupRows::AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk) {
     chunks.push_back(std::move(chunk));
 }
 
+double MeasureFixedSizeShare(IngestSession& session, const std::string& source_sql) {
+    constexpr uint64_t kSampleRowCount = 256;
+    const auto result =
+        duckdb::Connection(session.GetDatabase()).Query(std::format("FROM ({}) LIMIT {}", source_sql, kSampleRowCount));
+    auto chunk = result->HasError() ? nullptr : result->Fetch();
+    if (!chunk) {
+        return 1;
+    }
+    const auto fixed_bytes = static_cast<double>(chunk->GetAllocationSize());
+    RowGroupRows rows;
+    rows.AddChunk(std::move(chunk));
+    return std::min(1.0, fixed_bytes / static_cast<double>(rows.byte_count + 1));
+}
+
 RowGroupReader::RowGroupReader(IngestSession& session, const proto::TableSchema& table, const RunSortKey& sort_key,
                                const std::string& source_sql, uint64_t max_partition_count,
-                               const std::stop_token& stop_token)
+                               uint64_t queued_bytes_per_thread, const std::stop_token& stop_token)
     : partition_counter_(table.partition_by(), max_partition_count),
       connection_(session.GetDatabase()),
       stop_callback_(stop_token, [this] { connection_.Interrupt(); }) {
     auto& config = duckdb::ClientConfig::GetConfig(*connection_.context);
     config.enable_progress_bar = true;  // For IngestSession::GetProgressPercent.
     config.print_progress_bar = false;
-    // With the default of 1 MB, only one thread at a time can produce rows.
-    config.streaming_buffer_size = uint64_t{session.GetResources().thread_count} * (16 << 20);
+    config.streaming_buffer_size = session.GetResources().thread_count * queued_bytes_per_thread;
     result_ = connection_.SendQuery(BuildLayoutQuery(session, table, sort_key, source_sql, partition_counter_));
 }
 

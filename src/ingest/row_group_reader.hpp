@@ -23,12 +23,16 @@ struct RowGroupRows {
     void AddChunk(duckdb::unique_ptr<duckdb::DataChunk> chunk);
 };
 
+/// Returns the share of the first rows' memory that is not the text of strings. Returns 1 if the query fails.
+double MeasureFixedSizeShare(IngestSession& session, const std::string& source_sql);
+
 /// Throws LIMIT_EXCEEDED for too many partitions, and duckdb::Exception if the query fails. Not thread-safe.
 class RowGroupReader {
 public:
     /// `source_sql` is a query that returns the columns of `table`, with their names and types.
     RowGroupReader(IngestSession& session, const proto::TableSchema& table, const RunSortKey& sort_key,
-                   const std::string& source_sql, uint64_t max_partition_count, const std::stop_token& stop_token);
+                   const std::string& source_sql, uint64_t max_partition_count, uint64_t queued_bytes_per_thread,
+                   const std::stop_token& stop_token);
 
     /// Reads until the partition ends or either limit is reached; the last chunk can exceed a limit.
     /// Returns nullopt after the last row.

@@ -238,7 +238,8 @@ std::vector<proto::Segment> WriteSegments(IngestSession& session, const proto::T
     while (true) {
         try {
             const RunSortKey sort_key(session, table);
-            RowGroupReader reader(session, table, sort_key, source_sql, limits.max_partition_count, stop_token);
+            RowGroupReader reader(session, table, sort_key, source_sql, limits.max_partition_count,
+                                  limits.queued_bytes_per_thread, stop_token);
             SegmentPipeline pipeline(session, table, sort_key, store_file, limits);
             while (auto rows = reader.ReadRowGroup(limits.row_group_row_count, limits.row_group_bytes)) {
                 if (stop_token.stop_requested()) {

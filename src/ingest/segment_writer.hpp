@@ -20,6 +20,9 @@ struct SegmentLimits {
     uint64_t segment_row_count = 8 << 20;
     uint64_t segment_bytes = 224 << 20;  ///< Compressed.
     uint64_t max_partition_count = 10'000;
+    /// Of the rows that wait to be encoded, without the text of strings. With DuckDB's default of 1 MB in all, only one
+    /// thread at a time can produce rows.
+    uint64_t queued_bytes_per_thread = 16 << 20;
 };
 
 /// Stores the file at `path` and returns a Segment with object_key, byte_count and block_checksums.

@@ -17,11 +17,12 @@ subprocess.run(sys.argv[1:], check=True)
 print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 
 
-def measure_load_peak_mib(start_cluster, tmp_path, row_bytes):
+def measure_load_peak_mib(start_cluster, tmp_path, row_bytes, empty_row_count=0):
     cluster = start_cluster("--workers", 1, "--worker-threads", 1, "--worker-memory", "1GiB")
     path = write_parquet(
         tmp_path / "input.parquet",
-        f"""SELECT hash(i) % 50000 AS route, repeat(md5((i % 1000)::VARCHAR), {row_bytes // 32}) AS note
+        f"""SELECT hash(i) % 50000 AS route,
+                   repeat(md5((i % 1000)::VARCHAR), if(i < {empty_row_count}, 0, {row_bytes // 32})) AS note
             FROM range({INPUT_BYTES // row_bytes}) t(i)""",
     )
     options = ["--create", "--cluster-by", "route", "--threads", "2", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"]
@@ -30,9 +31,15 @@ def measure_load_peak_mib(start_cluster, tmp_path, row_bytes):
     return int(output.split()[-1]) * 1024 // MIB
 
 
-@pytest.mark.xfail(reason="load_memory_limit", strict=True)
 def test_wide_rows_stay_within_twice_the_limit(start_cluster, tmp_path):
     assert measure_load_peak_mib(start_cluster, tmp_path, row_bytes=3_200) <= 2 * MEMORY_LIMIT_MIB
+
+
+@pytest.mark.xfail(reason="load_memory_limit", strict=False)
+def test_wide_rows_after_narrow_rows(start_cluster, tmp_path):
+    """The peak depends on how far the sort runs ahead of the encoder."""
+    peak_mib = measure_load_peak_mib(start_cluster, tmp_path, row_bytes=3_200, empty_row_count=3_000)
+    assert peak_mib <= 2 * MEMORY_LIMIT_MIB
 
 
 def test_narrow_rows_control(start_cluster, tmp_path):

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from bugs.isolation_support import MIB
 from bugs.saturation_support import write_parquet
 
@@ -31,7 +29,6 @@ def check_load(start_cluster, tmp_path, partition_count):
     assert cluster.connect().execute("SELECT count(DISTINCT digest_7) FROM wh.documents").fetchall() == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason="wide_partitioned_load", strict=True)
 def test_load_of_many_wide_partitions(start_cluster, tmp_path):
     check_load(start_cluster, tmp_path, partition_count=ROW_COUNT)
 
