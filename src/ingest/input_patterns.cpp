@@ -170,12 +170,17 @@ std::vector<std::string> ExpandInputPatterns(IngestSession& session, const std::
                             "'{}' is not a regular file; save a stream to a file, and name a directory's files with a "
                             "pattern such as 'data/*.csv'",
                             pattern);
-            } else if (const auto matches = ExpandPattern(session.GetDatabase().GetFileSystem().ExpandPath(pattern));
+            } else if (const auto matches = ExpandPattern(
+                           pattern.starts_with("~/") ? session.GetDatabase().GetFileSystem().ExpandPath(pattern)
+                                                     : pattern);
                        !matches.empty()) {
                 paths.insert(paths.end(), matches.begin(), matches.end());
             } else {
                 throw Error(ErrorCode::kInvalidArgument, "no file matches '{}'", pattern);
             }
+        }
+        for (std::string& path : paths) {
+            path.insert(0, path.starts_with('~') ? "./" : "");  // DuckDB would insert the home directory.
         }
         return RemoveAliases(paths);
     } catch (const std::filesystem::filesystem_error& error) {

@@ -1,11 +1,25 @@
 #include "ingest/table_definition.hpp"
 
 #include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/parsed_data/create_table_info.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/statement/create_statement.hpp>
 
 namespace splitplan {
 namespace {
 
 using duckdb::LogicalTypeId;
+
+/// DuckDB parses a type name as a column definition, and ignores whatever follows the type.
+bool HasColumnClauses(const std::string& type_name) {
+    duckdb::Parser parser;
+    parser.ParseQuery(std::format("CREATE TABLE t (c {})", type_name));
+    const auto& table =
+        parser.statements.front()->Cast<duckdb::CreateStatement>().info->Cast<duckdb::CreateTableInfo>();
+    const auto& column = table.columns.GetColumn(duckdb::LogicalIndex(0));
+    return !table.constraints.empty() || table.columns.LogicalColumnCount() > 1 || column.Generated() ||
+           column.HasDefaultValue();
+}
 
 /// Ignores the children of a nested type.
 bool IsStorableType(const duckdb::LogicalType& type) {
@@ -61,7 +75,12 @@ duckdb::LogicalType ParseTypeName(IngestSession& session, const std::string& typ
     duckdb::Connection connection(session.GetDatabase());
     connection.BeginTransaction();
     try {
-        return duckdb::TransformStringToLogicalType(type_name, *connection.context);
+        auto type = duckdb::TransformStringToLogicalType(type_name, *connection.context);
+        if (type.id() != LogicalTypeId::SQLNULL && HasColumnClauses(type_name)) {
+            throw Error(ErrorCode::kInvalidArgument, "'{}' is more than a type; a column has no default or constraint",
+                        type_name);
+        }
+        return type;
     } catch (const duckdb::Exception&) {
         throw Error(ErrorCode::kInvalidArgument, "'{}' is not a DuckDB type", type_name);
     }

@@ -23,6 +23,21 @@ const duckdb::StrpTimeFormat& ParseFormat(std::string_view specifier) {
     return formats.emplace(specifier, std::move(format)).first->second;
 }
 
+/// DuckDB reads day 366 of a common year as the first day of the next. Day 365 is then in December.
+bool OverflowsYear(const duckdb::StrpTimeFormat& format, const std::string& text) {
+    if (!format.HasFormatSpecifier(duckdb::StrTimeSpecifier::DAY_OF_YEAR_PADDED) &&
+        !format.HasFormatSpecifier(duckdb::StrTimeSpecifier::DAY_OF_YEAR_DECIMAL)) {
+        return false;
+    }
+    for (size_t offset = text.find("366"); offset != std::string::npos; offset = text.find("366", offset + 1)) {
+        const std::string previous_day = std::string(text).replace(offset, 3, "365");
+        if (duckdb::StrpTimeFormat::ParseResult fields{}; format.Parse(previous_day, fields) && fields.data[1] == 12) {
+            return true;
+        }
+    }
+    return false;
+}
+
 std::string FormatIsoTimestamp(duckdb::string_t text, duckdb::string_t specifier) {
     const duckdb::StrpTimeFormat& format = ParseFormat({specifier.GetData(), specifier.GetSize()});
     duckdb::StrpTimeFormat::ParseResult fields{};
@@ -33,6 +48,9 @@ std::string FormatIsoTimestamp(duckdb::string_t text, duckdb::string_t specifier
         return text.GetString();
     }
     const auto [year, month, day, hour, minute, second, nanosecond, offset_seconds] = fields.data;
+    if (month == 1 && day == 1 && OverflowsYear(format, text.GetString())) {
+        return "";
+    }
     std::string result = std::format("{:04}", year);
     // %Y reads "26" as the year 26.
     if (year < 1000 && text.GetString().find(result) == std::string::npos) {

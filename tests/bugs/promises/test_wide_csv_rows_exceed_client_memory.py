@@ -1,6 +1,5 @@
 """A query must stream a CSV file with wide rows within memory_limit, as DuckDB and c996b9a do (C9)."""
 
-
 NARROW_ROW_COUNT = 25_000  # Beyond the sniffer's sample.
 
 
