@@ -226,10 +226,11 @@ def test_opens_database_of_format_version_1(tmp_path, store_name):
         assert read_numbers(cluster, "AT (VERSION => 2)") == list(range(20))
 
 
-def test_opens_database_of_format_version_2(tmp_path, store_name):
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_opens_database_of_format_version(tmp_path, store_name, format_version):
     """The fixture has sorted runs, a deletion vector, and a view that covers all but its last row."""
     with run_storage_cluster(tmp_path, store_name, maintenance={"is_disabled": True}) as cluster:
-        restore_fixture(cluster, "format_version_2")
+        restore_fixture(cluster, f"format_version_{format_version}")
         assert read_numbers(cluster, "AT (VERSION => 3)") == list(range(30))
         expected = sorted({*range(30), 99} - {10, 11, 19})
         with cluster.connect_client() as client:
