@@ -3,8 +3,12 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace splitplan {
+
+/// Precedes the absolute path in the address of a Unix socket.
+inline constexpr std::string_view kUnixSocketScheme = "unix://";
 
 struct Address {
     std::string host;  ///< A name, or an IP address without brackets.

@@ -6,6 +6,7 @@
 #include <grpcpp/support/client_interceptor.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "base/backoff.hpp"
@@ -75,6 +76,19 @@ private:
     Header header_;
 };
 
+/// A socket's path is limited to 107 bytes, so a descriptor stands for its directory.
+std::string MakeTarget(const std::string& address) {
+    if (!address.starts_with(kUnixSocketScheme)) {
+        return "dns:///" + address;
+    }
+    static std::mutex mutex;
+    static auto& directories = *new std::map<std::filesystem::path, File>();  // A channel can be in use during exit.
+    const std::filesystem::path path = address.substr(kUnixSocketScheme.size());
+    const std::scoped_lock lock(mutex);
+    const File& directory = directories.try_emplace(path.parent_path(), path.parent_path(), O_PATH).first->second;
+    return std::format("unix:/proc/self/fd/{}/{}", directory.GetDescriptor(), path.filename().native());
+}
+
 std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& address,
                                                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                                           Header header, const ConnectionPolicy& policy,
@@ -92,7 +106,7 @@ std::shared_ptr<grpc::Channel> CreateAuthenticatedChannel(const std::string& add
     // Despite its name, this argument is the timeout of one connection attempt.
     arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, static_cast<int>(policy.keepalive.timeout.count()));
     interceptors.push_back(std::make_unique<HeaderInterceptorFactory>(std::move(header)));
-    return grpc::experimental::CreateCustomChannelWithInterceptors("dns:///" + address, credentials, arguments,
+    return grpc::experimental::CreateCustomChannelWithInterceptors(MakeTarget(address), credentials, arguments,
                                                                    std::move(interceptors));
 }
 
@@ -238,7 +252,9 @@ std::shared_ptr<grpc::ChannelCredentials> ChannelPool::GetCredentials(const std:
     if (tls_credentials_) {
         return tls_credentials_;
     }
-    RequireLoopbackAddress(address);
+    if (!address.starts_with(kUnixSocketScheme)) {
+        RequireLoopbackAddress(address);
+    }
     return grpc::InsecureChannelCredentials();
 }
 

@@ -9,6 +9,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+from harness.catalog import run_etcdctl_at
 from harness.cluster import BINARY_PATH, REPOSITORY_ROOT, wait_until
 
 SMALL_CLUSTER = ("--workers", 2, "--worker-threads", 1, "--worker-memory", "1GiB")
@@ -43,8 +44,7 @@ def pause_process(pid):
 def find_member(cluster, is_leader):
     for process in cluster.state["processes"]:
         if process["role"] == "catalog":
-            command = [REPOSITORY_ROOT / "build/libexec/etcdctl", "--endpoints", process["address"], "-w", "json"]
-            output = subprocess.run([*command, "endpoint", "status"], capture_output=True, text=True).stdout
+            output = run_etcdctl_at(process["address"], "-w", "json", "endpoint", "status")
             for status in (entry["Status"] for entry in json.loads(output or "null") or []):
                 if status.get("leader") and (status["leader"] == status["header"]["member_id"]) == is_leader:
                     return process

@@ -107,8 +107,14 @@ def test_restart_keeps_data_and_avoids_occupied_ports(cluster):
     cluster.stop_processes()
     with ExitStack() as listeners:
         for process in cluster.processes:
+            address = process["address"]
+            if process["role"] == "catalog":  # Its only port is the supervisor's.
+                config = json.loads((cluster.data_directory / process["name"] / "config.json").read_text())
+                address = next(item for item in config["members"] if item["name"] == config["name"])[
+                    "supervisor_address"
+                ]
             with suppress(OSError):  # The cluster of another test can reserve the port first.
-                listeners.enter_context(occupy_port(process["address"]))
+                listeners.enter_context(occupy_port(address))
         assert get_status(cluster) == (75, set(get_start_ids(cluster)))
         cluster.start_processes()
     assert cluster.token == previous_token

@@ -15,8 +15,16 @@ OBSERVED_RENEWAL_COUNT = 7
 def run_etcdctl(cluster: LocalCluster, member_name: str, *arguments: str) -> str | None:
     """Returns the output, or None on failure."""
     address = next(process["address"] for process in cluster.processes if process["name"] == member_name)
+    return run_etcdctl_at(address, *arguments)
+
+
+def run_etcdctl_at(address: str, *arguments: str) -> str | None:
+    directory = None
+    if address.startswith("unix://"):  # The whole path can exceed the limit of a socket address.
+        directory, _, name = address.removeprefix("unix://").rpartition("/")
+        address = f"unix://{name}"
     command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, *arguments]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     return result.stdout.strip() if result.returncode == 0 else None
 
 
@@ -42,7 +50,11 @@ def read_lease(cluster: LocalCluster, lease_id: str) -> dict[str, int]:
 def expire_coordinator_leases(cluster: LocalCluster, lease_ttl_seconds: int) -> None:
     """Replaces a wait for the lease TTL of a killed coordinator. The running ones take new leases."""
     for lease_id in list_leases(cluster, "node:"):
-        assert read_lease(cluster, lease_id)["granted-ttl"] <= lease_ttl_seconds
+        timers = json.loads(read_catalog(cluster, "get", f"pin_timers/{lease_id:0>16}")).get("kvs")
+        if timers:
+            assert int(b64decode(timers[0]["value"]).split()[0]) <= 1000 * lease_ttl_seconds
+        else:
+            assert read_lease(cluster, lease_id)["granted-ttl"] <= lease_ttl_seconds
         run_etcdctl(cluster, "catalog-0", "lease", "revoke", lease_id)
 
 

@@ -1,11 +1,28 @@
 """A loopback TCP proxy that counts, and optionally records, the bytes on a client's socket."""
 
+import os
 import socket
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Self
+
+
+def connect_socket(address: str) -> socket.socket:
+    """`address` is host:port, or unix:// and a path of any length."""
+    if not address.startswith("unix://"):
+        host, port = address.rsplit(":", 1)
+        connection = socket.create_connection((host, int(port)))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return connection
+    descriptor = os.open(address.removeprefix("unix://"), os.O_PATH)
+    try:
+        connection = socket.socket(socket.AF_UNIX)
+        connection.connect(f"/proc/self/fd/{descriptor}")
+        return connection
+    finally:
+        os.close(descriptor)
 
 
 class CountingProxy:
@@ -76,15 +93,14 @@ class CountingProxy:
                 threading.Thread(target=self._connect_client, args=arguments, daemon=True).start()
 
     def _connect_client(self, client: socket.socket, target: str) -> None:
-        host, port = target.rsplit(":", 1)
         try:
-            server = socket.create_connection((host, int(port)))
+            server = connect_socket(target)
         except OSError:
             client.close()
             return
         self._sockets += [client, server]
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         for source, destination in ((client, server), (server, client)):
-            source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             arguments = (source, destination, source is client)
             threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
 

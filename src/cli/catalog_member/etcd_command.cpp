@@ -21,10 +21,19 @@ std::string GetListenUrl(const std::string& url) {
 
 }  // namespace
 
+std::optional<std::filesystem::path> FindClientSocketPath(const proto::CatalogMember& member) {
+    const std::string& address = member.client_address();
+    return address.starts_with(kUnixSocketScheme) ? std::optional(address.substr(kUnixSocketScheme.size()))
+                                                  : std::nullopt;
+}
+
 Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::SecurityConfig& security,
                           const std::filesystem::path& etcd_directory, std::vector<std::string> joined_peers) {
     const bool has_tls = !security.certificate_file().empty();
-    const std::string client_url = (has_tls ? "https://" : "http://") + member.client_address();
+    // etcd accepts only a socket in its working directory.
+    const auto socket_path = FindClientSocketPath(member);
+    const std::string client_url = socket_path ? std::string(kUnixSocketScheme) + socket_path->filename().native()
+                                               : (has_tls ? "https://" : "http://") + member.client_address();
     const std::string cluster_state = joined_peers.empty() ? "new" : "existing";
     joined_peers.push_back(std::format("{}={}", member.name(), member.peer_url()));
     std::vector<std::string> arguments{
@@ -66,7 +75,9 @@ Command CreateEtcdCommand(const proto::CatalogMember& member, const proto::Secur
         arguments.emplace_back("--experimental-peer-skip-client-san-verification");
     }
     // etcd would send its peer traffic to a proxy that the environment names.
-    return {.arguments = std::move(arguments), .environment = {"NO_PROXY=*"}};
+    return {.arguments = std::move(arguments),
+            .environment = {"NO_PROXY=*"},
+            .working_directory = socket_path ? socket_path->parent_path() : "."};
 }
 
 }  // namespace splitplan

@@ -1,6 +1,7 @@
 #include "cli/catalog_member/member_supervisor.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <mutex>
@@ -36,6 +37,8 @@ constexpr auto kEtcdStopTimeout = 500ms;
 /// The time that a running majority has to form a quorum. It doubles with each exchange of a member.
 constexpr std::chrono::seconds kMinElectionTimeout{4};
 constexpr std::chrono::seconds kMaxElectionTimeout{32};
+/// The first member of a new catalog forms a quorum by itself within this time.
+constexpr auto kLostDiskStartDelay = 2s;
 constexpr auto kMaxLogSummaryAge = 1s;
 constexpr size_t kRestartIdBytes = 8;
 
@@ -179,16 +182,38 @@ private:
         }
         const auto response = quorum.AddLearner(member_.peer_url());
         // A quorum without this member has committed that change, so it holds every earlier write too.
-        MoveDataAside();
-        CreatePrivateDirectory(etcd_directory_);
-        WriteFileAtomically(learner_marker_path_, "");
         std::vector<std::string> peers;
         for (const auto& peer : response.members()) {
             if (peer.id() != response.member().id()) {
                 peers.push_back(std::format("{:x}={}", peer.id(), peer.peer_urls(0)));
             }
         }
+        StartFromEmptyDirectory(peers);
+    }
+
+    void StartFromEmptyDirectory(const std::vector<std::string>& peers) {
+        MoveDataAside();
+        CreatePrivateDirectory(etcd_directory_);
+        WriteFileAtomically(learner_marker_path_, "");
         StartEtcd(peers);
+    }
+
+    /// Takes this member's id from the member list of the running one, which can need its vote for a quorum. etcd
+    /// exits unless its arguments match that list, from which a third member can have been removed.
+    void StartWithLostDisk(const std::vector<State>& states) {
+        first_choice_time_ = first_choice_time_.value_or(Clock::now());
+        if (Clock::now() - *first_choice_time_ < kLostDiskStartDelay) {
+            return;
+        }
+        omits_waiting_members_ = !omits_waiting_members_;
+        std::vector<std::string> peers;
+        for (size_t index = 0; const auto& member : config_.members()) {
+            const bool is_omitted = states[index++].phase() == State::WAITING && omits_waiting_members_;
+            if (member.name() != member_.name() && !is_omitted) {
+                peers.push_back(std::format("{}={}", member.name(), member.peer_url()));
+            }
+        }
+        StartFromEmptyDirectory(peers);
     }
 
     void MoveDataAside() const {
@@ -229,10 +254,14 @@ private:
         if (ChooseMemberToStart(states) != member_.name()) {
             throw Error(ErrorCode::kUnavailable, "the members with more advanced logs have not formed a quorum");
         }
+        restart_id_ = GenerateRandomId(kRestartIdBytes);
         if (state_.last_index() == 0) {
+            if (std::ranges::any_of(states, &State::last_index)) {
+                StartWithLostDisk(states);
+                return;
+            }
             MoveDataAside();
         }
-        restart_id_ = GenerateRandomId(kRestartIdBytes);
         StartEtcd({});
     }
 
@@ -254,6 +283,9 @@ private:
         proto::CatalogMember member = member_;
         member.set_name(FormatEtcdMemberName(member_.name(), restart_id_));
         requested_start_order_ = 0;
+        if (const auto socket_path = FindClientSocketPath(member)) {
+            std::filesystem::remove(*socket_path);  // A killed etcd leaves it.
+        }
         etcd_.emplace(CreateEtcdCommand(member, config_.security(), etcd_directory_, joined_peers), kEtcdStopTimeout);
         SetPhase(std::filesystem::exists(learner_marker_path_) ? State::LEARNER : State::VOTER);
     }
@@ -307,6 +339,8 @@ private:
     std::atomic<uint64_t> requested_start_order_ = 0;  ///< Of a StopMember call that the main thread has not handled.
     std::optional<Clock::time_point> election_deadline_;
     std::chrono::seconds election_timeout_ = kMinElectionTimeout;
+    std::optional<Clock::time_point> first_choice_time_;  ///< Of this member for a start with an empty disk.
+    bool omits_waiting_members_ = true;
     std::mutex mutex_;
     /// The main thread reads it without `mutex_`. Other threads write only the log's fields, and only while etcd runs.
     State state_;
@@ -316,6 +350,7 @@ private:
 }  // namespace
 
 void RunCatalogMember(const proto::CatalogMemberConfig& config) {
+    umask(S_IRWXG | S_IRWXO);  // Only the owner can connect to etcd's Unix sockets.
     CreatePrivateDirectory(config.data_directory());
     MemberSupervisor supervisor(config);
     // Binding the address also excludes a second supervisor of the same member.

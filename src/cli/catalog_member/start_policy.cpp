@@ -15,6 +15,8 @@ bool IsMajorityRunning(const std::vector<State>& states) {
     return std::ranges::count_if(states, IsRunning) > std::ssize(states) / 2;
 }
 
+bool HasAnyLog(const std::vector<State>& states) { return std::ranges::any_of(states, &State::last_index); }
+
 /// A member that is no voter cannot be elected, and its log has counted toward no acknowledgement.
 auto GetLogRank(const State& state) {
     return std::tuple(state.last_index() > 0 && !state.is_non_voter(), state.last_term(), state.last_index());
@@ -30,10 +32,9 @@ std::optional<std::string> ChooseMemberToStart(const std::vector<State>& states)
     const auto has_best_log = [&](const State& state) { return GetLogRank(state) == best_rank; };
     const bool is_best_log_running =
         std::ranges::any_of(states, [&](const State& state) { return IsRunning(state) && has_best_log(state); });
-    auto candidates =
-        states | std::views::filter([&](const State& state) {
-            return !IsRunning(state) && (is_best_log_running ? state.last_index() > 0 : has_best_log(state));
-        });
+    auto candidates = states | std::views::filter([&](const State& state) {
+                          return !IsRunning(state) && (is_best_log_running ? HasAnyLog(states) : has_best_log(state));
+                      });
     const auto candidate = std::ranges::max_element(candidates, {}, [](const State& state) {
         return std::tuple(UINT64_MAX - state.start_order(), GetLogRank(state), state.name());
     });
@@ -41,8 +42,7 @@ std::optional<std::string> ChooseMemberToStart(const std::vector<State>& states)
 }
 
 std::optional<std::string> ChooseMemberToStop(const std::vector<State>& states) {
-    const auto can_start = [](const State& state) { return !IsRunning(state) && state.last_index() > 0; };
-    if (!IsMajorityRunning(states) || std::ranges::none_of(states, can_start)) {
+    if (!IsMajorityRunning(states) || std::ranges::all_of(states, IsRunning) || !HasAnyLog(states)) {
         return std::nullopt;
     }
     // Of two equal logs, that of the member that was stopped less recently goes, so every pair is tried.

@@ -13,7 +13,7 @@
 namespace splitplan {
 
 /// Given the `states` of all members, returns the name of the waiting member that starts next from its own disk. A
-/// member with an empty disk is returned only if the whole catalog is new.
+/// member with an empty disk is returned only if the whole catalog is new, or to vote for the most advanced log.
 std::optional<std::string> ChooseMemberToStart(const std::vector<proto::CatalogMemberState>& states);
 
 /// Returns the name of the running member that a waiting one can replace, if a majority runs.

@@ -91,7 +91,7 @@ private:
             Command command = PrepareNode(topology_, node, processes_.GetDataDirectory());
             command.working_directory = processes_.GetDataDirectory();
             command.inherited_descriptors = options_.inherited_descriptors;
-            processes_.StartNode(node, command);
+            processes_.StartNode(topology_, node, command);
         }
     }
 

@@ -1,5 +1,7 @@
 #include "cli/launcher/local_cluster.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <duckdb/common/file_system.hpp>
 #include <duckdb/main/config.hpp>
 
@@ -118,6 +120,13 @@ std::string StartLocalCluster(const LocalClusterOptions& options) {
     DivideResourcesAmongWorkers(topology);
     processes.SetClientAccess(GetClientEndpoint(topology), CreateRootToken(topology));
     const bool was_running = processes.IsAnyNodeRunning();
+    if (was_running && processes.HasTcpCatalog()) {
+        // The running processes of an earlier release know only these ports.
+        spdlog::warn("the catalog accepts any local user until `cluster down` and `cluster up` restart all processes");
+        topology.mutable_settings()->clear_data_directory();
+    } else {
+        topology.mutable_settings()->set_data_directory(processes.GetDataDirectory());
+    }
     try {
         LaunchHost(topology, processes, {.host = kHost, .inherited_descriptors = ports.GetDescriptors()});
     } catch (const Error& error) {

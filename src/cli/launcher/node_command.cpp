@@ -49,7 +49,7 @@ Command PrepareCatalogMember(const proto::Topology& topology, const proto::Node&
     for (const auto& member_node : ListNodes(topology, proto::Node::catalog)) {
         auto& member = *config.add_members();
         member.set_name(member_node.name());
-        member.set_client_address(GetAddress(member_node, PortKind::kClient));
+        member.set_client_address(GetCatalogAddress(topology, member_node));
         member.set_supervisor_address(GetAddress(member_node, PortKind::kInternal));
         // etcd stores peer URLs. The ports of a local cluster can change, so its members use Unix sockets in the
         // working directory, whose names etcd requires to have the form host:port.

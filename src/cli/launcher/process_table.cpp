@@ -10,6 +10,7 @@
 #include "base/json_file.hpp"
 #include "base/polling.hpp"
 #include "cli/launcher/topology.hpp"
+#include "rpc/address.hpp"
 
 namespace splitplan {
 namespace {
@@ -34,7 +35,10 @@ void ForgetProcessesOfOtherDirectory(proto::ClusterRecord& record, const std::fi
     }
 }
 
-std::string GetServiceAddress(const proto::Node& node) {
+std::string GetServiceAddress(const proto::Topology& topology, const proto::Node& node) {
+    if (node.role() == proto::Node::catalog) {
+        return GetCatalogAddress(topology, node);
+    }
     if (node.role() == proto::Node::object_store) {
         return GetPlaintextS3Address(node);
     }
@@ -114,6 +118,12 @@ bool ProcessTable::IsNodeRunning(const std::string& node_name) const {
 
 bool ProcessTable::IsAnyNodeRunning() const { return std::ranges::any_of(record_.processes(), IsProcessRunning); }
 
+bool ProcessTable::HasTcpCatalog() const {
+    return std::ranges::any_of(record_.processes(), [](const proto::ProcessRecord& process) {
+        return process.role() == proto::Node::catalog && !process.address().starts_with(kUnixSocketScheme);
+    });
+}
+
 void ProcessTable::SetClientAccess(const std::string& endpoint, const std::string& token) {
     record_.set_endpoint(endpoint);
     record_.set_token(token);
@@ -135,13 +145,13 @@ void ProcessTable::SetExpectedNodes(const std::vector<proto::Node>& nodes) {
     }
 }
 
-void ProcessTable::StartNode(const proto::Node& node, const Command& command) {
+void ProcessTable::StartNode(const proto::Topology& topology, const proto::Node& node, const Command& command) {
     auto& processes = *record_.mutable_processes();
     const auto previous_process = std::ranges::find(processes, node.name(), &proto::ProcessRecord::name);
     auto& process = previous_process == processes.end() ? *processes.Add() : *previous_process;
     process.set_name(node.name());
     process.set_role(node.role());
-    process.set_address(GetServiceAddress(node));
+    process.set_address(GetServiceAddress(topology, node));
     if (node.role() == proto::Node::worker || node.role() == proto::Node::coordinator ||
         node.role() == proto::Node::object_store) {
         process.set_metrics_address(GetAddress(node, PortKind::kMetrics));

@@ -27,11 +27,13 @@ public:
     [[nodiscard]] bool IsNodeRunning(const std::string& node_name) const;
     [[nodiscard]] bool IsEmpty() const { return record_.processes().empty(); }
     [[nodiscard]] bool IsAnyNodeRunning() const;
+    /// Returns true if a catalog member was last started on a TCP port.
+    [[nodiscard]] bool HasTcpCatalog() const;
 
     void SetClientAccess(const std::string& endpoint, const std::string& token);
     /// Makes ReadClusterStatus list those of `nodes` that have never started.
     void SetExpectedNodes(const std::vector<proto::Node>& nodes);
-    void StartNode(const proto::Node& node, const Command& command);
+    void StartNode(const proto::Topology& topology, const proto::Node& node, const Command& command);
     /// Stops the processes, each role before the roles that it depends on.
     void StopAllNodes();
     /// Stops and forgets the processes whose name satisfies `is_removed`.

@@ -70,7 +70,7 @@ void ReadinessProbe::CheckCatalogMember(const proto::Node& node) {
         throw Error(ErrorCode::kUnavailable, "phase={}; it needs a quorum of the other members, or all members running",
                     proto::CatalogMemberState::Phase_Name(phase));
     }
-    const QuorumClient quorum(channels_, GetAddress(node, PortKind::kClient));
+    const QuorumClient quorum(channels_, GetCatalogAddress(topology_, node));
 }
 
 /// Asks the worker and the coordinators on its host. It does not call the catalog, which all hosts share.

@@ -45,6 +45,15 @@ std::vector<proto::Node> ListNodes(const proto::Topology& topology, proto::Node:
     return nodes;
 }
 
+std::string GetCatalogAddress(const proto::Topology& topology, const proto::Node& node) {
+    const std::string& directory = topology.settings().data_directory();
+    if (directory.empty() || !topology.settings().security().certificate_file().empty()) {
+        return GetAddress(node, PortKind::kClient);
+    }
+    // etcd requires a socket's name to have the form host:port.
+    return std::format("{}{}/{}.client.socket:0", kUnixSocketScheme, directory, node.name());
+}
+
 std::string GetClientEndpoint(const proto::Topology& topology) {
     const auto load_balancers = ListNodes(topology, proto::Node::load_balancer);
     return absl::StrJoin(
@@ -68,7 +77,7 @@ std::string GetS3Url(const proto::Node& node) {
 proto::NodeConfig GetHostSettings(const proto::Topology& topology, const std::string& host) {
     proto::NodeConfig settings = topology.settings();
     for (const auto& member : ListNodes(topology, proto::Node::catalog)) {
-        settings.mutable_catalog()->add_endpoints(GetAddress(member, PortKind::kClient));
+        settings.mutable_catalog()->add_endpoints(GetCatalogAddress(topology, member));
     }
     std::vector<proto::Node> stores;
     std::ranges::copy_if(topology.nodes(), std::back_inserter(stores), [&](const proto::Node& node) {

@@ -20,6 +20,10 @@ std::string GetAddress(const proto::Node& node, PortKind kind);
 
 std::vector<proto::Node> ListNodes(const proto::Topology& topology, proto::Node::Role role);
 
+/// Returns the address of a catalog member's etcd. Without TLS, that is a Unix socket in `settings.data_directory`, if
+/// set.
+std::string GetCatalogAddress(const proto::Topology& topology, const proto::Node& node);
+
 /// Returns the comma-separated addresses that clients use: the load balancers' or, without any, the coordinators'.
 std::string GetClientEndpoint(const proto::Topology& topology);
 

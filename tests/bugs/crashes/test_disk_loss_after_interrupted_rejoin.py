@@ -6,8 +6,6 @@ import shutil
 import signal
 import subprocess
 
-import pytest
-
 from bugs.faults_support import get_process, get_process_state
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows
 from harness.cluster import BINARY_PATH, wait_until
@@ -43,7 +41,6 @@ def lose_one_disk(cluster, last_phase):
     assert fetch_rows(cluster, "SELECT count(*) FROM wh.shipments") == [(200,)]
 
 
-@pytest.mark.xfail(reason="disk_loss_after_interrupted_rejoin", strict=True)
 def test_catalog_resumes_after_crash_as_learner(start_cluster):
     lose_one_disk(start_cluster(*SMALL_CLUSTER), last_phase="LEARNER")
 

@@ -15,6 +15,7 @@ import pytest
 from bugs.faults_support import SMALL_CLUSTER, get_process, get_process_state, kill_process, restart_with_environment
 from bugs.operator_support import append_rows, fetch_rows, run_sql
 from harness.cluster import BINARY_PATH, wait_until
+from harness.proxy import connect_socket
 
 
 class StallingProxy:
@@ -24,8 +25,7 @@ class StallingProxy:
     """
 
     def __init__(self, target_endpoint, is_forwarding, is_armed):
-        host, port = target_endpoint.split(":")
-        self.target = host, int(port)
+        self.target = target_endpoint
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.endpoint = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.is_forwarding, self.is_armed = is_forwarding, is_armed
@@ -35,9 +35,9 @@ class StallingProxy:
         with contextlib.suppress(OSError):
             while True:
                 client = self.listener.accept()[0]
-                server = socket.create_connection(self.target)
+                server = connect_socket(self.target)
+                client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 for source, destination in ((client, server), (server, client)):
-                    source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     threading.Thread(
                         target=self.copy_bytes, args=(source, destination, source is client), daemon=True
                     ).start()

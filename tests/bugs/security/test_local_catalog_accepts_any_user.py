@@ -4,9 +4,18 @@ import json
 import os
 import subprocess
 
+import psutil
 import pytest
 
-from bugs.old_disks_support import Deployment, load_batch
+from bugs.clusters import Cluster
+from bugs.old_disks_support import (
+    Deployment,
+    kill_process_groups,
+    load_batch,
+    make_expected_batches,
+    read_batches,
+    start_old_cluster,
+)
 from bugs.operator_support import SMALL_CLUSTER
 from harness.cluster import REPOSITORY_ROOT
 
@@ -34,11 +43,50 @@ CALLS = pytest.mark.parametrize(
 )
 
 
-@pytest.mark.xfail(reason="local_catalog_accepts_any_user", strict=True)
+def check_sockets(cluster):
+    """Holds also for a test that cannot change its user, and for a data directory that others can enter."""
+    for process in cluster.state["processes"]:
+        if process["role"] == "catalog":
+            assert process["address"].startswith("unix://")
+            (etcd,) = psutil.Process(process["pid"]).children()
+            assert etcd.net_connections("inet") == []
+    paths = [path for path in cluster.data_directory.iterdir() if path.is_socket()]
+    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 6
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can run etcdctl as another user")
 @CALLS
 def test_catalog_of_local_cluster_refuses_other_user(start_cluster, arguments):
     cluster = start_cluster(*SMALL_CLUSTER)
     check_catalog(cluster, cluster.data_directory / "coordinator-0/config.json", arguments)
+
+
+def test_catalog_of_local_cluster_has_only_private_sockets(start_cluster):
+    previous_umask = os.umask(0)
+    try:
+        check_sockets(start_cluster(*SMALL_CLUSTER))
+    finally:
+        os.umask(previous_umask)
+
+
+def test_directory_of_previous_release_gets_private_sockets(tmp_path):
+    directory = tmp_path / ("longer than a socket address % " * 4).strip()
+    directory.mkdir()
+    cluster = Cluster(directory)
+    try:
+        start_old_cluster(cluster, *SMALL_CLUSTER)
+        kill_process_groups(
+            *cluster.get_pids("coordinator"), *cluster.get_pids("worker"), cluster.get_pids("catalog")[0]
+        )
+        result = cluster.run_command("cluster", "up", "--data-dir", cluster.data_directory)
+        assert "accepts any local user" in result.stderr
+        load_batch(cluster, 1)
+        cluster.stop()
+        cluster.start()
+        check_sockets(cluster)
+        assert read_batches(cluster) == make_expected_batches(1)
+    finally:
+        cluster.stop()
 
 
 @CALLS

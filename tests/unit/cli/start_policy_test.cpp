@@ -72,6 +72,18 @@ TEST(StartPolicyTest, ExchangesTryEveryPairThatHasTheMostAdvancedLog) {
     }
 }
 
+TEST(StartPolicyTest, EmptyDiskVotesOnlyForTheMostAdvancedLog) {
+    std::vector states{CreateWaitingState("a", 3, 10), CreateWaitingState("b", 0, 0), CreateRunningState("c", 3, 9)};
+    states[0].set_start_order(1);
+    EXPECT_EQ(ChooseMemberToStart(states), "a");
+    states[0].set_phase(State::VOTER);
+    EXPECT_EQ(ChooseMemberToStart(states), std::nullopt);
+    EXPECT_EQ(ChooseMemberToStop(states), "c");
+    states[2].set_phase(State::WAITING);
+    states[2].set_start_order(2);
+    EXPECT_EQ(ChooseMemberToStart(states), "b");
+}
+
 TEST(StartPolicyTest, EmptyDiskStartsOnlyNewCatalog) {
     std::vector states{CreateWaitingState("a", 0, 0), CreateWaitingState("b", 0, 0), CreateWaitingState("c", 0, 0)};
     EXPECT_EQ(ChooseMemberToStart(states), "c");
