@@ -13,6 +13,7 @@
 #include "storage/expired_batches.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
+#include "storage/segment_store.hpp"
 
 namespace splitplan {
 namespace {
@@ -270,6 +271,13 @@ void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change)
             throw_not_stored(key);
         }
     });
+    for (const proto::Segment& segment : change.added_segments) {
+        if (!HasTrueChecksums(object_store, segment)) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "segment object_key={}: byte_count or block_checksums differs from the result of PutSegment",
+                        segment.object_key());
+        }
+    }
 }
 
 }  // namespace splitplan

@@ -24,4 +24,8 @@ proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, 
 proto::Segment StoreSegment(ObjectStore& object_store, int64_t writer_lease_id, const File& file);
 proto::Segment StoreSegmentAt(ObjectStore& object_store, const std::string& object_key, const File& file);
 
+/// Returns whether byte_count and block_checksums are those of the object, which must exist. It reads nothing if they
+/// are those that StoreSegment returned, because the key then holds their digest.
+bool HasTrueChecksums(ObjectStore& object_store, const proto::Segment& segment);
+
 }  // namespace splitplan

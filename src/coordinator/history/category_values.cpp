@@ -52,7 +52,9 @@ std::optional<size_t> SampleColumn(SegmentReader& reader, SegmentFile& file, uin
         chunk_offset += rows.size();
     });
     return has_large_value ? std::nullopt : std::optional(row_count);
-} catch (const duckdb::Exception& exception) {
+} catch (const Error&) {
+    throw;
+} catch (const std::exception& exception) {  // Thrift's exceptions are not DuckDB's.
     throw Error(ErrorCode::kCorruptObject, "cannot decode column_id={} of object_key={}: {}", column_id,
                 file.GetSegment().object_key(), duckdb::ErrorData(exception).RawMessage());
 }

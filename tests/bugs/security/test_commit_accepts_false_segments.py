@@ -75,13 +75,11 @@ def test_false_statistics_change_no_answer(cluster):
     check_answers(cluster, commit_segment(cluster, id_range=(100, 101)))
 
 
-@pytest.mark.xfail(reason="commit_accepts_false_segments", strict=True)
 def test_false_checksum_blocks_no_backup(cluster):
     commit_segment(cluster, has_false_checksum=True)
     check_backup(cluster)
 
 
-@pytest.mark.xfail(reason="commit_accepts_false_segments", strict=True)
 def test_damaged_footer_loses_no_history_of_other_users(cluster):
     commit_segment(cluster, has_damaged_footer=True)
     check_history_of_other_user(cluster)
