@@ -148,34 +148,48 @@ bool TokenRegistry::HasLostChange(const std::string& token_id, uint64_t revision
 
 proto::TokenRecord TokenRegistry::GetRecord(const std::string& token_id) {
     std::unique_lock lock(mutex_);
-    const auto entry = cached_records_.find(token_id);
-    if (entry != cached_records_.end() && std::chrono::steady_clock::now() - validation_time_ < kMaxCacheAge) {
-        return entry->second;
+    std::optional<CachedRecord> previous_entry;
+    if (const auto entry = cached_records_.find(token_id);
+        entry != cached_records_.end() && std::chrono::steady_clock::now() - validation_time_ < kMaxCacheAge) {
+        if (entry->second.version == cached_version_) {
+            return entry->second.record;
+        }
+        previous_entry = entry->second;
     }
     const uint64_t generation = cache_generation_;
+    CachedRecord entry{.version = cached_version_};
     lock.unlock();
-    const auto [value, revision] = ReadRecord(token_id);
-    proto::TokenRecord record = ParseRecord(value.value_or(""));
-    if (value && !record.is_revoked()) {
-        record.set_is_revoked(HasLostChange(token_id, revision));
+    entry.stored_record = ReadRecord(token_id);
+    entry.record = ParseRecord(entry.stored_record.value.value_or(""));
+    if (previous_entry && previous_entry->stored_record == entry.stored_record) {
+        entry.record = previous_entry->record;
+    } else if (entry.stored_record.value && !entry.record.is_revoked()) {
+        entry.record.set_is_revoked(HasLostChange(token_id, entry.stored_record.revision));
     }
     lock.lock();
     if (generation == cache_generation_) {
-        cached_records_[token_id] = record;
+        cached_records_[token_id] = entry;
     }
-    return record;
+    return entry.record;
 }
 
 void TokenRegistry::ValidateCache() {
     const auto start_time = std::chrono::steady_clock::now();
-    const auto version = client_.GetValue(kTokenVersionKey);
+    const auto response = client_.RunTransaction(EtcdTransaction().ReadRange({.begin = kTokenVersionKey}));
+    const auto& entries = response.responses(0).response_range().kvs();
+    const auto version = entries.empty() ? std::nullopt : std::optional(entries[0].value());
     const std::scoped_lock lock(mutex_);
+    // Old disks of the catalog need an election, and lower its revision.
+    const bool can_have_restarted = response.header().raft_term() != validation_header_.raft_term() ||
+                                    response.header().revision() < validation_header_.revision();
     // During an interruption, the catalog can have received a change and lost it again, which restores the version.
-    if (version != cached_version_ || std::chrono::steady_clock::now() - validation_time_ >= kMaxCacheAge) {
+    if ((version != cached_version_ && can_have_restarted) ||
+        std::chrono::steady_clock::now() - validation_time_ >= kMaxCacheAge) {
         cached_records_.clear();
-        cached_version_ = version;
         ++cache_generation_;
     }
+    cached_version_ = version;
+    validation_header_ = response.header();
     validation_time_ = start_time;
 }
 

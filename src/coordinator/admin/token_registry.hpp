@@ -41,21 +41,30 @@ private:
     struct StoredRecord {
         std::optional<std::string> value;
         uint64_t revision = 0;  ///< The number of changes.
+
+        bool operator==(const StoredRecord&) const = default;
+    };
+
+    struct CachedRecord {
+        StoredRecord stored_record;
+        proto::TokenRecord record;           ///< Revoked if the catalog has lost a change.
+        std::optional<std::string> version;  ///< The value of `cached_version_` before the record was read.
     };
 
     StoredRecord ReadRecord(const std::string& token_id);
     /// Returns true if the catalog has lost a change that followed `revision`.
     bool HasLostChange(const std::string& token_id, uint64_t revision);
-    /// Clears the cache if any record has changed or the last validation is older than kMaxCacheAge. One catalog read
-    /// thus validates every cached record.
+    /// One catalog read validates every cached record, unless any record has changed. Clears the cache if the catalog
+    /// can have lost a change since the last validation.
     void ValidateCache();
 
     proto::SecurityConfig security_;
     EtcdClient client_;
     ObjectStore& object_store_;
     std::mutex mutex_;
-    std::unordered_map<std::string, proto::TokenRecord> cached_records_;
+    std::unordered_map<std::string, CachedRecord> cached_records_;
     std::optional<std::string> cached_version_;
+    etcdserverpb::ResponseHeader validation_header_;
     uint64_t cache_generation_ = 0;
     std::chrono::steady_clock::time_point validation_time_;
     PeriodicTask validation_task_;

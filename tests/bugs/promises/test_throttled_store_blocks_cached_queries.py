@@ -60,7 +60,6 @@ def test_query_answers_at_start_of_throttling_control(throttled_cluster):
     query_during_throttling(*throttled_cluster, delay_seconds=0)
 
 
-@pytest.mark.xfail(reason="throttled_store_blocks_cached_queries", strict=True)
 def test_user_query_answers_after_creation_of_other_token(throttled_cluster):
     query_with_user_token(*throttled_cluster, creates_other_token=True)
 
