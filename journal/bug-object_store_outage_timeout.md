@@ -13,13 +13,13 @@ further group after such a failure.
 
 The first fix was incomplete: the pause test later failed once, after about 200 s. A head read goes through two nested
 `BatchedCall`s, and at each a caller waited for the running invocation's 40 s failure and then repeated it. Queued
-callers now receive the UNAVAILABLE error of an invocation that took 14 s or more.
+callers now receive the UNAVAILABLE error of an invocation that took 14 s or more. So do the rewrites that wait in a
+worker's job queue.
 
 **Rejected or failed.** A single attempt per task would fail queries when only one worker is cut off from the store.
 
 **Cost.** A query fails sooner, with a retryable error, during an outage of one to several minutes, or if a task meets
-two workers that are cut off. Concurrent rewrites still wait for each other in a worker's job queue, so many of them can
-exceed 180 s.
+two workers that are cut off.
 
 **Test.** `tests/bugs/crashes/test_object_store_outage_timeout.py`, `tests/unit/coordinator/retry_policy_test.cpp`,
 `tests/unit/storage/batched_call_test.cpp`

@@ -7,8 +7,10 @@
 **Cause.** Only the coordinator enforced it.
 
 **Fix.** The client ends a call 1 s after the timeout, and limits each call that pins a snapshot or reads schemas to the
-timeout. It does so only if the session has set one, because it does not know the cluster's default. The workers of a
-paused coordinator still run until their keepalive fails.
+timeout. It does so only if the session has set one, because it does not know the cluster's default.
+
+**Open.** The workers of a paused coordinator still run until their keepalive fails, for up to 30 s. A deadline on each
+task call, passed on by relays, would end them; it has not been tried. The test is expected to fail.
 
 **Cost.** None.
 

@@ -7,10 +7,10 @@
 **Cause.** The retry of `FindLaggingNodes` passed once Garage no longer counted the peer as connected, and the peers
 were not checked again.
 
-**Fix.** The retry ends with `CheckPeers`.
+**Fix.** The retry ends with `CheckPeers`, and with a call to every host.
 
-**Rejected or failed.** With four or more hosts, the status stays 0 until Garage notices the loss, which took 7 to 10 s.
+**Rejected or failed.** Without that call and with four or more hosts, the status stayed 0 until Garage noticed the loss, which took 7 to 10 s.
 
-**Cost.** One more admin request per status.
+**Cost.** Two more admin requests per status.
 
 **Test.** `tests/bugs/promises/test_status_overlooks_stopped_peer.py`

@@ -274,6 +274,7 @@ void GarageNode::CheckRedundancy() {
         GetRepair().CheckBlocks();
         lagging_ids = GetRepair().FindLaggingNodes();
         GetRepair().CheckPeers();  // FindLaggingNodes skips a peer that has disconnected since the first check.
+        GetRepair().ProbePeers();
     });
     for (const auto& store : stores_) {
         if (lagging_ids.contains(GetNodeId(store))) {

@@ -271,6 +271,16 @@ void GarageRepair::CheckPeers() const {
     }
 }
 
+void GarageRepair::ProbePeers() const {
+    const json responses = CallNodes("*", "GetNodeInfo", nullptr);
+    for (const auto& [id, metrics_address] : options_.metrics_address_by_id) {
+        if (!responses.contains(id)) {
+            throw Error(ErrorCode::kUnavailable,
+                        "the object store host with metrics_address={} does not answer; start it", metrics_address);
+        }
+    }
+}
+
 void GarageRepair::CheckBlocks() const {
     const json own_errors = CallNodes("self", "ListBlockErrors", nullptr).front();
     if (own_errors.empty()) {

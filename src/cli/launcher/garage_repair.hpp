@@ -39,6 +39,8 @@ public:
     bool AdvanceRepair(const std::function<void()>& reconnect_peers);
     /// Throws UNAVAILABLE if the node has no connection to one of its peers.
     void CheckPeers() const;
+    /// Like CheckPeers, but calls every host, because Garage notices a lost one only after several seconds.
+    void ProbePeers() const;
     /// Throws UNAVAILABLE if the node failed to fetch a block of an object, unless no replica has that block.
     void CheckBlocks() const;
     /// Returns the connected nodes whose tables stay smaller than another's. Returns none if the tables are sharded.

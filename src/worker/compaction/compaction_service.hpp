@@ -36,6 +36,10 @@ private:
     struct JobQueue {
         std::mutex mutex;
         std::array<std::atomic<int>, kForeground + 1> waiting_counts{};  ///< By priority.
+        /// The last slow UNAVAILABLE failure. The jobs that were waiting then share it, instead of repeating it in
+        /// turn.
+        std::exception_ptr outage_error;
+        std::chrono::steady_clock::time_point outage_error_time;
     };
     struct JobSignals {
         std::stop_source stop_source;

@@ -1,14 +1,19 @@
 """While the object store is down or paused, a query must end within 180 s (F2)."""
 
 import contextlib
+import json
 import os
+import signal
+import subprocess
 import threading
 import time
 
 import duckdb
 import pytest
 
-from bugs.faults_support import SMALL_CLUSTER, kill_process, pause_process
+from bugs.faults_support import SMALL_CLUSTER, kill_process, pause_process, start_command
+from harness.cluster import BINARY_PATH, wait_until
+from harness.proxy import CountingProxy
 
 LIMIT_SECONDS = 180
 INTERRUPT_SECONDS = int(os.environ.get("INTERRUPT_SECONDS", 200))
@@ -46,3 +51,32 @@ def test_query_without_an_outage_control(start_cluster):
     seconds, outcome = measure_query(start_cluster, None)
     assert seconds < LIMIT_SECONDS
     assert outcome == [(299995,)]
+
+
+def test_queued_rewrites_share_a_failure(start_cluster):
+    """Each rewrite alone fails after 15 s of retries, and the worker runs one at a time."""
+    command_count = 16
+    cluster = start_cluster("--workers", 1, "--worker-threads", 1, "--worker-memory", "1GiB")
+    cluster.create_table("shipments", "SELECT range AS id FROM range(1000)")
+    (worker_pid,) = cluster.get_pids("worker")
+    config_path = cluster.data_directory / "worker-0/config.json"
+    config = json.loads(config_path.read_text())
+    kill_process(worker_pid, signal.SIGTERM)
+    # Only the worker loses the object store, so that every command reaches its queue.
+    with contextlib.ExitStack() as proxy_stack:
+        proxy = proxy_stack.enter_context(CountingProxy(config["object_store"]["endpoints"][0].removeprefix("http://")))
+        config["object_store"]["endpoints"] = [f"http://{proxy.endpoint}"]
+        config_path.write_text(json.dumps(config))
+        with subprocess.Popen([BINARY_PATH, "worker", "--config", config_path], env=cluster.environment) as worker:
+            commands = []
+            try:
+                wait_until(lambda: cluster.run_command("sql", "-c", "FROM wh.shipments", check=False).returncode == 0)
+                proxy_stack.close()
+                deadline = time.monotonic() + LIMIT_SECONDS
+                for index in range(command_count):
+                    commands.append(start_command(cluster, "load", "shipments", "--replace-where", f"id = {index}"))
+                for command in commands:
+                    assert "UNAVAILABLE" in command.communicate(timeout=deadline - time.monotonic())[1]
+            finally:
+                for process in (worker, *commands):
+                    process.kill()

@@ -40,3 +40,11 @@ def test_peer_fails_just_before_status(deployment, inject_fault):
 
 def test_peer_is_already_disconnected_control(deployment):
     check_status_without_peer(deployment, stop_peer, delay_seconds=15)
+
+
+@pytest.mark.parametrize("inject_fault", [stop_peer, pause_peer])
+def test_one_of_four_hosts_fails_just_before_status(tmp_path, inject_fault):
+    with Deployment(tmp_path) as deployment:
+        roles = [*[["object_store"]] * 3, ["object_store", "catalog", "coordinator", "worker"]]
+        deployment.start_hosts(*deployment.add_hosts(*roles))
+        check_status_without_peer(deployment, inject_fault, delay_seconds=0)
