@@ -7,16 +7,14 @@ table could not be restored.
 
 **Cause.** The age of a snapshot or batch id was one reading of the wall clock minus its commit time.
 
-**Fix.** Each coordinator records by its monotonic clock when it first saw each head. Once it has run for the retention
-period, that timeline alone decides. Before that, only commits that predate the process can expire, and only if two
-clocks agree: its own, without any forward step since its start, and the object store's, by the `Date` and
-`Last-Modified` of the commit record. One case remains: the coordinator starts while its clock and the object store's
-are both ahead, as on a single machine. No clock then disagrees.
+**Fix.** Each coordinator records by its monotonic clock when it first saw each head, and only that timeline decides.
+Collections and shutdowns store its ages in the catalog, and a coordinator loads them at its start. Each age is a lower
+bound and a merge takes the maximum, so several coordinators count no time twice.
 
-**Rejected.** Leases of etcd as timers. They start again at each election, so a cluster that restarts daily would never
-collect.
+**Rejected or failed.** The first fix let a young coordinator expire a commit if its own clock and the object store's
+agreed. On one machine they are the same clock. Leases of etcd as timers start again at each election.
 
-**Cost.** Expiry can be 1% late, and time during which the machine is suspended does not count. A young coordinator
-makes a few more object store requests per collection.
+**Cost.** Expiry can be 1% late. Time in which no coordinator runs does not count, nor that between the last collection
+and a crash. Ages start at 0 after the upgrade and after `catalog restore`.
 
 **Tests.** `tests/bugs/lost_data/test_clock_jump_erases_retained_snapshots.py`, `HeadTimelineTest`.

@@ -4,9 +4,11 @@
 
 **Symptom.** A dead client's pin stays for as long as the catalog's leader keeps changing.
 
-**Cause.** Each new etcd leader resets every lease, and lease checkpoints are off. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** Each new etcd leader restarts the timer of every lease.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** The coordinators count a pin's remaining time down in a key, which survives elections and their own restarts.
+See [the other bug with that fix](bug-paused_catalog_leader_revokes_pins.md), which has the cost.
+
+**Rejected.** etcd 3.4 stores lease checkpoints only every 5 minutes.
 
 **Test.** `tests/bugs/promises/test_leader_changes_keep_dead_pins.py`

@@ -7,6 +7,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "catalog/pin_timers.hpp"
 
 namespace splitplan {
 namespace {
@@ -141,8 +142,8 @@ HeadState Catalog::ReadHead(const PinKey& pin) {
     return state;
 }
 
-void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon) {
-    EtcdTransaction transaction;
+void Catalog::InitializeHead(const proto::CommitRecord& head, uint64_t horizon, const EtcdTransaction& conditions) {
+    EtcdTransaction transaction = conditions;
     transaction.RequireAbsent({.begin = kHeadKey})
         .PutValue(kHeadKey, head.SerializeAsString())
         .PutValue(kHorizonKey, EncodeId(horizon));
@@ -178,11 +179,11 @@ void Catalog::PublishHead(const proto::CommitRecord& record) {
                                .PutValue(kHeadStatusKey, MakePublishedStatus(record).SerializeAsString()));
 }
 
-void Catalog::ClearDatabase(TokenPolicy token_policy) {
+void Catalog::ClearDatabase(TokenPolicy token_policy, const EtcdTransaction& conditions) {
     // The deletion includes this key, so it applies once however often the client sends it.
     const std::string request_key = std::format("{}clear_requests/{}", kDatabasePrefix, GenerateRandomId());
-    client_.PutValue(request_key, "");
-    EtcdTransaction transaction;
+    client_.RunTransaction(EtcdTransaction(conditions).PutValue(request_key, ""));
+    EtcdTransaction transaction = conditions;
     transaction.RequirePresent(request_key).DeleteRange(MakePrefixRange(kDatabasePrefix));
     if (token_policy == TokenPolicy::kDelete) {
         transaction.DeleteRange(MakePrefixRange(kTokenRecordPrefix)).PutValue(kTokenVersionKey, GenerateRandomId());
@@ -204,7 +205,7 @@ void Catalog::ScanHistory(uint64_t first_snapshot_id, const std::function<bool(c
                       [&](const KeyValue& entry) { return visit(ParseEntry(entry)); });
 }
 
-void Catalog::InsertRecords(std::span<const proto::CommitRecord> records) {
+void Catalog::InsertRecords(std::span<const proto::CommitRecord> records, const EtcdTransaction& conditions) {
     std::map<std::string, const proto::CommitRecord*> entries;
     for (const proto::CommitRecord& record : records) {
         entries[MakeHistoryKey(record.snapshot().snapshot_id())] = &record;
@@ -216,7 +217,7 @@ void Catalog::InsertRecords(std::span<const proto::CommitRecord> records) {
         }
     }
     for (auto entry = entries.begin(); entry != entries.end();) {
-        EtcdTransaction transaction;
+        EtcdTransaction transaction = conditions;
         for (int count = 0; count < kMaxOperationCount && entry != entries.end(); ++count, ++entry) {
             transaction.PutValue(entry->first, entry->second->SerializeAsString());
         }
@@ -269,6 +270,7 @@ bool Catalog::CreatePin(const PinKey& pin, const std::string& holder) {
     EtcdTransaction transaction;
     transaction.RequireValue(kHorizonKey, Compare::LESS, EncodeId(pin.snapshot_id + 1))
         .PutValue(MakePinKey(pin), holder, pin.lease_id);
+    PutPinTimer(transaction, pin.lease_id, lease_ttl_);
     return client_.RunTransaction(transaction).succeeded();
 }
 

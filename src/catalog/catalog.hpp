@@ -54,7 +54,7 @@ struct WriteState {
 };
 
 /// Invariant: no pin lies below the horizon, and the horizon never decreases. A pin therefore protects its snapshot
-/// and every later one. Thread-safe.
+/// and every later one. A method with `conditions` writes only while they hold. Thread-safe.
 class Catalog {
 public:
     Catalog(const proto::CatalogConfig& config, ChannelPool& channels);
@@ -68,7 +68,7 @@ public:
     /// Reads the head and the existence of `pin` at one revision.
     HeadState ReadHead(const PinKey& pin = {});
     /// Sets the head and the horizon, unless the catalog already has a head.
-    void InitializeHead(const proto::CommitRecord& head, uint64_t horizon);
+    void InitializeHead(const proto::CommitRecord& head, uint64_t horizon, const EtcdTransaction& conditions = {});
     /// Makes `record` the head if `parent` is the head, its batch id is absent, the writer is registered and the
     /// horizon has not passed `source_snapshot_id`, whose objects `record` can name. Publishes `parent` and deregisters
     /// the writer. Returns whether the history holds `record`, so a repeated call returns true.
@@ -77,13 +77,13 @@ public:
     /// Does nothing if `record` is no longer the head.
     void PublishHead(const proto::CommitRecord& record);
     /// Deletes everything that this class stores. A request that the network delays deletes nothing after the return.
-    void ClearDatabase(TokenPolicy token_policy = TokenPolicy::kKeep);
+    void ClearDatabase(TokenPolicy token_policy = TokenPolicy::kKeep, const EtcdTransaction& conditions = {});
 
     std::optional<proto::CommitRecord> FindRecord(uint64_t snapshot_id);
     /// Visits the records from `first_snapshot_id` in ascending order, until `visit` returns false.
     void ScanHistory(uint64_t first_snapshot_id, const std::function<bool(const proto::CommitRecord&)>& visit);
     /// Stores history entries and batch ids. Of the `records` with one batch id and table, the last one gets the id.
-    void InsertRecords(std::span<const proto::CommitRecord> records);
+    void InsertRecords(std::span<const proto::CommitRecord> records, const EtcdTransaction& conditions = {});
     /// Deletes the history entries, and the batch ids that no other commit has reused.
     void DeleteRecords(std::span<const proto::CommitRecord> records);
 
@@ -94,7 +94,7 @@ public:
     /// Reads the batch id and the writer's registration at one revision. Prefers a commit of `table_name`.
     WriteState ReadWriteState(const std::string& batch_id, LeaseId writer_lease_id, const std::string& table_name = "");
 
-    /// Returns false if the snapshot lies below the horizon.
+    /// Starts the pin's timer too. Returns false if the snapshot lies below the horizon.
     bool CreatePin(const PinKey& pin, const std::string& holder);
     std::optional<std::string> FindPinHolder(const PinKey& pin);
     /// Returns the pins in ascending order of snapshot_id.

@@ -20,4 +20,9 @@ bool LeaderElection::TryAcquireLeadership() {
     return lease_ && leader == std::to_string(lease_->GetId());
 }
 
+EtcdTransaction LeaderElection::MakeLeaderTransaction() {
+    const std::scoped_lock lock(mutex_);
+    return EtcdTransaction().RequireValue(key_, etcdserverpb::Compare::EQUAL, std::to_string(lease_->GetId()));
+}
+
 }  // namespace splitplan

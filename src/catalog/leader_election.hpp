@@ -9,7 +9,7 @@
 
 namespace splitplan {
 
-/// A paused leader can briefly overlap with its successor, so the job must not rely on exclusion for safety.
+/// A paused leader can briefly overlap with its successor, so only the writes of MakeLeaderTransaction are exclusive.
 /// Thread-safe.
 class LeaderElection {
 public:
@@ -17,6 +17,8 @@ public:
 
     /// Returns true if this process is, or has just become, the leader. It stays so until destruction or lease expiry.
     bool TryAcquireLeadership();
+    /// Returns a transaction that applies only while the leadership that TryAcquireLeadership last reported lasts.
+    EtcdTransaction MakeLeaderTransaction();
 
 private:
     EtcdClient& client_;

@@ -19,6 +19,11 @@ struct ObjectTimes {
     std::chrono::system_clock::time_point current_time;
 };
 
+struct IncompleteUpload {
+    std::string key;
+    std::string upload_id;
+};
+
 /// Methods throw UNAVAILABLE after bounded retries. Reads also throw OBJECT_NOT_FOUND, or CORRUPT_OBJECT if the store
 /// lists the object but has lost its content. Thread-safe.
 class ObjectStore {
@@ -50,6 +55,12 @@ public:
     }
     /// Returns the keys that the store refused to delete. They do not prevent the deletion of the others.
     virtual std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) = 0;
+
+    /// Returns what interrupted or running PutObject calls have stored. Returns nothing if the store refuses to list
+    /// it.
+    virtual std::vector<IncompleteUpload> ListIncompleteUploads(const std::string& /*prefix*/) { return {}; }
+    /// Can delete the object too, if a replica has missed the upload's completion. Returns false if the store refuses.
+    virtual bool AbortUpload(const IncompleteUpload& /*upload*/) { return false; }
 };
 
 std::unique_ptr<ObjectStore> CreateS3ObjectStore(const proto::ObjectStoreConfig& config);

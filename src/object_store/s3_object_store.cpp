@@ -9,11 +9,13 @@
 #include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/S3Client.h>
+#include <aws/s3/model/AbortMultipartUploadRequest.h>
 #include <aws/s3/model/CreateBucketRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadBucketRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
+#include <aws/s3/model/ListMultipartUploadsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <spdlog/spdlog.h>
 
@@ -145,6 +147,13 @@ Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
     return GetFailure(page);
 }
 
+/// Returns true if the access key lacks the permission for the request, or the store does not implement it.
+template <typename Outcome>
+bool IsRefused(const Outcome& outcome) {
+    return !outcome.IsSuccess() && (outcome.GetError().GetResponseCode() == HttpResponseCode::FORBIDDEN ||
+                                    outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_IMPLEMENTED);
+}
+
 /// Repeats `read` while it throws CORRUPT_OBJECT, which broken connections can cause by chance, until the loss is
 /// confirmed.
 std::string ReadUnlessLost(const std::function<std::string()>& read) {
@@ -261,6 +270,40 @@ public:
         return DeleteInBatches(DeleteInBatches(keys));  // The failure of a single key can be transient.
     }
 
+    std::vector<IncompleteUpload> ListIncompleteUploads(const std::string& prefix) override {
+        auto request = model::ListMultipartUploadsRequest().WithBucket(config_.bucket()).WithPrefix(prefix);
+        std::vector<IncompleteUpload> uploads;
+        model::ListMultipartUploadsOutcome page;
+        do {
+            CallWithRetries("ListMultipartUploads", prefix, [&](const S3Client& client) {
+                page = client.ListMultipartUploads(request);
+                return IsRefused(page) ? std::nullopt : GetFailure(page);
+            });
+            for (const auto& upload : page.GetResult().GetUploads()) {
+                uploads.emplace_back(upload.GetKey(), upload.GetUploadId());
+            }
+            request.SetKeyMarker(page.GetResult().GetNextKeyMarker());
+            if (!page.GetResult().GetNextUploadIdMarker().empty()) {
+                request.SetUploadIdMarker(page.GetResult().GetNextUploadIdMarker());
+            }
+        } while (page.GetResult().GetIsTruncated() && !request.GetKeyMarker().empty());
+        return uploads;
+    }
+
+    bool AbortUpload(const IncompleteUpload& upload) override {
+        auto request = model::AbortMultipartUploadRequest().WithBucket(config_.bucket());
+        request.WithKey(upload.key).WithUploadId(upload.upload_id);
+        bool is_refused = false;
+        CallWithRetries("AbortMultipartUpload", upload.key, [&](const S3Client& client) {
+            const auto outcome = client.AbortMultipartUpload(request);
+            is_refused = IsRefused(outcome);
+            const bool is_absent =
+                !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_FOUND;
+            return is_refused || is_absent ? std::nullopt : GetFailure(outcome);
+        });
+        return !is_refused;
+    }
+
 private:
     /// Returns false if the object does not exist.
     bool SendHeadRequest(const model::HeadObjectRequest& request) {
@@ -375,8 +418,19 @@ private:
     }
 
     /// Garage sends the headers of a response before it looks for the blocks. A truncated body therefore means lost
-    /// content if it occurs at every endpoint while their other responses are complete.
-    [[nodiscard]] bool IsContentMissing(const model::GetObjectRequest& request) const {
+    /// content if it occurs at every host while their other responses are complete.
+    bool IsContentMissing(const model::GetObjectRequest& request) {
+        if (!IsTruncatedAtConfiguredEndpoints(request)) {
+            return false;
+        }
+        if (const auto added_endpoints = OpenAddedEndpoints()) {
+            return added_endpoints->IsTruncatedAtConfiguredEndpoints(request);
+        }
+        // A registered host without an endpoint can be down and hold the block.
+        return ListObjects(kEndpointPrefix, "").size() <= clients_.size();
+    }
+
+    [[nodiscard]] bool IsTruncatedAtConfiguredEndpoints(const model::GetObjectRequest& request) const {
         const auto listing = model::ListObjectsV2Request().WithBucket(config_.bucket()).WithPrefix(request.GetKey());
         return std::ranges::all_of(clients_, [&](const auto& client) {
             return IsBodyTruncated(client->GetObject(request)) && !GetListingFailure(client->ListObjectsV2(listing));

@@ -30,25 +30,51 @@ bool HoldsCommit(ObjectStore& object_store, const proto::CommitRecord& head) {
            !IsBackupLocation(object_store);
 }
 
-/// etcd keeps its cluster id on its disks, so those from before the database had an id also have it.
-std::string ReadCatalogClusterKey(Catalog& catalog) {
+/// etcd keeps its cluster id on its disks, so those from before the database had an id also have it. It depends only on
+/// the members' addresses, so the catalogs of several databases can share it.
+std::string ReadCatalogClusterPrefix(Catalog& catalog) {
     const auto response = catalog.GetClient().RunTransaction(EtcdTransaction().ReadRange({.begin = kCatalogIdKey}));
     // The project's subset of etcd's protocol does not declare ResponseHeader.cluster_id.
     constexpr int kClusterIdFieldNumber = 1;
     const auto& fields = response.header().unknown_fields();
     for (int index = 0; index < fields.field_count(); ++index) {
         if (fields.field(index).number() == kClusterIdFieldNumber) {
-            return std::format("{}{:016x}", kCatalogClusterPrefix, fields.field(index).varint());
+            return std::format("{}{:016x}-", kCatalogClusterPrefix, fields.field(index).varint());
         }
     }
     throw Error(ErrorCode::kUnavailable, "the catalog's response has no cluster_id");
 }
 
+/// A commit's time and random manifest key distinguish databases. A backup copies them to another cluster.
+std::string MakeOriginKey(const std::string& cluster_prefix, const proto::CommitRecord& record) {
+    return cluster_prefix + EncodeHex(ComputeDigest(std::format("{} {}", record.commit_time_microseconds(),
+                                                                record.snapshot().manifest_key())));
+}
+
+/// Records the catalog's oldest commit, which any earlier disk of the catalog has, unless it predates that commit.
+void WriteCatalogOrigin(Catalog& catalog, ObjectStore& object_store) {
+    catalog.ScanHistory(0, [&](const proto::CommitRecord& record) {
+        object_store.PutObject(MakeOriginKey(ReadCatalogClusterPrefix(catalog), record), "");
+        return false;
+    });
+}
+
+bool HasCatalogOrigin(Catalog& catalog, ObjectStore& object_store) {
+    const std::string prefix = ReadCatalogClusterPrefix(catalog);
+    const std::vector<std::string> keys = object_store.ListObjects(prefix, "");
+    bool has_origin = false;
+    catalog.ScanHistory(0, [&](const proto::CommitRecord& record) {
+        has_origin = std::ranges::binary_search(keys, MakeOriginKey(prefix, record));
+        return !has_origin && !keys.empty();
+    });
+    return has_origin;
+}
+
 /// Returns true if `head` is too old to compare, and its catalog once received this bucket's id.
 bool IsCollectedHead(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head) {
     CommitLog commit_log(object_store);
-    return object_store.HasObject(ReadCatalogClusterKey(catalog)) &&
-           head.snapshot().snapshot_id() < commit_log.ReadHorizon() && !commit_log.CompareWithRecord(head).has_value();
+    return HasCatalogOrigin(catalog, object_store) && head.snapshot().snapshot_id() < commit_log.ReadHorizon() &&
+           !commit_log.CompareWithRecord(head).has_value();
 }
 
 [[noreturn]] void ThrowForeignBucket(ObjectStore& object_store, const proto::CommitRecord& head, bool has_id) {
@@ -101,7 +127,7 @@ void CheckBucketOwner(Catalog& catalog, ObjectStore& object_store, const proto::
 void ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head) {
     DatabaseIds ids = ReadMatchingIds(catalog, object_store, head);
     if (!ids.in_catalog) {
-        object_store.PutObject(ReadCatalogClusterKey(catalog), "");
+        WriteCatalogOrigin(catalog, object_store);
         // A catalog that is replaced meanwhile receives no id.
         catalog.GetClient().RunTransaction(EtcdTransaction()
                                                .RequireAbsent({.begin = kCatalogIdKey})

@@ -18,8 +18,17 @@ namespace {
 constexpr size_t kReadThreadCount = 16;
 constexpr std::chrono::milliseconds kElectionPollInterval(500);
 
+void RequireLeadership(Catalog& catalog, const EtcdTransaction& leader_conditions) {
+    if (!catalog.GetClient().RunTransaction(leader_conditions).succeeded()) {
+        throw Error(ErrorCode::kUnavailable,
+                    "this restore's lease expired, and another restore can have replaced it; repeat `splitplan catalog "
+                    "restore` if the cluster does not answer");
+    }
+}
+
 /// Returns the new epoch.
-uint64_t FenceEarlierCatalogs(Catalog& catalog, ObjectStore& object_store, CommitLog& commit_log) {
+uint64_t FenceEarlierCatalogs(Catalog& catalog, ObjectStore& object_store, CommitLog& commit_log,
+                              const EtcdTransaction& leader_conditions) {
     const std::vector<LogPosition> positions = commit_log.ListPositions();
     const proto::CommitRecord head_record = catalog.ReadHead().head.value_or(proto::CommitRecord());
     const LogPosition head = GetLogPosition(head_record);
@@ -32,6 +41,8 @@ uint64_t FenceEarlierCatalogs(Catalog& catalog, ObjectStore& object_store, Commi
                     "there is nothing to restore",
                     head.snapshot_id);
     }
+    // `positions` then has no fence of a later restore, so even a delayed write does not fence that restore's catalog.
+    RequireLeadership(catalog, leader_conditions);
     commit_log.WriteFence(positions.back().catalog_epoch + 1);
     return positions.back().catalog_epoch + 1;
 }
@@ -105,8 +116,9 @@ RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store, std::c
     while (!election.TryAcquireLeadership()) {
         std::this_thread::sleep_for(kElectionPollInterval);
     }
+    const EtcdTransaction leader_conditions = election.MakeLeaderTransaction();
     CommitLog commit_log(object_store);
-    const uint64_t catalog_epoch = FenceEarlierCatalogs(catalog, object_store, commit_log);
+    const uint64_t catalog_epoch = FenceEarlierCatalogs(catalog, object_store, commit_log, leader_conditions);
     const auto fence_time = std::chrono::steady_clock::now();
     ReachFaultPoint("restore.before_listing");
     const uint64_t horizon = commit_log.ReadHorizon();
@@ -118,16 +130,18 @@ RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store, std::c
     ManifestStore manifests(object_store);
     auto missing_object_keys = FindMissingObjects(object_store, manifests, last_snapshot);
     const proto::CommitRecord head = WriteRestoreLayer(manifests, last_snapshot, catalog_epoch);
-    catalog.ClearDatabase(token_policy);
+    catalog.ClearDatabase(token_policy, leader_conditions);
     if (horizon == 0) {
         records.push_back(MakeInitialRecord());
     }
-    catalog.InsertRecords(records);
+    catalog.InsertRecords(records, leader_conditions);
+    RequireLeadership(catalog, leader_conditions);
     ReachFaultPoint("restore.before_record");
     commit_log.WriteRecord(head);
     std::this_thread::sleep_until(fence_time + fence_delay);
     ReachFaultPoint("restore.before_head");
-    catalog.InitializeHead(head, horizon);
+    catalog.InitializeHead(head, horizon, leader_conditions);
+    RequireLeadership(catalog, leader_conditions);
     return {.head = head.snapshot(),
             .horizon_snapshot_id = horizon,
             .commit_count = chain.size(),

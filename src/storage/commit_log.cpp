@@ -122,11 +122,6 @@ proto::CommitRecord CommitLog::ReadRecord(const LogPosition& position) {
     return record;
 }
 
-bool CommitLog::CanHaveAge(const LogPosition& position, std::chrono::seconds age) {
-    const auto times = object_store_.FindObjectTimes(MakeRecordKey(position));
-    return !times || std::chrono::floor<std::chrono::seconds>(times->current_time - times->write_time) >= age;
-}
-
 std::optional<bool> CommitLog::CompareWithRecord(const proto::CommitRecord& record) {
     const LogPosition position = GetLogPosition(record);
     if (!object_store_.HasObject(MakeRecordKey(position))) {

@@ -40,8 +40,6 @@ public:
     void WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time = Clock::now());
     /// Throws CORRUPT_OBJECT if the record does not match its digest.
     proto::CommitRecord ReadRecord(const LogPosition& position);
-    /// Returns false if, by the object store's own clock, the record was written less than `age` ago.
-    bool CanHaveAge(const LogPosition& position, std::chrono::seconds age);
     /// Returns whether the record at the position of `record` is of the same commit, or nullopt if none is intact.
     std::optional<bool> CompareWithRecord(const proto::CommitRecord& record);
     /// Returns `records` without those that the object store refused to delete.

@@ -1,6 +1,7 @@
 #include "storage/database.hpp"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include <ranges>
 
@@ -8,6 +9,8 @@
 
 namespace splitplan {
 namespace {
+
+constexpr const char* kHeadAgesKey = "database/head_ages";
 
 /// A malformed pin_id gives a key that does not exist.
 PinKey ParsePinKey(const proto::Pin& pin) {
@@ -69,6 +72,13 @@ Database::~Database() {
     if (!retries_at_shutdown_) {
         catalog_.GetClient().DisableRetries();
     }
+    try {
+        if (has_loaded_timeline_ && IsBucketVerified()) {
+            SaveHeadTimeline();
+        }
+    } catch (const Error& error) {
+        spdlog::warn("the time since the last collection will not count toward retention: {}", error.what());
+    }
 }
 
 SnapshotPointer Database::PinUnverifiedHead() {
@@ -104,7 +114,21 @@ SnapshotPointer Database::PinSnapshot(uint64_t snapshot_id) {
 void Database::AdvancePin() {
     const uint64_t head_id = PinHead()->GetId();
     head_timeline_.RecordHead(head_id);
+    if (!has_loaded_timeline_) {
+        LoadHeadTimeline();
+    }
     node_pin_.AdvancePin();
+}
+
+void Database::LoadHeadTimeline() {
+    const std::string ages = catalog_.GetClient().GetValue(kHeadAgesKey).value_or("");
+    head_timeline_.MergeAges(ages);
+    has_loaded_timeline_ = true;
+}
+
+void Database::SaveHeadTimeline() {
+    LoadHeadTimeline();
+    catalog_.GetClient().PutValue(kHeadAgesKey, head_timeline_.FormatAges());
 }
 
 void Database::CheckRetained(uint64_t snapshot_id) {
@@ -116,9 +140,10 @@ void Database::CheckRetained(uint64_t snapshot_id) {
 proto::Pin Database::CreateClientPin(const Snapshot& snapshot, const std::string& user) {
     proto::Pin pin;
     *pin.mutable_snapshot() = snapshot.GetReference();
-    pin.set_pin_id(std::to_string(catalog_.GetClient().GrantLease(catalog_.GetLeaseTtl())));
+    pin.set_pin_id(std::to_string(catalog_.GetClient().GrantLease(kPinLeaseTtl)));
     pin.set_lease_ttl_seconds(catalog_.GetLeaseTtl().count());
     if (!catalog_.CreatePin(ParsePinKey(pin), kUserHolderPrefix + user)) {
+        catalog_.GetClient().RevokeLease(ParsePinKey(pin).lease_id);
         ThrowSnapshotExpired(pin.snapshot().snapshot_id());
     }
     return pin;
@@ -130,7 +155,8 @@ SnapshotPointer Database::OpenClientPin(const proto::Pin& pin, const std::string
 }
 
 void Database::RenewClientPin(const proto::Pin& pin, const std::string& user) {
-    if (!HoldsClientPin(pin, user) || !catalog_.GetClient().RenewLease(ParsePinKey(pin).lease_id)) {
+    if (!HoldsClientPin(pin, user) ||
+        !RenewPin(catalog_.GetClient(), ParsePinKey(pin).lease_id, catalog_.GetLeaseTtl())) {
         ThrowSnapshotExpired(pin.snapshot().snapshot_id());
     }
 }

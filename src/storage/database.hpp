@@ -7,6 +7,7 @@
 
 #include "base/periodic_task.hpp"
 #include "catalog/catalog.hpp"
+#include "catalog/pin_timers.hpp"
 #include "object_store/object_store.hpp"
 #include "rpc/channel.hpp"
 #include "storage/batched_call.hpp"
@@ -86,6 +87,8 @@ public:
     CommitLog& GetCommitLog() { return commit_log_; }
     /// AdvancePin extends it.
     HeadTimeline& GetHeadTimeline() { return head_timeline_; }
+    /// Merges the timeline with the catalog's and stores it there, so that the ages survive a restart.
+    void SaveHeadTimeline();
     DamageReports& GetDamagedViewSegments() { return damaged_view_segments_; }
     /// Registers this process as a writer for the lifetime of the result.
     std::unique_ptr<RenewedLease> CreateWriter();
@@ -107,6 +110,7 @@ private:
     SnapshotPointer OpenHead(const proto::CommitRecord& record, bool is_verified);
     /// Old disks of the catalog can predate a collection without predating a commit.
     void RestoreStoredHorizon(uint64_t head_id);
+    void LoadHeadTimeline();
     bool HoldsClientPin(const proto::Pin& pin, const std::string& user);
     [[noreturn]] void ThrowSnapshotExpired(uint64_t snapshot_id);
 
@@ -120,7 +124,9 @@ private:
     HeadVerifier verifier_{catalog_, object_store_, commit_log_};
     DamageReports damaged_view_segments_;
     HeadTimeline head_timeline_;
+    std::atomic<bool> has_loaded_timeline_ = false;
     NodePin node_pin_;
+    PinCountdown pin_countdown_{catalog_.GetClient(), catalog_.GetLeaseTtl()};
     std::atomic<uint64_t> restored_horizon_ = 0;  ///< The key of `node_pin_` can lie below it.
     std::mutex known_head_mutex_;
     KnownHead known_head_;

@@ -1,8 +1,8 @@
 #include "storage/garbage_collector.hpp"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/time/clock.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/error.hpp"
@@ -19,44 +19,15 @@ using namespace std::chrono_literals;
 
 constexpr auto kPinPollInterval = 50ms;
 
-/// Returns the commits from `first_id` to `last_id` that are at least `age` old by the coordinators' wall clocks.
-std::vector<LogPosition> ListOldCommits(Database& database, std::chrono::seconds age, uint64_t first_id,
-                                        uint64_t last_id) {
-    const absl::Time now = database.GetHeadTimeline().GetEarliestCurrentTime();
-    std::vector<LogPosition> positions;
-    database.GetCatalog().ScanHistory(std::max<uint64_t>(first_id, 1), [&](const proto::CommitRecord& record) {
-        const absl::Duration record_age = now - absl::FromUnixMicros(record.commit_time_microseconds());
-        if (record.snapshot().snapshot_id() > last_id) {
-            return false;
-        }
-        if (record_age >= absl::FromChrono(age)) {
-            positions.push_back(GetLogPosition(record));
-            return true;
-        }
-        return record_age < absl::ZeroDuration();  // A time in the future says nothing about the next commit's age.
-    });
-    return positions;
-}
-
-/// Returns the latest snapshot that is known to be at least `age` old, or 0. It can ignore those before `first_id`.
-/// The monotonic clock decides if this process is that old. Otherwise its clock and the object store's must agree.
-uint64_t FindSnapshotOfAge(Database& database, std::chrono::seconds age, uint64_t first_id) {
-    if (age == 0s) {
-        return database.PinHead()->GetId();
-    }
-    HeadTimeline& timeline = database.GetHeadTimeline();
-    if (const auto snapshot_id = timeline.FindSnapshotOfAge(age)) {
-        return *snapshot_id;
-    }
-    const auto positions = ListOldCommits(database, age, first_id, timeline.GetFirstSnapshotId());
-    const auto first_unconfirmed = std::ranges::partition_point(
-        positions, [&](const LogPosition& position) { return database.GetCommitLog().CanHaveAge(position, age); });
-    return first_unconfirmed == positions.begin() ? 0 : std::prev(first_unconfirmed)->snapshot_id;
+/// Returns the latest snapshot that is known to be at least `age` old, or 0.
+uint64_t FindSnapshotOfAge(Database& database, std::chrono::seconds age) {
+    return age == 0s ? database.PinHead()->GetId() : database.GetHeadTimeline().FindSnapshotOfAge(age).value_or(0);
 }
 
 void AdvanceHorizon(Database& database, const CollectionOptions& options) {
     database.AdvancePin();
-    const uint64_t target_id = FindSnapshotOfAge(database, options.retention, database.GetCatalog().ReadHorizon());
+    database.SaveHeadTimeline();
+    const uint64_t target_id = FindSnapshotOfAge(database, options.retention);
     const auto deadline = std::chrono::steady_clock::now() + options.pin_advance_timeout;
     database.AdvancePin();
     while (true) {
@@ -91,9 +62,12 @@ void ExcludeWriters(std::vector<std::string>& object_keys, const absl::flat_hash
     std::erase_if(object_keys, [&](const std::string& key) { return writer_prefixes.contains(GetWriterPrefix(key)); });
 }
 
-/// Returns the objects whose writers can no longer commit.
-std::vector<std::string> ListCandidates(Database& database) {
+/// Returns the keys of the objects and of the `uploads` whose writers can no longer commit.
+std::vector<std::string> ListCandidates(Database& database, const std::vector<IncompleteUpload>& uploads) {
     std::vector<std::string> object_keys = database.GetObjectStore().ListObjects(kDataPrefix, "");
+    std::ranges::transform(uploads, std::back_inserter(object_keys), &IncompleteUpload::key);
+    std::ranges::sort(object_keys);
+    object_keys.erase(std::ranges::unique(object_keys).begin(), object_keys.end());
     std::erase_if(object_keys, [](const std::string& key) { return !IsDataObjectKey(key); });
     ReachFaultPoint("collection.before_writer_check");
     absl::flat_hash_set<std::string> writer_prefixes;
@@ -132,10 +106,24 @@ void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, s
     }
 }
 
+/// Deletes the objects and the `uploads` with `object_keys`, which are sorted. The upload of any other key stays,
+/// because its abort could delete a committed object. Returns the number of keys that the object store refused.
+size_t DeleteKeys(ObjectStore& object_store, const std::vector<std::string>& object_keys,
+                  const std::vector<IncompleteUpload>& uploads) {
+    absl::flat_hash_set<std::string> refused_keys;
+    for (const IncompleteUpload& upload : uploads) {
+        if (std::ranges::binary_search(object_keys, upload.key) && !object_store.AbortUpload(upload)) {
+            refused_keys.insert(upload.key);
+        }
+    }
+    std::ranges::move(object_store.DeleteObjects(object_keys), std::inserter(refused_keys, refused_keys.end()));
+    return refused_keys.size();
+}
+
 /// Returns the number of records that the object store refused to delete. Their batch ids stay.
 size_t ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOptions& options) {
     const uint64_t head_id = database.PinHead()->GetId();
-    const uint64_t last_old_id = FindSnapshotOfAge(database, options.batch_id_retention, 0);
+    const uint64_t last_old_id = FindSnapshotOfAge(database, options.batch_id_retention);
     std::vector<proto::CommitRecord> records;
     database.GetCatalog().ScanHistory(0, [&](const proto::CommitRecord& record) {
         const uint64_t snapshot_id = record.snapshot().snapshot_id();
@@ -163,7 +151,8 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
     const proto::CommitRecord initial_head = database.PinHead()->GetRecord();
     AdvanceHorizon(database, options);
     ReachFaultPoint("collection.before_listing");
-    std::vector<std::string> object_keys = ListCandidates(database);
+    const auto uploads = database.GetObjectStore().ListIncompleteUploads(kDataPrefix);
+    std::vector<std::string> object_keys = ListCandidates(database, uploads);
 
     ReachFaultPoint("collection.before_marking");
     const SnapshotPointer horizon = PinHorizon(database);
@@ -173,7 +162,7 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
     database.GetCommitLog().WriteHorizon(horizon->GetId());
     database.VerifyHead(initial_head);
     ReachFaultPoint("collection.before_deletion");
-    const size_t refused_object_count = database.GetObjectStore().DeleteObjects(object_keys).size();
+    const size_t refused_object_count = DeleteKeys(database.GetObjectStore(), object_keys, uploads);
     const size_t refused_record_count = ExpireBatchIds(database, horizon->GetId(), options);
     return {.horizon_snapshot_id = horizon->GetId(),
             .deleted_object_count = object_keys.size() - refused_object_count,

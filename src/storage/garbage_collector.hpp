@@ -26,8 +26,8 @@ struct CollectionResult {
     uint64_t undeleted_object_count = 0;  ///< The object store refused to delete these.
 };
 
-/// Safe to interrupt at any point and to run concurrently with commits, queries and other collections. A wrong wall
-/// clock can delay the expiry of snapshots and batch ids, but cannot by itself cause it.
+/// Safe to interrupt at any point and to run concurrently with commits, queries and other collections. It reads no
+/// wall clock.
 CollectionResult CollectGarbage(Database& database, const CollectionOptions& options);
 
 }  // namespace splitplan

@@ -1,6 +1,9 @@
 #include "storage/head_timeline.hpp"
 
 #include <algorithm>
+#include <format>
+#include <sstream>
+#include <utility>
 
 namespace splitplan {
 namespace {
@@ -35,13 +38,30 @@ std::optional<uint64_t> HeadTimeline::FindSnapshotOfAge(std::chrono::seconds age
     return first_younger == samples_.begin() ? std::nullopt : std::optional(std::prev(first_younger)->snapshot_id);
 }
 
-uint64_t HeadTimeline::GetFirstSnapshotId() {
+std::string HeadTimeline::FormatAges(Clock::time_point now) {
     const MutexLock lock(mutex_);
-    return samples_.at(0).snapshot_id;
+    std::string ages;
+    for (const Sample& sample : samples_) {
+        ages += std::format("{} {} ", sample.snapshot_id,
+                            std::chrono::floor<std::chrono::milliseconds>(now - sample.time).count());
+    }
+    return ages;
 }
 
-absl::Time HeadTimeline::GetEarliestCurrentTime() const {
-    return std::min(absl::Now(), start_wall_time_ + absl::FromChrono(Clock::now() - start_time_));
+void HeadTimeline::MergeAges(const std::string& ages, Clock::time_point now) {
+    const MutexLock lock(mutex_);
+    std::vector<Sample> samples = std::exchange(samples_, {});
+    std::istringstream stream(ages);
+    uint64_t snapshot_id = 0;
+    for (int64_t age_milliseconds = 0; stream >> snapshot_id >> age_milliseconds;) {
+        samples.push_back({.time = now - std::chrono::milliseconds(age_milliseconds), .snapshot_id = snapshot_id});
+    }
+    std::ranges::sort(samples, {}, &Sample::time);
+    for (const Sample& sample : samples) {
+        if (samples_.empty() || samples_.back().snapshot_id < sample.snapshot_id) {
+            samples_.push_back(sample);
+        }
+    }
 }
 
 }  // namespace splitplan

@@ -1,10 +1,9 @@
-// When this process first saw each head, by the monotonic clock, which a step of the wall clock does not affect.
+// When each head was first seen, by monotonic clocks, which a step of the wall clock does not affect.
 #pragma once
-
-#include <absl/time/clock.h>
 
 #include <chrono>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/mutex.hpp"
@@ -22,10 +21,12 @@ public:
     /// Returns the latest snapshot that is known to be at least `age` old, which can be that of 1% earlier.
     /// Returns nullopt if the timeline is younger than `age`.
     std::optional<uint64_t> FindSnapshotOfAge(std::chrono::seconds age, Clock::time_point now = Clock::now());
-    /// Every later snapshot is younger than the timeline. Requires a call of RecordHead.
-    uint64_t GetFirstSnapshotId();
-    /// Returns the wall clock's time, without any step forward since construction.
-    [[nodiscard]] absl::Time GetEarliestCurrentTime() const;
+
+    /// Returns pairs of a snapshot id and its minimum age in milliseconds, separated by spaces.
+    std::string FormatAges(Clock::time_point now = Clock::now());
+    /// Adds the result of a FormatAges call that preceded `now`, in any process. The time between the two is not
+    /// counted.
+    void MergeAges(const std::string& ages, Clock::time_point now = Clock::now());
 
 private:
     struct Sample {
@@ -33,8 +34,6 @@ private:
         uint64_t snapshot_id = 0;
     };
 
-    const absl::Time start_wall_time_ = absl::Now();
-    const Clock::time_point start_time_ = Clock::now();
     Mutex mutex_;
     std::vector<Sample> samples_ ABSL_GUARDED_BY(mutex_);
 };

@@ -1,5 +1,6 @@
 #include "storage/node_pin.hpp"
 
+#include "catalog/pin_timers.hpp"
 #include "storage/fault_point.hpp"
 
 namespace splitplan {
@@ -13,6 +14,15 @@ NodePin::Hold::~Hold() {
     const std::scoped_lock lock(pin_.mutex_);
     pin_.held_snapshot_ids_.erase(entry_);
 }
+
+NodePin::NodePin(Catalog& catalog, std::string holder)
+    : catalog_(catalog),
+      holder_(std::move(holder)),
+      renewal_task_("pin renewal", std::chrono::milliseconds(catalog.GetLeaseTtl()) / 4, [this] {
+          if (const LeaseId lease_id = GetKey().lease_id; lease_id != 0) {
+              RenewPin(catalog_.GetClient(), lease_id, catalog_.GetLeaseTtl());
+          }
+      }) {}
 
 PinKey NodePin::GetKey() {
     const std::scoped_lock lock(mutex_);
@@ -57,7 +67,7 @@ void NodePin::AdvancePin() {
 }
 
 std::unique_ptr<RenewedLease> NodePin::CreatePin(uint64_t snapshot_id) {
-    auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), catalog_.GetLeaseTtl());
+    auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), kPinLeaseTtl);
     if (!catalog_.CreatePin({.snapshot_id = snapshot_id, .lease_id = lease->GetId()}, holder_)) {
         return nullptr;
     }

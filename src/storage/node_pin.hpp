@@ -16,7 +16,7 @@ inline constexpr const char* kUserHolderPrefix = "user:";
 
 /// A pin protects its snapshot and all later ones, so a query on the head needs no catalog write. Invariant: the pin
 /// does not advance past a Hold. Each position of the pin has its own lease, so a write with an unknown outcome
-/// leaves nothing behind for longer than the lease's TTL. Thread-safe.
+/// leaves nothing behind for longer than the pin's TTL. Thread-safe.
 class NodePin {
 public:
     /// Counts one use of a snapshot. Must not outlive its NodePin.
@@ -32,7 +32,7 @@ public:
         std::multiset<uint64_t>::iterator entry_;
     };
 
-    NodePin(Catalog& catalog, std::string holder) : catalog_(catalog), holder_(std::move(holder)) {}
+    NodePin(Catalog& catalog, std::string holder);
 
     /// Returns the key of the pin, which the catalog lacks before ReplaceLostPin and after its lease expires.
     PinKey GetKey();
@@ -60,6 +60,8 @@ private:
     std::mutex mutex_;
     PinKey key_;
     std::multiset<uint64_t> held_snapshot_ids_;
+
+    PeriodicTask renewal_task_;
 };
 
 }  // namespace splitplan

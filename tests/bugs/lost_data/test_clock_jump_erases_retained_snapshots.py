@@ -3,8 +3,6 @@
 import json
 import time
 
-import pytest
-
 from bugs.faults_support import SMALL_CLUSTER, restart_with_adjustable_clock, restart_with_environment, write_settings
 
 
@@ -51,7 +49,6 @@ def test_new_coordinator_expires_old_snapshots_control(start_cluster):
     assert json.loads(cluster.run_command("gc", "--retention", 9).stdout)["horizon_snapshot_id"] == 2
 
 
-@pytest.mark.xfail(reason="clock_jump_erases_retained_snapshots", strict=True)
 def test_snapshot_is_retained_after_a_restart_of_the_machine_with_a_wrong_clock(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     set_clock_offset = restart_with_adjustable_clock(cluster, "coordinator-0")

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from bugs.old_disks_support import Deployment
 from harness.cluster import BINARY_PATH
 from harness.releases import get_old_binary_path
@@ -36,7 +34,6 @@ def check_foreign_bucket(directory, first_binary_path):
         assert "INVALID_ARGUMENT" in result.stderr, result.stdout
 
 
-@pytest.mark.xfail(reason="catalog_cluster_id_is_not_unique", strict=True)
 def test_catalog_of_previous_release_refuses_foreign_bucket(tmp_path):
     check_foreign_bucket(tmp_path, get_old_binary_path("c996b9a"))
 

@@ -7,8 +7,6 @@ import subprocess
 import threading
 import time
 
-import pytest
-
 from bugs.old_disks_support import load_batch, write_batch
 from bugs.operator_support import SMALL_CLUSTER, kill_role, send_s3_request, start_unused_bucket, write_json
 from harness.cluster import BINARY_PATH
@@ -49,7 +47,6 @@ def collect_after_killed_load(start_cluster, tmp_path, is_last_request):
     assert list_stored_segments(bucket_config) == expected_keys
 
 
-@pytest.mark.xfail(reason="killed_upload_is_never_collected", strict=True)
 def test_gc_frees_segment_of_load_killed_before_completion(start_cluster, tmp_path):
     collect_after_killed_load(start_cluster, tmp_path, lambda method, path: method == "POST" and "uploadId=" in path)
 

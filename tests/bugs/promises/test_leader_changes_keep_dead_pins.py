@@ -6,8 +6,6 @@ import subprocess
 import sys
 import time
 
-import pytest
-
 from bugs.faults_support import SMALL_CLUSTER, find_member, get_process_state
 from harness.cluster import wait_until
 
@@ -37,7 +35,6 @@ def check_pin_expiry(start_cluster, restarts_leader):
     assert "user:" not in cluster.run_command("pins").stdout
 
 
-@pytest.mark.xfail(reason="leader_changes_keep_dead_pins", strict=False)
 def test_dead_pin_expires_across_leader_restarts(start_cluster):
     check_pin_expiry(start_cluster, restarts_leader=True)
 

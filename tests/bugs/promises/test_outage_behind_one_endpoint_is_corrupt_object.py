@@ -5,7 +5,6 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
-import pytest
 
 from bugs.old_disks_support import Deployment
 from bugs.operator_support import SMALL_CLUSTER, write_json
@@ -65,7 +64,6 @@ def check_outage(start_cluster, directory, endpoint_count):
         assert not any("CORRUPT_OBJECT" in error for error in errors)
 
 
-@pytest.mark.xfail(reason="outage_behind_one_endpoint_is_corrupt_object", strict=False)
 def test_outage_behind_one_endpoint_is_retryable(start_cluster, tmp_path):
     check_outage(start_cluster, tmp_path, endpoint_count=1)
 

@@ -5,7 +5,6 @@ import signal
 import time
 
 import duckdb
-import pytest
 
 from bugs.faults_support import SMALL_CLUSTER, find_member
 from harness.cluster import wait_until
@@ -44,7 +43,6 @@ def check_blocks_across_pauses(start_cluster, pauses_leader, round_count):
         assert not errors, f"after the pause, {len(errors)} of {SESSION_COUNT} blocks failed: {errors[0]}"
 
 
-@pytest.mark.xfail(reason="paused_catalog_leader_revokes_pins", strict=False)
 def test_pins_survive_a_paused_leader(start_cluster):
     check_blocks_across_pauses(start_cluster, pauses_leader=True, round_count=8)
 

@@ -5,8 +5,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, get_config_path, kill_role
 from harness.cluster import BINARY_PATH, wait_until
 
@@ -42,7 +40,6 @@ def check_restores(start_cluster, signal_number):
     assert fetch_rows(cluster, "SELECT count(*) FROM wh.shipments") == [(40,)]
 
 
-@pytest.mark.xfail(reason="resumed_restore_erases_current_catalog", strict=True)
 def test_resumed_restore_keeps_catalog(start_cluster):
     check_restores(start_cluster, signal.SIGCONT)
 

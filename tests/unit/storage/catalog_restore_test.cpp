@@ -128,6 +128,20 @@ TEST_F(CatalogRestoreTest, CrashAtEachStepIsCompletedByNextRestore) {
     EXPECT_EQ(new_node.CountRows(), 3);
 }
 
+TEST_F(CatalogRestoreTest, RestoreThatLostItsElectionChangesNothing) {
+    uint64_t row_count = 3;
+    for (const char* point : {"restore.before_listing", "restore.before_record", "restore.before_head"}) {
+        new_node.database.GetCatalog().ClearDatabase();
+        InjectAction(point, [&] {
+            new_node.client.RevokeLease(std::stoll(new_node.client.GetValue("leaders/restore").value_or("")));
+            RestoreNewCatalog();
+            new_node.AppendRows(point, 1);
+        });
+        EXPECT_THAT([&] { RestoreNewCatalog(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+        EXPECT_EQ(TestNode(new_server, store).CountRows(), ++row_count);
+    }
+}
+
 TEST_F(CatalogRestoreTest, FenceHoldsAfterReplicasForgetIt) {
     RestoreNewCatalog();
     EXPECT_THAT([&] { node.AppendRows("c", 4); }, ThrowsErrorCode(ErrorCode::kUnavailable));

@@ -25,5 +25,26 @@ TEST(HeadTimelineTest, NeverOverstatesAnAge) {
     EXPECT_EQ(timeline.FindSnapshotOfAge(24h, now + 24h), kLastId);
 }
 
+TEST(HeadTimelineTest, MergedAgesExcludeDowntimeAndCountOnce) {
+    const auto start_time = HeadTimeline::Clock::now();
+    HeadTimeline earlier;
+    earlier.RecordHead(1, start_time);
+    earlier.RecordHead(2, start_time + 60s);
+    const std::string ages = earlier.FormatAges(start_time + 100s);
+
+    const auto restart_time = start_time + 24h;
+    HeadTimeline later;
+    later.RecordHead(3, restart_time);
+    later.MergeAges(ages, restart_time);
+    const auto now = restart_time + 10s;
+    later.MergeAges(ages, now);
+    later.MergeAges(later.FormatAges(now), now);
+    EXPECT_EQ(later.FindSnapshotOfAge(111s, now), std::nullopt);
+    EXPECT_EQ(later.FindSnapshotOfAge(110s, now), 1);
+    EXPECT_EQ(later.FindSnapshotOfAge(51s, now), 1);
+    EXPECT_EQ(later.FindSnapshotOfAge(50s, now), 2);
+    EXPECT_EQ(later.FindSnapshotOfAge(10s, now), 3);
+}
+
 }  // namespace
 }  // namespace splitplan
