@@ -18,7 +18,7 @@ ROUND_COUNT = int(os.environ.get("SPLITPLAN_KILL_ROUND_COUNT", 4))
 
 
 class Members:
-    """Runs the catalog members of a cluster without its coordinator and worker, so that no other process writes to the catalog."""
+    """Runs the catalog members of a cluster whose other processes do not write to the catalog."""
 
     def __init__(self, directory):
         self.directory, self.processes = directory, {}
