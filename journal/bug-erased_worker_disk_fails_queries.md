@@ -5,9 +5,11 @@
 **Symptom.** Erasing a running worker's data directory fails queries and corrections with an error that is not
 retryable.
 
-**Cause.** The directories are created only at the start, and `ENOENT` is not retryable. This is the tester's reading,
-not confirmed by a fix.
+**Cause.** The directories were created only at the start.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** Spill files, the spool file of a load, the check of the free space and the disk cache create their directory
+again.
+
+**Cost.** One system call for each such file.
 
 **Test.** `tests/bugs/promises/test_erased_worker_disk_fails_queries.py`

@@ -4,9 +4,13 @@
 
 **Symptom.** `reservoir_quantile` with a large sample takes a worker past its memory limit, and cancelled calls leak.
 
-**Cause.** The execution guard does not count `malloc`, `calloc` and `realloc`. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** The execution guard did not see `malloc`, `calloc`, `realloc` or the aligned forms.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** They count while a guard checks the thread, and not during network reads, in which gRPC frees the blocks of
+other threads. Their callers expect no exception, so the guard refuses a call from DuckDB by abandoning the expression,
+or with a null pointer outside one. The blocks of DuckDB, and those of 1 MiB or more of the C library, are freed with an
+abandoned call. Those of other libraries are only counted, because their caches outlive the call.
+
+**Cost.** A few instructions for each call.
 
 **Test.** `tests/bugs/crashes/test_malloc_bypasses_memory_limit.py`

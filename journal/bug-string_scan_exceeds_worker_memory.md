@@ -4,13 +4,16 @@
 
 **Symptom.** A cold scan of string columns can take a 512 MiB worker to over 800 MiB.
 
-**Cause.** Loader threads transcode whole column chunks outside every memory budget. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** Three kinds of memory were outside every share: the buffers of the loader threads, the columns that a task
+requested ahead (estimated at 8 bytes a value, and held even if the cache did not admit them), and the pages that it
+read from the disk cache.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** Loads of 16 MiB or more reserve their size, from the Parquet footer, before they fetch it
+(`scan/load_memory.hpp`). They decode under a guard that compares each allocation with the [resident
+memory](bug-worker_memory_limit.md). A large column reaches its task as a file of the disk cache, whose pages count as
+the task's memory. The look-ahead uses the sizes that it has seen, and is limited to a sixteenth of the cache.
+
+**Cost.** Cold scans of large or nested columns overlap fewer loads, and a large column enters the memory cache only
+after a second read, from disk.
 
 **Test.** `tests/bugs/crashes/test_string_scan_exceeds_worker_memory.py`
-
-`test_scan_of_remote_texts_control` of wide_input_rows_exceed_memory appears to show this bug too, so it is marked as
-expected to fail. In eight runs each, the peak exceeded the allowed 1,228 MiB five times (at most 1,312 MiB), and six
-times with c996b9a (at most 1,318 MiB).

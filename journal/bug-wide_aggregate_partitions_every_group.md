@@ -4,9 +4,12 @@
 
 **Symptom.** A `GROUP BY` with about 1,100 aggregates takes minutes, where 800 take seconds.
 
-**Cause.** One block of 2,048 wide group rows exceeds the share at which the table partitions. This is the tester's
-reading, not confirmed by a fix.
+**Cause.** One block of 2,048 wide group rows exceeded the share at which the table is full, so a partition was divided
+until it had one group.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** A partition of at most 2,048 groups is divided only if the memory beside its rows exceeds that share. Other
+tables are unchanged, because a higher limit would make them allocate further blocks.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/crashes/test_wide_aggregate_partitions_every_group.py`

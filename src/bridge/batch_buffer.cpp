@@ -56,6 +56,7 @@ std::string BatchBuffer::ReadBatch(uint64_t batch_index) const {
 
 void BatchBuffer::SpillBatch(std::string_view batch) {
     if (!spill_file_) {
+        CreatePrivateDirectory(storage_.spill_directory_);  // A cleaner of temporary files can have removed it.
         const auto path = storage_.spill_directory_ / GenerateRandomId();
         spill_file_.emplace(path, O_RDWR | O_CREAT | O_EXCL);
         std::filesystem::remove(path);

@@ -17,6 +17,7 @@ public:
     void AppendBatch(std::string batch);
     /// Returns true once `upload.batch_count` batches have arrived.
     [[nodiscard]] bool IsComplete() const { return buffer_->GetBatchCount() == upload_.batch_count(); }
+    [[nodiscard]] const BatchBuffer& GetBatches() const { return *buffer_; }
     /// Returns the verified batches. The receiver cannot be used afterwards.
     std::shared_ptr<const BatchBuffer> FinishUpload();
 

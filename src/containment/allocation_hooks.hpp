@@ -9,10 +9,10 @@
 
 namespace splitplan {
 
-/// Returns the bytes that the calling thread has allocated with operator new, minus those that it has deleted.
-/// A task runs on one thread, so the change during a task is the task's own.
+/// Returns the bytes that the calling thread has allocated with operator new, or with malloc in guarded code, minus
+/// those that it has freed. A task runs on one thread, so the change during a task is the task's own.
 int64_t GetThreadHeapBytes();
-/// The same, for operator new, DuckDB's allocator and mapped extents together.
+/// The same, for those, DuckDB's allocator and mapped extents together.
 int64_t GetThreadAllocatedBytes();
 
 /// Marks code that can hold an allocator's lock. It is never preempted, and its allocations are not reported.

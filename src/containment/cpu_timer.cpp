@@ -60,10 +60,6 @@ int RecordCodeRanges(dl_phdr_info* library, size_t /*size*/, void* /*data*/) {
     return 0;
 }
 
-bool IsSystemCode(const void* address) {
-    return c_library_code.Contains(address) || math_library_code.Contains(address);
-}
-
 void* GetInstructionAddress(void* signal_context) {
     const mcontext_t& registers = static_cast<ucontext_t*>(signal_context)->uc_mcontext;
 #ifdef __aarch64__
@@ -174,6 +170,12 @@ void UnblockSignals() {
     sigaddset(&signals, kTimerSignal);
     sigaddset(&signals, SIGSEGV);
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+bool IsDuckDbCode(const void* address) { return duckdb_code.Contains(address); }
+
+bool IsSystemCode(const void* address) {
+    return c_library_code.Contains(address) || math_library_code.Contains(address);
 }
 
 bool HasInterruptedSystemCode(void* signal_context) { return IsSystemCode(GetInstructionAddress(signal_context)); }

@@ -31,6 +31,10 @@ void UnblockSignals();
 /// ICU and gRPC, can hold a lock that the whole process shares.
 bool HasInterruptedDuckDb(void* signal_context);
 
+// These return false until a thread has started its timer.
+bool IsDuckDbCode(const void* address);
+bool IsSystemCode(const void* address);
+
 /// Returns true if the interrupted code is that of the C library.
 bool HasInterruptedSystemCode(void* signal_context);
 

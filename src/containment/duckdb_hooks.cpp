@@ -29,7 +29,10 @@ void* FindOriginalAddress(const char* symbol) {
     return address;
 }
 
-void LinkDuckDbHooks() { LinkMemoryFaultHooks(); }
+void LinkDuckDbHooks() {
+    LinkMemoryFaultHooks();
+    LinkAggregateStateHooks();
+}
 
 }  // namespace splitplan
 

@@ -8,6 +8,8 @@ namespace splitplan {
 void LinkDuckDbHooks();
 /// The same for duckdb_memory_faults.cpp.
 void LinkMemoryFaultHooks();
+/// The same for aggregate_state_hooks.cpp.
+void LinkAggregateStateHooks();
 
 /// Returns the definition of `symbol` in libduckdb. Throws INTERNAL.
 void* FindOriginalAddress(const char* symbol);

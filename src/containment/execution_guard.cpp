@@ -59,6 +59,13 @@ ExecutionGuard::~ExecutionGuard() {
             deallocate(pointer);
         }
     }
+    for (const auto& [deallocate, pointers] : state_blocks_) {
+        std::ranges::for_each(pointers, deallocate);
+    }
+}
+
+bool ExecutionGuard::HasStateBlocks() const {
+    return std::ranges::any_of(state_blocks_, [](const auto& blocks) { return !blocks.second.empty(); });
 }
 
 void ExecutionGuard::RunGuarded(absl::FunctionRef<void()> operation) {
@@ -118,6 +125,12 @@ void ExecutionGuard::RunExpression(absl::FunctionRef<void()> execute, bool is_co
     execute();
 }
 
+void ExecutionGuard::RunStateUpdate(absl::FunctionRef<void()> update) {
+    const absl::Cleanup end_update = [this, was_updating = is_updating_states_] { is_updating_states_ = was_updating; };
+    is_updating_states_ = expression_depth_ == 0;  // Abandoning an expression would skip `end_update`.
+    update();
+}
+
 void ExecutionGuard::HandleChunkBoundary() {
     // After the first exception, DuckDB is handling the error.
     if (scope_ != nullptr && IsCheckOverdue() && !has_thrown_ && std::uncaught_exceptions() == 0) {
@@ -132,43 +145,84 @@ void ExecutionGuard::ApproveAllocation(size_t byte_count) {
     if (scope_ != nullptr && !failure_ && IsStackNearlyFull()) {
         RecordStackOverflow();
     }
-    const bool exceeds_step = std::cmp_greater(byte_count, next_check_heap_bytes_ - GetThreadAllocatedBytes());
-    if (scope_ == nullptr || (!exceeds_step && !failure_) || std::uncaught_exceptions() > 0) {
+    if (!NeedsApproval(byte_count)) {
         return;
     }
     if (scope_->abandon_target != nullptr) {
         CheckLimits(byte_count);
         InterruptIfFailed();
-    } else if (byte_count >= kMinRefusableBytes && !has_thrown_) {
-        const int64_t approved_heap_bytes = next_check_heap_bytes_;
-        CheckLimits(byte_count);
-        if (failure_) {
-            next_check_heap_bytes_ = approved_heap_bytes;
-        }
-        if (std::cmp_greater(byte_count, approved_heap_bytes + kGraceBytes - GetThreadAllocatedBytes())) {
-            InterruptIfFailed();
-        }
+    } else if (byte_count >= kMinRefusableBytes && !has_thrown_ && ExceedsGraceBytes(byte_count)) {
+        InterruptIfFailed();
     }
+}
+
+bool ExecutionGuard::ApproveMalloc(size_t byte_count) noexcept {
+    if (byte_count < kMinRefusableBytes || has_thrown_ || !NeedsApproval(byte_count) ||
+        !ExceedsGraceBytes(byte_count)) {
+        return true;
+    }
+    if (scope_->abandon_target != nullptr) {
+        AbandonCall();  // Functions such as nfc_normalize do not test for a null pointer.
+    }
+    has_interrupted_code_ = true;
+    return false;
+}
+
+bool ExecutionGuard::NeedsApproval(size_t byte_count) const {
+    const bool exceeds_step = std::cmp_greater(byte_count, next_check_heap_bytes_ - GetThreadAllocatedBytes());
+    return scope_ != nullptr && (exceeds_step || failure_) && std::uncaught_exceptions() == 0;
+}
+
+bool ExecutionGuard::ExceedsGraceBytes(size_t byte_count) noexcept {
+    const int64_t approved_heap_bytes = next_check_heap_bytes_;
+    CheckLimits(byte_count);
+    if (!failure_) {
+        return false;
+    }
+    next_check_heap_bytes_ = approved_heap_bytes;
+    return std::cmp_greater(byte_count, approved_heap_bytes + kGraceBytes - GetThreadAllocatedBytes());
 }
 
 void ExecutionGuard::RecordAllocation(void* pointer, size_t byte_count, Deallocator deallocate) {
     quiet_tick_count_ = 0;
-    if (scope_ == nullptr || scope_->abandon_target == nullptr || has_abandoned_call_) {
-        return;
-    }
-    if (byte_count < kMinTrackedBytes) {
+    if (byte_count < kMinTrackedBytes && scope_ != nullptr && scope_->abandon_target != nullptr) {
         untracked_call_bytes_ += static_cast<int64_t>(byte_count);
-    } else {
-        call_blocks_.emplace(pointer, deallocate);
     }
+    TrackBlock(pointer, byte_count, deallocate);
 }
 
 void ExecutionGuard::RecordDeallocation(void* pointer, size_t byte_count) {
     quiet_tick_count_ = 0;
     if (byte_count < kMinTrackedBytes) {
         untracked_call_bytes_ -= static_cast<int64_t>(byte_count);
-    } else if (!call_blocks_.empty()) {
+    }
+    UntrackBlock(pointer, byte_count);
+}
+
+void ExecutionGuard::TrackBlock(void* pointer, size_t byte_count, Deallocator deallocate) {
+    if (scope_ == nullptr || has_abandoned_call_) {
+        return;
+    }
+    if (scope_->abandon_target != nullptr) {
+        if (byte_count >= kMinTrackedBytes) {
+            call_blocks_.emplace(pointer, deallocate);
+        }
+    } else if (is_updating_states_) {
+        const auto blocks = std::ranges::find(state_blocks_, deallocate, [](const auto& entry) { return entry.first; });
+        if (blocks == state_blocks_.end()) {
+            state_blocks_.push_back({deallocate, {pointer}});
+        } else {
+            blocks->second.insert(pointer);
+        }
+    }
+}
+
+void ExecutionGuard::UntrackBlock(void* pointer, size_t byte_count) {
+    if (byte_count >= kMinTrackedBytes && !call_blocks_.empty()) {
         call_blocks_.erase(pointer);
+    }
+    for (auto& [deallocate, pointers] : state_blocks_) {
+        pointers.erase(pointer);
     }
 }
 

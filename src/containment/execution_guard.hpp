@@ -3,11 +3,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <vector>
 
 namespace splitplan {
 
@@ -18,7 +20,8 @@ struct GuardScope;
 ///
 /// If the check throws, the guarded code receives the exception at its next expression, chunk or allocation. A function
 /// call that reaches none of them is abandoned: its stack frames are discarded, and the guard's destructor frees their
-/// memory. So all DuckDB state that the guarded code created must be destroyed before the guard. Not thread-safe.
+/// memory, and that of the aggregate states that DuckDB has not destroyed. So all DuckDB state that the guarded code
+/// created must be destroyed before the guard. Not thread-safe.
 class ExecutionGuard {
 public:
     static constexpr int64_t kMemoryStepBytes = 4 << 20;
@@ -58,27 +61,43 @@ public:
     /// Returns true if code has received an exception other than from RunCheck. Its DuckDB instance must not be reused.
     [[nodiscard]] bool HasInterruptedCode() const { return has_interrupted_code_; }
 
+    /// Call it after the plan is destroyed. Returns true if blocks that updates of aggregate states have allocated
+    /// remain. The destructor frees them, so the DuckDB instance, which can own some, must be destroyed first.
+    [[nodiscard]] bool HasStateBlocks() const;
+
     // The hooks call the remaining methods.
 
     /// Returns the calling thread's guard, or nullptr.
     static ExecutionGuard* GetCurrent() { return current_guard; }
     /// `is_collation` marks a call that computes sort keys in ICU, which takes no lock for that.
     void RunExpression(absl::FunctionRef<void()> execute, bool is_collation = false);
+    /// `update` must allocate only for aggregate states and other objects of the DuckDB instance.
+    void RunStateUpdate(absl::FunctionRef<void()> update);
     void HandleChunkBoundary();
+    [[nodiscard]] bool IsSuspended() const { return scope_ == nullptr; }
     /// Throws to refuse the allocation.
     void ApproveAllocation(size_t byte_count);
     void RecordAllocation(void* pointer, size_t byte_count, Deallocator deallocate);
     void RecordDeallocation(void* pointer, size_t byte_count);
+    /// The callers of malloc expect no exception. To refuse the allocation, it abandons the current expression, or
+    /// returns false outside one.
+    [[nodiscard]] bool ApproveMalloc(size_t byte_count) noexcept;
+    // Unlike RecordAllocation and RecordDeallocation, these do not delay the abandonment of a call.
+    void TrackBlock(void* pointer, size_t byte_count, Deallocator deallocate);
+    void UntrackBlock(void* pointer, size_t byte_count);
 
 private:
     static void HandleTimerTick(void* signal_context);
     static void HandleNullAccess(void* signal_context);
     static void HandleStackOverflow(void* signal_context);
     void RecordStackOverflow();
-    /// Called by a signal handler. Continues in the innermost RunExpression.
+    /// Continues in the innermost RunExpression.
     [[noreturn]] void AbandonCall();
     /// Records the check's exception instead of throwing it.
     void CheckLimits(size_t pending_byte_count) noexcept;
+    /// Runs the check. Returns true if it has failed, and `byte_count` exceeds what the code can still allocate.
+    [[nodiscard]] bool ExceedsGraceBytes(size_t byte_count) noexcept;
+    [[nodiscard]] bool NeedsApproval(size_t byte_count) const;
     void ThrowIfFailed();
     /// Like ThrowIfFailed, but returns if an exception would terminate the process.
     void InterruptIfFailed();
@@ -104,6 +123,9 @@ private:
     // The live allocations of the outermost expression.
     absl::flat_hash_map<void*, Deallocator> call_blocks_;
     int64_t untracked_call_bytes_ = 0;
+    bool is_updating_states_ = false;
+    /// The live allocations of RunStateUpdate.
+    std::vector<std::pair<Deallocator, absl::flat_hash_set<void*>>> state_blocks_;
 };
 
 }  // namespace splitplan

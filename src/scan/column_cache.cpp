@@ -28,6 +28,7 @@ constexpr uint64_t kMinPagedFileBytes = 2 * kMaxHeadSectionBytes;
 constexpr double kRequestWeight = 1.0 / 64;
 /// Files of up to this size fit in the memory cache and the kernel's page cache, so buffered reads avoid the disk.
 constexpr uint64_t kMaxBufferedDiskBytesPerMemoryByte = 2;
+constexpr uint64_t kTaskShareDivisor = 16;
 
 uint64_t GetBlockCacheBytes(const ColumnCacheOptions& options) {
     return std::min<uint64_t>(options.memory_capacity_bytes / 32, 64 << 20);
@@ -56,11 +57,6 @@ CacheKey MakeEntryKey(CacheKey key, bool is_for_head) {
     return {.high = is_for_head ? ~key.high : key.high, .low = key.low};
 }
 
-std::shared_ptr<const CachedColumn> MakeCompleteColumn(const duckdb::LogicalType& type, ColumnImage image) {
-    return std::make_shared<CachedColumn>(
-        CachedColumn{.column = std::make_shared<EncodedColumn>(type, std::move(image))});
-}
-
 }  // namespace
 
 duckdb::LogicalType GetImageType(const ColumnChunkId& chunk_id) {
@@ -75,14 +71,18 @@ CacheKey ColumnCache::MakeColumnKey(const ColumnChunkId& chunk_id) {
     return duckdb::Load<CacheKey>(duckdb::const_data_ptr_cast(digest.data()));
 }
 
-CacheKey ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, is_for_head); }
+CacheKey ColumnCache::ColumnLoad::GetEntryKey() const { return MakeEntryKey(key, form == RequestedForm::kHead); }
 
 ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options)
     : object_store_(object_store),
       max_buffered_disk_bytes_(kMaxBufferedDiskBytesPerMemoryByte * options.memory_capacity_bytes),
+      column_capacity_bytes_(options.memory_capacity_bytes - GetBlockCacheBytes(options) -
+                             GetFooterCacheBytes(options)),
+      store_load_memory_(options.memory_capacity_bytes / 2, options.run_decoder),
+      disk_load_memory_(options.memory_capacity_bytes / 4, options.run_decoder),
       segment_reader_(options.thread_count, GetPageBufferBytes(options), GetFooterCacheBytes(options)),
       blocks_(GetBlockCacheBytes(options), EvictionOrder::kLeastRecent),
-      columns_(options.memory_capacity_bytes - GetBlockCacheBytes(options) - GetFooterCacheBytes(options)),
+      columns_(column_capacity_bytes_),
       disk_cache_(options.directory, options.disk_capacity_bytes, options.thread_count),
       store_loads_(std::max(kMinLoaderCount, kLoadersPerDecoder * options.thread_count)),
       disk_loads_(std::max(kMinDiskReaderCount, kDiskReadersPerDecoder * options.thread_count)),
@@ -90,7 +90,7 @@ ColumnCache::ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& op
 
 ColumnCache::ColumnFuture ColumnCache::RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
                                                      const PrioritySource& get_priority) {
-    return RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, /*is_for_head=*/false, /*access_weight=*/1,
+    return RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, RequestedForm::kColumn, /*access_weight=*/1,
                         get_priority);
 }
 
@@ -115,12 +115,14 @@ ColumnCache::ColumnFuture ColumnCache::RequestColumnOrFile(CacheKey key, const p
     if (is_for_head) {
         disk_cache_.RecordAccess(key);
     }
-    return RequestEntry(key, segment, chunk_id, is_for_head, is_for_head ? 1 : kRequestWeight, get_priority);
+    return RequestEntry(key, segment, chunk_id, is_for_head ? RequestedForm::kHead : RequestedForm::kColumnOrFile,
+                        is_for_head ? 1 : kRequestWeight, get_priority);
 }
 
 ColumnCache::ColumnFuture ColumnCache::RequestEntry(CacheKey key, const proto::Segment& segment,
-                                                    const ColumnChunkId& chunk_id, bool is_for_head,
+                                                    const ColumnChunkId& chunk_id, RequestedForm form,
                                                     double access_weight, const PrioritySource& get_priority) {
+    const bool is_for_head = form == RequestedForm::kHead;
     const CacheKey entry_key = MakeEntryKey(key, is_for_head);
     const auto lookup = columns_.LookUpValue(entry_key, access_weight);
     if (IsReady(lookup.value)) {
@@ -132,7 +134,7 @@ ColumnCache::ColumnFuture ColumnCache::RequestEntry(CacheKey key, const proto::S
         store_loads_.RaisePriority(entry_key, priority);
         return lookup.value;
     }
-    const ColumnLoad load{.key = key, .segment = segment, .chunk_id = chunk_id, .is_for_head = is_for_head};
+    const ColumnLoad load{.key = key, .segment = segment, .chunk_id = chunk_id, .form = form};
     if (!is_for_head) {
         disk_cache_.RecordAccess(key);
     }
@@ -150,8 +152,17 @@ bool ColumnCache::RecordUse(CacheKey key, const CachedColumn& used_form, double 
 }
 
 void ColumnCache::LoadIntoMemory(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
-    RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, /*is_for_head=*/false, kRequestWeight,
+    RequestEntry(MakeKey(segment, chunk_id), segment, chunk_id, RequestedForm::kColumn, kRequestWeight,
                  [] { return LoadPriority{.delay_factor = kPrefetchDelayFactor}; });
+}
+
+void ColumnCache::LimitMemory(uint64_t byte_count) {
+    columns_.SetCapacity(
+        std::min(column_capacity_bytes_, byte_count - std::min(byte_count, blocks_.GetResidentBytes())));
+}
+
+uint64_t ColumnCache::GetTaskShareBytes() const {
+    return std::max(kMinLargeLoadBytes, column_capacity_bytes_ / kTaskShareDivisor);
 }
 
 ReadMode ColumnCache::ChooseReadMode() {
@@ -212,19 +223,27 @@ void ColumnCache::SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority) 
 
 bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
     std::optional<ImageFile> file = disk_cache_.OpenImage(load.key);
-    if (file && load.is_for_head) {
+    if (file && load.form == RequestedForm::kHead) {
         columns_.LoadValue(load.GetEntryKey(), [&] {
             return std::make_shared<CachedColumn>(CachedColumn{.file = std::make_shared<ImageFile>(std::move(*file))});
         });
         return true;
     }
-    std::optional<ColumnImage> image = file ? file->ReadImage(ChooseReadMode()) : std::nullopt;
+    const auto reservation = disk_load_memory_.ReserveBytes(file ? file->GetImageBytes() : 0);
+    std::optional<ColumnImage> image;
+    try {
+        image = disk_load_memory_.RunDecoder(reservation != nullptr,
+                                             [&] { return file ? file->ReadImage(ChooseReadMode()) : std::nullopt; });
+    } catch (const Error&) {
+        columns_.LoadValue(load.key, []() -> std::shared_ptr<const CachedColumn> { throw; });
+        return true;
+    }
     if (!file || !image) {
         spdlog::warn("The cache file for column_id={} of object_key={} is missing or corrupt; reading the object store",
                      load.chunk_id.column_id, load.segment.object_key());
         return false;
     }
-    columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(GetImageType(load.chunk_id), std::move(*image)); });
+    columns_.LoadValue(load.key, [&] { return MakeCompleteColumn(load.chunk_id, std::move(*image)); });
     if (columns_.FindValue(load.key)) {
         file->DropCachedPages();
     }
@@ -234,23 +253,44 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
 void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
     store_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority) {
         columns_.LoadValue(
-            load.GetEntryKey(), [&] { return MakeCompleteColumn(GetImageType(load.chunk_id), TranscodeColumn(load)); },
-            /*is_retained=*/!load.is_for_head);
+            load.GetEntryKey(), [&] { return LoadFromStore(load); },
+            [&](const CachedColumn& result) { return load.form != RequestedForm::kHead && result.column != nullptr; });
+    });
+}
+
+std::shared_ptr<const CachedColumn> ColumnCache::LoadFromStore(const ColumnLoad& load) {
+    ColumnImage image = TranscodeColumn(load);
+    // A task holds its results even if the cache does not admit them, whereas the pages of a file count as its memory.
+    if (load.form != RequestedForm::kColumn && !load.chunk_id.type.IsNested() && image.size() > GetTaskShareBytes() &&
+        disk_cache_.GetFileBytes(load.key) > 0) {
+        if (std::optional<ImageFile> file = disk_cache_.OpenImage(load.key)) {
+            return std::make_shared<CachedColumn>(CachedColumn{.file = std::make_shared<ImageFile>(std::move(*file))});
+        }
+    }
+    return MakeCompleteColumn(load.chunk_id, std::move(image));
+}
+
+std::shared_ptr<const CachedColumn> ColumnCache::MakeCompleteColumn(const ColumnChunkId& chunk_id,
+                                                                    ColumnImage image) const {
+    return store_load_memory_.RunDecoder(chunk_id.type.IsNested(), [&] {
+        return std::make_shared<CachedColumn>(
+            CachedColumn{.column = std::make_shared<EncodedColumn>(GetImageType(chunk_id), std::move(image))});
     });
 }
 
 ColumnImage ColumnCache::DownloadColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
     SegmentFile file(object_store_, blocks_, segment);
-    return segment_reader_.ReadColumn(file, chunk_id);
+    return segment_reader_.ReadColumn(file, chunk_id, store_load_memory_);
 }
 
 ColumnImage ColumnCache::BuildIndexImage(const proto::Segment& segment, const ColumnChunkId& index_id) {
     ColumnChunkId chunk_id = index_id;
     chunk_id.is_secondary_index = false;
     const std::optional<ImageFile> file = disk_cache_.OpenImage(MakeKey(segment, chunk_id));
-    std::optional<ColumnImage> image = file ? file->ReadImage(ChooseReadMode()) : std::nullopt;
-    return BuildSecondaryIndex(
-        EncodedColumn(chunk_id.type, image ? std::move(*image) : DownloadColumn(segment, chunk_id)));
+    std::optional<ColumnImage> image =
+        disk_load_memory_.RunDecoder(true, [&] { return file ? file->ReadImage(ChooseReadMode()) : std::nullopt; });
+    const EncodedColumn column(chunk_id.type, image ? std::move(*image) : DownloadColumn(segment, chunk_id));
+    return BuildSecondaryIndex(column);
 }
 
 ColumnImage ColumnCache::TranscodeColumn(const ColumnLoad& load) {

@@ -17,6 +17,7 @@ struct ColumnCacheOptions {
     uint64_t memory_capacity_bytes = 0;
     uint64_t disk_capacity_bytes = 0;
     uint32_t thread_count = 1;  ///< The number of columns that are decoded at a time.
+    DecoderRunner run_decoder;  ///< If set, it runs the steps of a load that can allocate much memory.
 };
 
 /// Holds either `column` or `file`.
@@ -61,7 +62,8 @@ public:
     std::shared_ptr<const CachedColumn> FindColumnOrFile(CacheKey key);
 
     /// Requests the complete column, and returns without waiting. The future throws CORRUPT_OBJECT and the errors of
-    /// ObjectStore. `get_priority`, if set, is called unless the result is in memory.
+    /// ObjectStore and `run_decoder`. It yields a file only if it shares the load of a large column with a call of
+    /// RequestColumnOrFile. `get_priority`, if set, is called unless the result is in memory.
     ColumnFuture RequestColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id,
                                const PrioritySource& get_priority = {});
     /// Like RequestColumn, but the result can be a file. `key` is the result of MakeKey. Call RecordUse afterwards.
@@ -83,13 +85,20 @@ public:
     [[nodiscard]] uint64_t GetDiskBytes() { return disk_cache_.GetByteCount(); }
     [[nodiscard]] bool IsThrashing() const { return disk_cache_.IsThrashing(); }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }
+    /// Evicts columns, and admits none, beyond `byte_count` or `memory_capacity_bytes` of GetMemoryBytes.
+    void LimitMemory(uint64_t byte_count);
+    /// Returns the size of the columns that one task can hold before it uses them.
+    [[nodiscard]] uint64_t GetTaskShareBytes() const;
 
 private:
+    /// The results that a request accepts.
+    enum class RequestedForm : uint8_t { kColumn, kColumnOrFile, kHead };
+
     struct ColumnLoad {
         CacheKey key;
         proto::Segment segment;
         ColumnChunkId chunk_id;
-        bool is_for_head = false;
+        RequestedForm form = RequestedForm::kColumn;
 
         /// Returns the key in `columns_` and in the queues.
         [[nodiscard]] CacheKey GetEntryKey() const;
@@ -97,12 +106,14 @@ private:
 
     /// `access_weight` is passed to EvictionPolicy::RecordAccess.
     ColumnFuture RequestEntry(CacheKey key, const proto::Segment& segment, const ColumnChunkId& chunk_id,
-                              bool is_for_head, double access_weight, const PrioritySource& get_priority);
+                              RequestedForm form, double access_weight, const PrioritySource& get_priority);
     [[nodiscard]] ReadMode ChooseReadMode();
     void SubmitDiskLoad(const ColumnLoad& load, LoadPriority priority);
     /// Returns false after a miss.
     bool TryLoadFromDisk(const ColumnLoad& load);
     void SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority);
+    std::shared_ptr<const CachedColumn> LoadFromStore(const ColumnLoad& load);
+    std::shared_ptr<const CachedColumn> MakeCompleteColumn(const ColumnChunkId& chunk_id, ColumnImage image) const;
     /// Also stores the image in the disk cache.
     ColumnImage TranscodeColumn(const ColumnLoad& load);
     ColumnImage DownloadColumn(const proto::Segment& segment, const ColumnChunkId& chunk_id);
@@ -111,6 +122,10 @@ private:
 
     ObjectStore& object_store_;
     uint64_t max_buffered_disk_bytes_;
+    uint64_t column_capacity_bytes_;
+    /// Separate, so that a read from disk never waits for the object store.
+    LoadMemory store_load_memory_;
+    LoadMemory disk_load_memory_;
     SegmentReader segment_reader_;
     MemoryCache<SegmentBlock> blocks_;
     MemoryCache<CachedColumn> columns_;

@@ -16,6 +16,8 @@ public:
     /// With `builds_zone_map`, a long unsorted column with the encoding kFrameOfReference gets a zone map.
     explicit ColumnEncoder(const duckdb::LogicalType& type, bool builds_zone_map = false);
 
+    /// Saves the copies of a growing dictionary whose entries total at most `byte_count`.
+    void ReserveDictionary(uint64_t byte_count) { dictionary_.ReserveHeap(byte_count); }
     /// Appends at most kVectorSize rows. Throws LIMIT_EXCEEDED beyond kMaxColumnRowCount rows in total.
     void AppendVector(duckdb::Vector& vector, size_t row_count, const BuildScheduler& scheduler = {});
     [[nodiscard]] ColumnImage BuildImage(const BuildScheduler& scheduler = {}) const;

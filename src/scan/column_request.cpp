@@ -130,7 +130,7 @@ void ColumnRequest::ReadPages(std::span<const PageRange> ranges, PageVisitor vis
 }
 
 const char* ColumnRequest::AwaitReplacementPage(uint32_t page) {
-    if (!replacement_.valid()) {
+    while (!replacement_.valid() || !client_.AwaitResult(replacement_)->column) {
         replacement_ = client_.GetCache().RequestColumn(segment_, MakeChunkId(), client_.GetPrioritySource());
     }
     const std::string_view image = client_.AwaitResult(replacement_)->column->GetResidentImage();

@@ -27,6 +27,8 @@ public:
 
     /// Returns the column or its head, or nullptr while that is being loaded. Throws the error of a failed load.
     [[nodiscard]] const CachedColumn* FindResult();
+    /// Returns the result that an earlier call has obtained, or nullptr.
+    [[nodiscard]] const CachedColumn* GetResult() const { return result_.get(); }
     /// Waits for the column or its head. Every call returns the same view. Its reads of a missing or damaged page wait
     /// for the object store, and throw its errors.
     const std::shared_ptr<const EncodedColumn>& AwaitView(const ScanPosition& position);

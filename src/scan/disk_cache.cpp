@@ -56,6 +56,7 @@ DiskCache::DiskCache(std::filesystem::path directory, uint64_t capacity_bytes, u
     free_space_monitor_.emplace("disk cache", kFreeSpaceCheckInterval, [this] {
         const std::scoped_lock lock(mutex_);
         UpdateCapacity();
+        CreatePrivateDirectory(directory_);  // If it was removed, UpdateCapacity has dropped all entries.
     });
 }
 

@@ -71,8 +71,17 @@ public:
         }
     }
 
-    /// Unless `is_retained`, only the requests that share the load receive the value.
-    void LoadValue(CacheKey key, const std::function<Pointer()>& load, bool is_retained = true) {
+    void SetCapacity(uint64_t capacity_bytes) {
+        std::vector<Future> evicted_values;  // Destroyed after the mutex is released.
+        const std::scoped_lock lock(mutex_);
+        for (const auto& evicted_key : policy_.SetCapacity(capacity_bytes)) {
+            evicted_values.push_back(entries_.extract(evicted_key).mapped().future);
+        }
+    }
+
+    /// If `is_retained` returns false, only the requests that share the load receive the value.
+    void LoadValue(CacheKey key, const std::function<Pointer()>& load,
+                   const std::function<bool(const Value&)>& is_retained = {}) {
         Pointer value;
         try {
             value = load();
@@ -86,7 +95,7 @@ public:
         Entry& entry = entries_.at(key);
         entry.value = value;
         entry.promise.set_value(value);
-        if (!is_retained) {
+        if (is_retained && !is_retained(*value)) {
             entries_.erase(key);
             return;
         }

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "scan/load_memory.hpp"
+
 namespace splitplan {
 namespace {
 
 constexpr uint64_t kMinSequentialBytes = 64 << 10;
 /// Bounds the bytes that are read in vain at the end of a sequence.
 constexpr uint64_t kSequentialBytesPerReadAheadByte = 2;
+
+constinit thread_local uint64_t thread_page_bytes = 0;
 
 void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
     if (!ranges.empty() && ranges.back().end >= range.begin) {
@@ -18,6 +22,12 @@ void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
 }
 
 }  // namespace
+
+uint64_t GetThreadPageBytes() { return thread_page_bytes; }
+
+void ResetThreadPageBytes() { thread_page_bytes = 0; }
+
+PageBuffer::~PageBuffer() { thread_page_bytes -= std::min(thread_page_bytes, counted_bytes_); }
 
 void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges) {
     if (begin < end) {
@@ -47,6 +57,10 @@ void PageBuffer::LoadPages(absl::FunctionRef<void(std::span<const PageRange>, ch
         AppendRange({.begin = page, .end = page + 1}, ranges);
     }
     GetImage();
+    if (states_.size() * kImagePageBytes >= kMinLargeLoadBytes) {
+        counted_bytes_ += requested_pages_.size() * kImagePageBytes;
+        thread_page_bytes += requested_pages_.size() * kImagePageBytes;
+    }
     fill_pages(ranges, image_.get());
     requested_pages_.clear();
 

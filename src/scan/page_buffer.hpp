@@ -18,11 +18,19 @@ using PageReader = std::function<void(std::span<const PageRange> ranges, PageVis
 /// Adds the pages of the bytes from `begin` to `end` to `ranges`. `begin` must not be below that of an earlier call.
 void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges);
 
+/// Returns the loaded bytes of the calling thread's buffers for large images. They are not part of any heap.
+uint64_t GetThreadPageBytes();
+/// Forgets the buffers of earlier tasks, which an abandoned call can have kept alive.
+void ResetThreadPageBytes();
+
 /// Each page lies at its offset in the image, so kernels read the buffer as they read a complete image. The other
 /// bytes are readable, but their values are unspecified. Not thread-safe.
 class PageBuffer {
 public:
     explicit PageBuffer(uint64_t image_bytes) : states_((image_bytes + kImagePageBytes - 1) / kImagePageBytes) {}
+    PageBuffer(const PageBuffer&) = delete;
+    PageBuffer& operator=(const PageBuffer&) = delete;
+    ~PageBuffer();
 
     /// Adds the pages of the bytes from `begin` to `end` to the next load.
     void RequestBytes(uint64_t begin, uint64_t end) {
@@ -51,6 +59,7 @@ private:
     std::vector<uint32_t> requested_pages_;
     std::vector<PageRange> loaded_ranges_;  ///< Ascending and not adjacent.
     std::shared_ptr<char> image_;
+    uint64_t counted_bytes_ = 0;
 };
 
 }  // namespace splitplan

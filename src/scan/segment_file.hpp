@@ -28,6 +28,7 @@ public:
     /// Ensures that ReadBytes within the range does not wait for the object store.
     void FetchRange(uint64_t offset, uint64_t byte_count);
     void ReadBytes(uint64_t offset, std::span<char> output);
+    void ReleaseBlocks() { blocks_.clear(); }
 
 private:
     static constexpr size_t kMaxParallelRequestCount = 8;

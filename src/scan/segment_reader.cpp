@@ -28,6 +28,8 @@ namespace {
 /// All segments share one path, because an instance never frees its per-path state.
 constexpr const char* kSegmentPath = "segment://current";
 constexpr const char* kFileOption = "segment_file";
+/// A load holds the fetched blocks, a decompressed page and the encoder's copy of the values.
+constexpr uint64_t kLoadBytesPerPageByte = 3;
 
 class SegmentHandle final : public duckdb::FileHandle {
 public:
@@ -109,9 +111,16 @@ void FetchColumnChunks(const duckdb::ParquetReader& reader, uint32_t row_group_i
     }
 }
 
-ColumnImage TranscodeColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader,
-                                 const ColumnChunkId& chunk_id) {
-    ColumnEncoder encoder(chunk_id.type, /*builds_zone_map=*/true);
+uint64_t CountChunkPageBytes(const duckdb::ParquetReader& reader, uint32_t row_group_index, size_t column_index) {
+    uint64_t byte_count = 0;
+    for (const auto& chunk : ListColumnChunks(reader, row_group_index, column_index)) {
+        byte_count += chunk.meta_data.total_uncompressed_size;
+    }
+    return byte_count;
+}
+
+void AppendColumnChunk(duckdb::ClientContext& context, duckdb::ParquetReader& reader, const ColumnChunkId& chunk_id,
+                       ColumnEncoder& encoder) {
     duckdb::ParquetReaderScanState state;
     reader.InitializeScan(context, state, {chunk_id.row_group_index});
     duckdb::DataChunk chunk;
@@ -126,7 +135,6 @@ ColumnImage TranscodeColumnChunk(duckdb::ClientContext& context, duckdb::Parquet
         }
         chunk.Reset();
     }
-    return encoder.BuildImage();
 }
 
 ColumnImage EncodeStatistics(duckdb::ParquetReader& reader, uint32_t row_group_index) {
@@ -166,7 +174,7 @@ SegmentReader::SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes,
     database_->GetFileSystem().RegisterSubSystem(duckdb::make_uniq<SegmentFileSystem>());
 }
 
-ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id) {
+ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id, LoadMemory& memory) {
     const proto::Segment& segment = file.GetSegment();
     const uint32_t row_count = segment.row_group_row_counts(static_cast<int>(chunk_id.row_group_index));
     const auto column = std::ranges::find(segment.column_ids(), chunk_id.column_id);
@@ -183,10 +191,22 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
         const size_t column_index = column - segment.column_ids().begin();
         reader->column_ids.push_back(duckdb::MultiFileLocalColumnId(column_index));
         reader->column_indexes.emplace_back(column_index);
+        const uint64_t page_bytes = CountChunkPageBytes(*reader, chunk_id.row_group_index, column_index);
+        const bool is_large = page_bytes >= kMinLargeLoadBytes;
+        const auto reservation = memory.ReserveBytes(is_large ? kLoadBytesPerPageByte * page_bytes : 0);
         FetchColumnChunks(*reader, chunk_id.row_group_index, file);
         AcquireDecoder();
         const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };
-        return TranscodeColumnChunk(*connection.context, *reader, chunk_id);
+        // The pages of a nested column do not bound the size of its vectors.
+        return memory.RunDecoder(is_large || chunk_id.type.IsNested(), [&] {
+            ColumnEncoder encoder(chunk_id.type, /*builds_zone_map=*/true);
+            if (is_large && chunk_id.type.InternalType() == duckdb::PhysicalType::VARCHAR) {
+                encoder.ReserveDictionary(page_bytes);
+            }
+            AppendColumnChunk(*connection.context, *reader, chunk_id, encoder);
+            file.ReleaseBlocks();
+            return encoder.BuildImage();
+        });
     } catch (const duckdb::Exception& exception) {
         throw Error(ErrorCode::kCorruptObject, "cannot decode column_id={} of object_key={}: {}", chunk_id.column_id,
                     segment.object_key(), duckdb::ErrorData(exception).RawMessage());
@@ -224,11 +244,7 @@ void SegmentReader::ReadRowGroup(SegmentFile& file, uint32_t row_group_index, st
 uint64_t SegmentReader::CountPageBytes(SegmentFile& file, uint32_t row_group_index, size_t column_index) {
     const duckdb::Connection connection(*database_);
     const auto reader = OpenParquetReader(*connection.context, file, footers_);
-    uint64_t byte_count = 0;
-    for (const auto& chunk : ListColumnChunks(*reader, row_group_index, column_index)) {
-        byte_count += chunk.meta_data.total_uncompressed_size;
-    }
-    return byte_count;
+    return CountChunkPageBytes(*reader, row_group_index, column_index);
 }
 
 void SegmentReader::AcquireDecoder() {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "scan/column_image.hpp"
+#include "scan/load_memory.hpp"
 #include "scan/segment_file.hpp"
 
 namespace splitplan {
@@ -29,8 +30,9 @@ public:
     /// `page_buffer_bytes` of their buffers and `footer_cache_bytes` of parsed footers are kept for later calls.
     SegmentReader(uint32_t decoder_count, uint64_t page_buffer_bytes, uint64_t footer_cache_bytes);
 
-    /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore.
-    ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id);
+    /// A column that the segment lacks reads as NULL. Throws CORRUPT_OBJECT and the errors of ObjectStore and
+    /// of `memory`.
+    ColumnImage ReadColumn(SegmentFile& file, const ColumnChunkId& chunk_id, LoadMemory& memory);
     /// Passes the rows of a row group to `consume_rows`, with the file's columns at `column_indexes`, which must not be
     /// empty, in the types of the file. Also throws duckdb::Exception.
     void ReadRowGroup(SegmentFile& file, uint32_t row_group_index, std::span<const size_t> column_indexes,

@@ -18,6 +18,8 @@ public:
 
     /// Doubles the arrays that are almost full. Unlike their growth in AppendEntry, this yields while it copies.
     void GrowCapacity(const BuildScheduler& scheduler);
+    /// Prevents the growth of a heap that stays within `byte_count`.
+    void ReserveHeap(uint64_t byte_count) { heap_.reserve(byte_count + (byte_count / 6)); }
     /// Returns the number of a new entry, which is not indexed.
     uint32_t AppendEntry(std::string_view bytes);
     /// Returns the number of the indexed entry that equals `bytes`, after adding it if necessary.

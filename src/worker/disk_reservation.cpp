@@ -5,9 +5,14 @@ namespace {
 
 constexpr uint64_t kMaxBytesPerFreeByte = 7;
 
+std::filesystem::space_info GetDiskSpace(const WorkerResources& worker) {
+    CreatePrivateDirectory(worker.config.data_directory());  // A cleaner of temporary files can have removed it.
+    return std::filesystem::space(worker.config.data_directory());
+}
+
 }  // namespace
 
-void DiskReservation::UpdateUsage(uint64_t used_bytes) {
+void DiskReservation::UpdateUsage(uint64_t used_bytes, uint64_t unwritten_bytes) {
     const uint64_t previous_bytes = std::exchange(used_bytes_, used_bytes);
     if (used_bytes != previous_bytes) {
         query_.disk_bytes += used_bytes - previous_bytes;
@@ -21,13 +26,12 @@ void DiskReservation::UpdateUsage(uint64_t used_bytes) {
                     "rows or columns, or raise that limit",
                     limit_bytes);
     }
-    const auto space = std::filesystem::space(worker_.config.data_directory());
-    CheckFreeSpace(space.available + worker_.column_cache.GetDiskBytes(), space.capacity);
+    const auto space = GetDiskSpace(worker_);
+    const uint64_t free_bytes = space.available + worker_.column_cache.GetDiskBytes();
+    CheckFreeSpace(free_bytes - std::min(free_bytes, unwritten_bytes), space.capacity);
 }
 
-void DiskReservation::CheckFullDisk() const {
-    CheckFreeSpace(0, std::filesystem::space(worker_.config.data_directory()).capacity);
-}
+void DiskReservation::CheckFullDisk() const { CheckFreeSpace(0, GetDiskSpace(worker_).capacity); }
 
 void DiskReservation::CheckFreeSpace(uint64_t free_bytes, uint64_t capacity_bytes) const {
     // If a query that holds less than half of the reserve finds no space, the worker is at fault, and another can help.

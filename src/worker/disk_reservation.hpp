@@ -14,8 +14,9 @@ public:
     DiskReservation& operator=(const DiskReservation&) = delete;
     ~DiskReservation() { query_.disk_bytes -= used_bytes_; }
 
-    /// Records the size of the task's files. Throws LIMIT_EXCEEDED, which is not retried.
-    void UpdateUsage(uint64_t used_bytes);
+    /// Records the size of the task's files, of which `unwritten_bytes` are not on the disk yet. Throws LIMIT_EXCEEDED,
+    /// which is not retried.
+    void UpdateUsage(uint64_t used_bytes, uint64_t unwritten_bytes = 0);
     /// For a write that found the disk full. Throws LIMIT_EXCEEDED if the query is large enough to be the cause.
     void CheckFullDisk() const;
 

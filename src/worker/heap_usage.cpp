@@ -11,7 +11,6 @@
 #include "scan/huge_page_allocator.hpp"
 
 namespace splitplan {
-namespace {
 
 uint64_t GetAnonymousResidentBytes() {
     uint64_t virtual_pages = 0;
@@ -25,8 +24,6 @@ uint64_t GetAnonymousResidentBytes() {
     std::istringstream(text) >> virtual_pages >> resident_pages >> file_pages;
     return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
 }
-
-}  // namespace
 
 void ConfigureMalloc(uint32_t thread_count) {
     ShareHeapArenas(thread_count);

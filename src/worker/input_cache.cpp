@@ -1,9 +1,12 @@
 #include "worker/input_cache.hpp"
 
+#include <ranges>
+
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "planner/plan_codec.hpp"
 #include "rpc/upload_size.hpp"
+#include "scan/vector_memory.hpp"
 #include "worker/input_source.hpp"
 
 namespace splitplan {
@@ -21,21 +24,34 @@ std::string ComputeUnitsDigest(const google::protobuf::RepeatedPtrField<proto::U
     return builder.FinishDigest();
 }
 
+/// Returns a size above `max_bytes` for a relation that exceeds it.
 uint64_t EstimateRelationBytes(uint64_t row_count, const duckdb::vector<duckdb::LogicalType>& types,
-                               const BatchBuffer& batches) {
+                               const BatchBuffer& batches, uint64_t max_bytes, const std::function<void()>& yield_cpu) {
     constexpr uint64_t kIndexBytesPerRow = 24;
-    constexpr uint64_t kDecodedBytesPerBatch = 1 << 20;
-    constexpr uint64_t kMaxCompressionRatio = 256;
-    uint64_t row_bytes = kIndexBytesPerRow;
-    uint64_t variable_bytes = 0;
-    for (const auto& type : types) {
-        row_bytes += duckdb::GetTypeIdSize(type.InternalType());
-        if (!duckdb::TypeIsConstantSize(type.InternalType())) {
-            variable_bytes = std::min(batches.GetBatchCount() * kDecodedBytesPerBatch,
-                                      batches.GetByteCount() * kMaxCompressionRatio);
+    if (row_count > kMaxColumnRowCount) {
+        return UINT64_MAX;
+    }
+    const auto has_constant_size = [](const duckdb::LogicalType& type) {
+        return duckdb::TypeIsConstantSize(type.InternalType());
+    };
+    uint64_t byte_count = row_count * kIndexBytesPerRow;
+    for (const auto& type : types | std::views::filter(has_constant_size)) {
+        byte_count += row_count * duckdb::GetTypeIdSize(type.InternalType());
+    }
+    if (std::ranges::all_of(types, has_constant_size)) {
+        return byte_count;
+    }
+    // The encoded size does not bound that of strings and nested values.
+    const ChunkReader read_chunk = MakeDecodingReader(types, batches);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
+    while (byte_count <= max_bytes && read_chunk(chunk)) {
+        yield_cpu();
+        for (duckdb::Vector& vector : chunk.data) {
+            byte_count += has_constant_size(vector.GetType()) ? 0 : MeasureVectorBytes(vector, chunk.size());
         }
     }
-    return row_count > kMaxColumnRowCount ? UINT64_MAX : (row_count * row_bytes) + variable_bytes;
+    return byte_count;
 }
 
 std::unique_ptr<InputRelation> DecodeRelation(uint64_t row_count, const duckdb::vector<duckdb::LogicalType>& types,
@@ -93,11 +109,17 @@ CompleteInput InputCache::LoadInput(const std::string& user, const proto::TaskIn
     const auto decode = [entry, row_count, types](const BuildScheduler& scheduler) {
         return DecodeRelation(row_count, types, *entry->batches, scheduler);
     };
+    const auto create_request = [this, entry, &relation, row_count, types,
+                                 decode](const std::function<void()>& yield_cpu) -> InputRelationPool::Request {
+        // Tasks do not wait for each other's measurement, because the measuring task can wait for their memory.
+        if (relation.estimated_bytes == 0) {
+            relation.estimated_bytes =
+                EstimateRelationBytes(row_count, types, *entry->batches, relation_pool_.GetCapacityBytes(), yield_cpu);
+        }
+        return {.entry = &relation.entry, .estimated_bytes = relation.estimated_bytes, .decode = decode};
+    };
     // Shared ownership of the entry marks it as in use.
-    return {.batches = {entry, entry->batches.get()},
-            .relation_request = {.entry = &relation,
-                                 .estimated_bytes = EstimateRelationBytes(row_count, types, *entry->batches),
-                                 .decode = decode}};
+    return {.batches = {entry, entry->batches.get()}, .create_request = create_request};
 }
 
 std::shared_ptr<const BatchBuffer> InputCache::LoadBatches(const std::string& user, const proto::TaskInput& input,

@@ -15,8 +15,9 @@ uint64_t CountInputRows(const proto::TaskInput& input);
 /// Keeps an input's batches in the cache.
 struct CompleteInput {
     std::shared_ptr<const BatchBuffer> batches;
-    /// The relation must be released before this object. Its decoding throws INVALID_BATCH.
-    InputRelationPool::Request relation_request;
+    /// Can decode the batches, one at a time, to measure them. The relation must be released before this object. Both
+    /// decodings throw INVALID_BATCH.
+    std::function<InputRelationPool::Request(const std::function<void()>& yield_cpu)> create_request;
 };
 
 /// Inputs are addressed by user and content. A broadcast of a table's unfiltered columns is addressed by that table and
@@ -38,6 +39,13 @@ public:
     std::shared_ptr<const BatchBuffer> GetBatches(const proto::FetchBatchesRequest& request);
 
 private:
+    struct Relation {
+        explicit Relation(InputRelationPool& pool) : entry(pool) {}
+
+        InputRelationPool::Entry entry;
+        std::atomic<uint64_t> estimated_bytes = 0;  ///< 0 until a task has computed it.
+    };
+
     struct Entry {
         [[nodiscard]] uint64_t GetByteCount() const { return batch_bytes; }
 
@@ -45,7 +53,7 @@ private:
         std::shared_ptr<const BatchBuffer> batches;  ///< Constant once it is set.
         std::mutex mutex;
         /// Keyed by column types, because batches carry none.
-        std::map<std::string, InputRelationPool::Entry> relations;
+        std::map<std::string, Relation> relations;
         std::atomic<uint64_t> batch_bytes = 0;
     };
 

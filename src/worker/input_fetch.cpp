@@ -2,6 +2,7 @@
 
 #include "bridge/unit_reader.hpp"
 #include "bridge/upload_receiver.hpp"
+#include "worker/disk_reservation.hpp"
 
 namespace splitplan {
 namespace {
@@ -13,6 +14,26 @@ proto::FetchBatchesRequest MakeFetchRequest(const StageContext& stage) {
     return request;
 }
 
+/// Applies the disk limits of a query to one of its inputs.
+class InputDiskLimit {
+public:
+    InputDiskLimit(const StageContext& stage, uint64_t input_bytes)
+        : input_bytes_(input_bytes), disk_(stage.worker, stage.outputs ? stage.outputs->GetUsage() : relay_usage_) {}
+
+    /// Once `batches` spill, the rest of the input counts too, so an input that cannot fit never fills the disk.
+    void CheckBatches(const BatchBuffer& batches) {
+        if (batches.GetSpilledBytes() > 0) {
+            const uint64_t missing_bytes = input_bytes_ - std::min(input_bytes_, batches.GetByteCount());
+            disk_.UpdateUsage(batches.GetSpilledBytes() + missing_bytes, missing_bytes);
+        }
+    }
+
+private:
+    uint64_t input_bytes_;
+    QueryUsage relay_usage_;
+    DiskReservation disk_;
+};
+
 std::shared_ptr<const BatchBuffer> FetchUpload(const StageContext& stage, const proto::TaskInput& input) {
     auto request = MakeFetchRequest(stage);
     *request.mutable_upload() = input.upload();
@@ -23,14 +44,22 @@ std::shared_ptr<const BatchBuffer> FetchUpload(const StageContext& stage, const 
         if (address == stage.worker.config.internal_address()) {
             continue;
         }
+        bool is_checking_disk = false;
         try {
             BatchStreamReader stream(stage.worker.channels, address, request, stage.stop_token);
             UploadReceiver receiver(stage.worker.batch_storage, input.upload());
+            InputDiskLimit disk_limit(stage, input.upload().byte_count());
             while (!receiver.IsComplete()) {
                 receiver.AppendBatch(stream.ReadBatch());
+                is_checking_disk = true;
+                disk_limit.CheckBatches(receiver.GetBatches());
+                is_checking_disk = false;
             }
             return receiver.FinishUpload();
         } catch (const Error& error) {
+            if (is_checking_disk) {
+                throw;
+            }
             cause = error.GetMessage();
         }
     }
@@ -73,8 +102,14 @@ std::shared_ptr<const BatchBuffer> FetchCompleteInput(const StageContext& stage,
     }
     auto buffer = std::make_shared<BatchBuffer>(stage.worker.batch_storage);
     const auto read_batch = OpenUnits(stage, input, result, [](const auto& operation) { operation(); });
+    uint64_t input_bytes = 0;
+    for (const proto::Unit& unit : input.units()) {
+        input_bytes += unit.byte_count();
+    }
+    InputDiskLimit disk_limit(stage, input_bytes);
     while (auto batch = read_batch()) {
         buffer->AppendBatch(std::move(*batch));
+        disk_limit.CheckBatches(*buffer);
     }
     return buffer;
 }

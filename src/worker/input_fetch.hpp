@@ -15,7 +15,7 @@ std::function<std::optional<std::string>()> OpenUnits(const StageContext& stage,
                                                       proto::TaskResult& result, BlockingRunner run_blocking);
 
 /// Returns all verified batches of an upload or broadcast. Throws UNAVAILABLE for the former, and for the latter fails
-/// like OpenUnits.
+/// like OpenUnits. Throws LIMIT_EXCEEDED for an input that exceeds the disk limits of its query.
 std::shared_ptr<const BatchBuffer> FetchCompleteInput(const StageContext& stage, const proto::TaskInput& input,
                                                       proto::TaskResult& result);
 

@@ -71,6 +71,8 @@ public:
 
     explicit InputRelationPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
+    [[nodiscard]] uint64_t GetCapacityBytes() const { return capacity_bytes_; }
+
 private:
     using EvictedRelations = std::vector<std::unique_ptr<LazyValue<InputRelation>>>;
 

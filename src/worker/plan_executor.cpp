@@ -7,10 +7,12 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "base/file.hpp"
+#include "containment/aggregate_partitions.hpp"
 #include "planner/plan_preparation.hpp"
 #include "planner/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
 #include "worker/operators/memory_window.hpp"
+#include "worker/spill_file_system.hpp"
 
 namespace splitplan {
 namespace {
@@ -45,7 +47,11 @@ private:
 
 PlanExecutor::PlanExecutor(uint64_t memory_limit_bytes, const std::filesystem::path& spill_directory,
                            IcuLibrary icu_library)
-    : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory, icu_library)) {}
+    : database_(CreatePlanDatabase(memory_limit_bytes, spill_directory, icu_library)) {
+    if (!spill_directory.empty()) {
+        database_->GetFileSystem().RegisterSubSystem(CreateSpillFileSystem(spill_directory));
+    }
+}
 
 void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks& callbacks, SpillMode spill_mode) {
     has_exhausted_memory_ = false;
@@ -54,12 +60,16 @@ void PlanExecutor::ExecutePlan(const PlanSettings& settings, const PlanCallbacks
             connection_ = std::make_unique<duckdb::Connection>(*database_);
         }
         connection_->context->config.enable_optimizer = true;
-        connection_->context->config.force_external = spill_mode == SpillMode::kEager;
+        connection_->context->config.force_external = spill_mode != SpillMode::kAtLimit;
+        SetUsesFewAggregatePartitions(spill_mode == SpillMode::kMinimalMemory);
         ApplyPlanSettings(*connection_->context, settings);
         RunTransaction(callbacks);
     } catch (const std::exception& exception) {
         has_exhausted_memory_ = duckdb::ErrorData(exception).Type() == duckdb::ExceptionType::OUT_OF_MEMORY;
-        is_reusable_ = ConvertExecutionError(exception).GetCode() != ErrorCode::kInternal;
+        // A failed write can leave a spill file that DuckDB never removes.
+        is_reusable_ =
+            ConvertExecutionError(exception).GetCode() != ErrorCode::kInternal &&
+            (GetSpilledBytes() == 0 || ConvertExecutionError(exception).GetCode() != ErrorCode::kUnavailable);
         if (connection_) {
             connection_->Interrupt();  // Closing a connection otherwise runs its queued pipelines to completion.
             connection_->context->Destroy();

@@ -27,6 +27,8 @@ struct PlanCallbacks {
 enum class SpillMode : uint8_t {
     kAtLimit,  ///< Faster, but a hash table that doubles just below the memory limit fails the plan.
     kEager,    ///< Operators use their out-of-core algorithms from the start.
+    /// Like kEager, with the algorithms that need the least memory: few aggregate partitions, and multipass joins.
+    kMinimalMemory,
 };
 
 /// One DuckDB instance, with its own memory limit and spill directory. Not thread-safe.

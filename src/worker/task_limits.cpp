@@ -1,7 +1,7 @@
 #include "worker/task_limits.hpp"
 
 #include "base/thread.hpp"
-#include "worker/heap_usage.hpp"
+#include "scan/page_buffer.hpp"
 
 namespace splitplan {
 namespace {
@@ -20,17 +20,23 @@ TaskLimits::TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task,
       memory_(stage.worker.operator_memory, &stage.outputs->GetUsage(),
               [&scheduled_task] { scheduled_task.PromoteTask(); }),
       disk_(stage.worker, stage.outputs->GetUsage()),
-      charged_cpu_time_(GetThreadCpuTime()) {}
+      charged_cpu_time_(GetThreadCpuTime()) {
+    ResetThreadPageBytes();
+}
 
 void TaskLimits::CheckLimits(uint64_t memory_bytes) {
     // A task that must exit keeps its slot, which it may have received only for that purpose.
     CheckCancellation();
-    if (scheduled_task_.YieldCpu() || memory_bytes >= checked_memory_bytes_ + ExecutionGuard::kMemoryStepBytes) {
-        checked_memory_bytes_ = memory_bytes;
+    const uint64_t total_bytes = memory_bytes + GetThreadPageBytes();
+    checked_memory_bytes_ = std::min(checked_memory_bytes_, total_bytes);
+    const uint64_t added_bytes = total_bytes - checked_memory_bytes_;
+    if (scheduled_task_.YieldCpu() || added_bytes >= ExecutionGuard::kMemoryStepBytes) {
+        checked_memory_bytes_ = total_bytes;
         ChargeCpuTime();
         const TaskFootprint footprint = get_footprint_();
         disk_.UpdateUsage(footprint.disk_bytes);
-        ReserveMemory(memory_bytes - std::min(memory_bytes, footprint.output_memory_bytes), footprint.spillable_bytes);
+        ReserveMemory(memory_bytes - std::min(memory_bytes, footprint.output_memory_bytes), footprint.spillable_bytes,
+                      added_bytes);
         CheckCancellation();
     }
 }
@@ -71,21 +77,32 @@ void TaskLimits::ChargeCpuTime() {
     memory_.AddCpuTime(added_time);
 }
 
-void TaskLimits::ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes) {
+void TaskLimits::ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, uint64_t added_bytes) {
     // A task can hold a grant's worth of state that cannot spill. Beyond that it borrows memory that the process is
     // not using. That state is counted twice, because a growing array needs room for its own copy.
-    const uint64_t unspillable_bytes = memory_bytes - std::min(memory_bytes, spillable_bytes);
+    const uint64_t unspillable_bytes = heap_bytes - std::min(heap_bytes, spillable_bytes);
     const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
-    if (unspillable_bytes > stage_.worker.operator_memory.GetTaskLimitBytes() + kVectorBytes &&
-        !TryShrinkResidentMemory(limit_bytes - std::min(unspillable_bytes, limit_bytes))) {
+    const uint64_t guaranteed_bytes = stage_.worker.operator_memory.GetTaskLimitBytes() + kVectorBytes;
+    ResidentMemory& resident_memory = stage_.worker.resident_memory;
+    if (unspillable_bytes > guaranteed_bytes && !resident_memory.TryMakeRoom(unspillable_bytes)) {
         throw Error(ErrorCode::kLimitExceeded,
                     "a task needs byte_count={} that cannot spill (as for large strings or lists, mode, quantile or "
                     "windows) and cannot grow within the worker's memory_limit_bytes={}; use smaller values or groups, "
                     "or raise that limit",
                     unspillable_bytes, limit_bytes);
     }
-    if (!memory_.UpdateUsage(memory_bytes)) {
+    // `heap_bytes` is too low after the task has freed the blocks of other threads, such as evicted columns.
+    const uint64_t page_bytes = GetThreadPageBytes();
+    if (!memory_.UpdateUsage(std::max(heap_bytes, spillable_bytes) + page_bytes)) {
         WaitForMemory();
+        CheckCancellation();
+    }
+    if (added_bytes >= ExecutionGuard::kMemoryStepBytes && !resident_memory.TryMakeRoom(added_bytes) &&
+        page_bytes > guaranteed_bytes) {
+        throw Error(page_bytes > limit_bytes / 2 ? ErrorCode::kLimitExceeded : ErrorCode::kOverloaded,
+                    "reading one row group needs byte_count={} or more, which is not free within a worker's "
+                    "memory_limit_bytes={}; select fewer or smaller columns, or raise that limit",
+                    page_bytes, limit_bytes);
     }
 }
 

@@ -38,7 +38,7 @@ public:
 private:
     void WaitForMemory();
     void ChargeCpuTime();
-    void ReserveMemory(uint64_t memory_bytes, uint64_t spillable_bytes);
+    void ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, uint64_t added_bytes);
 
     const StageContext& stage_;
     ScheduledTask& scheduled_task_;

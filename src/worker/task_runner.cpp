@@ -98,11 +98,7 @@ private:
             return true;
         }
         if (error.GetCode() == ErrorCode::kLimitExceeded && has_exhausted_memory_) {
-            if (std::exchange(spill_mode_, SpillMode::kEager) == SpillMode::kAtLimit) {
-                return true;
-            }
-            spill_mode_ = SpillMode::kAtLimit;
-            return limits_.GetMemory().TryEndConfinement() || !std::exchange(spilling_error_, error);
+            return TryChangeSpillMode();
         }
         if (error.GetCode() != ErrorCode::kUnavailable || !IsDiskFullMessage(error.what())) {
             return false;
@@ -117,6 +113,23 @@ private:
         return false;
     }
 
+    /// The runs use kAtLimit and kEager, then both again with a rewritten join if the plan has one, then
+    /// kMinimalMemory.
+    bool TryChangeSpillMode() {
+        if (spill_mode_ == SpillMode::kMinimalMemory) {
+            return false;
+        }
+        if (spill_mode_ == SpillMode::kAtLimit) {
+            spill_mode_ = SpillMode::kEager;
+        } else if (limits_.GetMemory().TryEndConfinement()) {
+            spill_mode_ = SpillMode::kAtLimit;
+        } else {
+            rewrites_skewed_join_ = !rewrites_skewed_join_;
+            spill_mode_ = rewrites_skewed_join_ ? SpillMode::kAtLimit : SpillMode::kMinimalMemory;
+        }
+        return true;
+    }
+
     void ProduceUnits() {
         executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()));
         executor_->SetMemoryLimit(limits_.GetMemory().GetSpillLimitBytes());
@@ -124,7 +137,7 @@ private:
         guard_.emplace(std::bind_front(&TaskLimits::CheckLimits, &limits_));
         const absl::Cleanup end_run = [this] {
             has_exhausted_memory_ = executor_->HasExhaustedMemory();
-            if (guard_->HasInterruptedCode()) {
+            if (guard_->HasInterruptedCode() || guard_->HasStateBlocks()) {
                 executor_->PreventReuse();
             }
             executor_.reset();
@@ -154,19 +167,21 @@ private:
         profiler_.StartPlan(context);
         auto plan = DeserializePlan(context, stage_.request.stage().plan());
         ChooseBuildSides(plan, CountPartitionedRows(task_));
-        if (spilling_error_) {
+        if (rewrites_skewed_join_) {
             auto row_counts = CountPartitionedRows(task_);
             for (const proto::TaskInput& input : stage_.request.complete_inputs()) {
                 row_counts[input.input_id()] = CountInputRows(input);
             }
             if (!RewriteSkewedJoin(plan, row_counts)) {
-                throw Error(*spilling_error_);
+                spill_mode_ = SpillMode::kEager;  // Skips that run too.
+                throw duckdb::OutOfMemoryException("the plan has no join to rewrite");
             }
         }
         if (stage_.request.stage().has_scan()) {
+            const auto requests = ListRelationRequests();
             // Relations and their indexes are shared, and have their own budget.
             ExecutionGuard::RunExempt([&] {
-                AcquireRelations();
+                AcquireRelations(requests);
                 plan = BindScan(context, std::move(plan), scan_task_);
             });
         }
@@ -181,18 +196,22 @@ private:
                                       .batch_storage = stage_.worker.batch_storage,
                                       .yield_cpu = scan_task_.yield_cpu});
         BindInputs(plan, open_input);
-        ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu});
+        ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu}, spill_mode_ == SpillMode::kMinimalMemory);
         SortAggregateInputs(context, *plan);
         AddRankFilters(context, plan, stage_.request.stage().is_partial());
         return plan;
     }
 
-    void AcquireRelations() {
+    std::vector<InputRelationPool::Request> ListRelationRequests() {
         std::vector<InputRelationPool::Request> requests;
         requests.reserve(stage_.complete_inputs.size());
         for (const auto& [input_id, input] : stage_.complete_inputs) {
-            requests.push_back(input.relation_request);
+            requests.push_back(input.create_request(scan_task_.yield_cpu));
         }
+        return requests;
+    }
+
+    void AcquireRelations(std::span<const InputRelationPool::Request> requests) {
         auto relations = relation_holder_.AcquireRelations(requests);
         for (auto relation = relations.begin(); const auto& [input_id, input] : stage_.complete_inputs) {
             if (auto acquired_relation = std::move(*relation++)) {
@@ -238,7 +257,7 @@ private:
     TaskLimits limits_;
     // What the earlier runs of the task have changed.
     SpillMode spill_mode_ = SpillMode::kAtLimit;
-    std::optional<Error> spilling_error_;  ///< Set once eager spilling has failed too.
+    bool rewrites_skewed_join_ = false;
     bool has_exhausted_memory_ = false;
     std::shared_ptr<void> released_disk_space_;
     // The state of the current run.

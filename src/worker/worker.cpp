@@ -29,7 +29,7 @@ void RunWorker(const proto::NodeConfig& config) {
     const PeriodicTask monitor("resource monitor", kMonitorInterval, [&] {
         worker.scheduler.ReclaimStalledSlots();
         ReleaseExpiredHeapPages();
-        TryShrinkResidentMemory(limits.memory_limit_bytes() / 4 * 3);
+        worker.resident_memory.ResizeCache(worker.column_cache);
     });
     WorkerService worker_service(worker);
     WorkerExchangeService exchange_service(worker);

@@ -70,10 +70,12 @@ uint32_t CountAvailableCores() {
 WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectStore& object_store)
     : config(ApplyDefaults(node_config)),
       channels(config.security()),
+      resident_memory(config.worker()),
       column_cache(object_store, {.directory = std::filesystem::path(config.data_directory()) / "column_cache",
                                   .memory_capacity_bytes = config.worker().memory_cache_bytes(),
                                   .disk_capacity_bytes = config.worker().disk_cache_bytes(),
-                                  .thread_count = config.worker().thread_count()}),
+                                  .thread_count = config.worker().thread_count(),
+                                  .run_decoder = std::bind_front(&ResidentMemory::RunDecoder, &resident_memory)}),
       batch_storage(ResetSpillDirectory(config, "batches"), GetMemoryShare(config, kBatchPercent)),
       units(std::chrono::seconds(config.worker().upload_ttl_seconds())),
       inputs(GetMemoryShare(config, kInputPercent), std::chrono::seconds(config.worker().upload_ttl_seconds())),

@@ -8,6 +8,7 @@
 #include "worker/input_cache.hpp"
 #include "worker/operator_memory.hpp"
 #include "worker/plan_executor.hpp"
+#include "worker/resident_memory.hpp"
 #include "worker/unit_store.hpp"
 
 namespace splitplan {
@@ -23,6 +24,7 @@ struct WorkerResources {
     const proto::NodeConfig config;  ///< With every default of `config.worker` filled in.
     ChannelPool channels;
     CancellationMonitor cancellation_monitor;
+    ResidentMemory resident_memory;
     ColumnCache column_cache;
     BatchStorage batch_storage;
     UnitStore units;

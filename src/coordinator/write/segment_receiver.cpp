@@ -8,10 +8,15 @@ namespace {
 
 constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 30;
 
+File CreateSpoolFile(const std::filesystem::path& directory) {
+    CreatePrivateDirectory(directory);  // A cleaner of temporary files can have removed it.
+    return {directory, O_TMPFILE | O_RDWR};
+}
+
 }  // namespace
 
 SegmentReceiver::SegmentReceiver(const std::filesystem::path& spool_directory)
-    : file_(spool_directory, O_TMPFILE | O_RDWR) {}
+    : file_(CreateSpoolFile(spool_directory)) {}
 
 void SegmentReceiver::AppendContent(std::string_view content) {
     if (byte_count_ + content.size() > kMaxSegmentBytes) {

@@ -101,9 +101,10 @@ GroupIndex::GroupIndex(duckdb::ClientContext& context, const duckdb::vector<duck
                        size_t value_word_count)
     : allocator_(duckdb::BufferAllocator::Get(context)), codec_(key_types), value_word_count_(value_word_count) {}
 
+uint64_t GroupIndex::GetRowBytes() const { return blocks_.size() * kVectorSize * GetRowWordCount() * sizeof(uint64_t); }
+
 uint64_t GroupIndex::GetMemoryBytes() const {
-    return (blocks_.size() * kVectorSize * GetRowWordCount() * sizeof(uint64_t)) + (bucket_count_ * sizeof(Bucket)) +
-           codec_.GetMemoryBytes();
+    return GetRowBytes() + (bucket_count_ * sizeof(Bucket)) + codec_.GetMemoryBytes();
 }
 
 StoredKeys GroupIndex::GetStoredKeys(uint32_t first_group) const {

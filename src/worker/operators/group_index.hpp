@@ -30,6 +30,8 @@ public:
 
     [[nodiscard]] uint32_t GetGroupCount() const { return group_count_; }
     [[nodiscard]] uint64_t GetMemoryBytes() const;
+    /// Returns the part of GetMemoryBytes for the rows, which are allocated for kVectorSize groups at a time.
+    [[nodiscard]] uint64_t GetRowBytes() const;
 
 private:
     struct Bucket;

@@ -23,6 +23,10 @@ constexpr size_t kMaxCachedGroupCount = 1 << 16;
 constexpr size_t kMaxRowsPerHit = 8;
 constexpr int64_t kMaxCachedBytes = 4 << 20;
 
+uint64_t GetTableLimitBytes(uint64_t task_limit_bytes) {
+    return std::min(kMaxMemoryBytes, task_limit_bytes / kMemoryLimitDivisor);
+}
+
 size_t GetColumnIndex(const duckdb::Expression& reference) {
     return reference.Cast<duckdb::BoundReferenceExpression>().index;
 }
@@ -110,7 +114,7 @@ size_t GroupTable::AddRows(duckdb::DataChunk& input, uint32_t* skipped_indexes) 
         skipped_count += static_cast<size_t>(rows[index] == nullptr);
     }
     state_heap_bytes_ += GetThreadHeapBytes() - initial_heap_bytes;
-    is_full_ |= std::cmp_greater(GetMemoryBytes(), std::min(kMaxMemoryBytes, task_limit_bytes_ / kMemoryLimitDivisor));
+    is_full_ |= std::cmp_greater(GetMemoryBytes(), GetTableLimitBytes(task_limit_bytes_));
     return skipped_count;
 }
 
@@ -158,7 +162,14 @@ void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output
 
 bool GroupTable::TryAddAllRows(duckdb::DataChunk& input) {
     VectorArray<uint32_t> skipped_indexes;
-    return AddRows(input, skipped_indexes.data()) == 0 && (!is_full_ || group_count_ <= 1);
+    if (AddRows(input, skipped_indexes.data()) > 0) {
+        return false;
+    }
+    // Fewer groups would need as much memory for their rows.
+    if (group_count_ <= kVectorSize) {
+        is_full_ = std::cmp_greater(GetMemoryBytes(), groups_.GetRowBytes() + GetTableLimitBytes(task_limit_bytes_));
+    }
+    return !is_full_ || group_count_ <= 1;
 }
 
 void GroupTable::AddGrandTotals() {

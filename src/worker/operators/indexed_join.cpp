@@ -14,6 +14,7 @@
 
 #include "base/error.hpp"
 #include "planner/staging/join_properties.hpp"
+#include "scan/vector_memory.hpp"
 #include "worker/operators/asof_outer_join.hpp"
 #include "worker/operators/join_matcher.hpp"
 
@@ -27,15 +28,20 @@ using duckdb::Vector;
 using staging::kLeftSide;
 using staging::kRightSide;
 
+constexpr uint64_t kIndexBytesPerRow = 80;  // Includes temporary arrays.
+/// A part of the build side takes this fraction of the memory limit. Encoding it needs up to three times as much.
+constexpr uint64_t kPartMemoryDivisor = 4;
+
 /// The columns of a pair of rows are those of the probe side, followed by those of the build side.
 struct JoinDefinition {
+    duckdb::JoinType join_type = duckdb::JoinType::INVALID;
+    bool is_multipass = false;  ///< If set, `plan` finds only the matches, as an INNER or a SEMI join.
     LookupPlan plan;
     duckdb::column_binding_map_t<uint32_t> pair_column_indexes;
     duckdb::column_binding_map_t<uint32_t> build_column_indexes;
     duckdb::vector<duckdb::LogicalType> pair_types;
     size_t probe_column_count = 0;
     std::vector<uint32_t> output_columns;
-    bool has_spilling_alternative = false;
     BuildScheduler scheduler;
 };
 
@@ -102,29 +108,72 @@ public:
             executors_.emplace_back(context, lookup, definition);
         }
         pair_chunk_.Initialize(context, definition.pair_types);
+        if (definition.is_multipass) {
+            const auto first_type = definition.pair_types.begin();
+            passes_ = std::make_unique<Passes>(
+                context, duckdb::vector<duckdb::LogicalType>(
+                             first_type, first_type + static_cast<int64_t>(definition.probe_column_count)));
+        }
     }
 
     void AppendBuildRows(DataChunk& chunk) {
-        constexpr uint64_t kIndexBytesPerRow = 80;  // Includes temporary arrays.
         buffered_rows_.Append(chunk);
         const uint64_t byte_count =
             buffered_rows_.AllocationSize() + (buffered_rows_.Count() * kIndexBytesPerRow * executors_.size());
-        if (definition_.has_spilling_alternative &&
+        if (!definition_.is_multipass &&
             byte_count > duckdb::BufferManager::GetBufferManager(context_).GetMaxMemory()) {
             throw duckdb::OutOfMemoryException("the indexes of a join do not fit in memory");
         }
     }
 
     void BuildIndexes() {
+        if (passes_) {
+            buffered_rows_.InitializeScan(passes_->build_scan);
+            return;
+        }
         build_rows_ = std::make_unique<InputRelation>(buffered_rows_, definition_.scheduler);
         buffered_rows_.Reset();
-        matcher_ = std::make_unique<JoinMatcher>(
-            context_, definition_.plan,
-            BuildSide{.input = build_rows_.get(), .column_indexes = definition_.build_column_indexes},
-            definition_.scheduler);
-        if (duckdb::IsRightOuterJoin(definition_.plan.join_type)) {
-            is_matched_.resize(build_rows_->GetRowCount() + 1);
+        CreateMatcher();
+    }
+
+    void AppendProbeRows(DataChunk& chunk) {
+        passes_->probe_rows.Append(chunk);
+        passes_->is_probe_row_matched.resize(passes_->probe_rows.Count());
+    }
+
+    /// Fills `output` with the next rows of a multipass join. Returns false if there are none.
+    bool ReadMultipassRows(DataChunk& output) {
+        Passes& passes = *passes_;
+        while (output.size() == 0) {
+            definition_.scheduler.yield_cpu();
+            switch (passes.phase) {
+                case Phase::kBuild:
+                    StartPass();
+                    break;
+                case Phase::kNextChunk:
+                    passes.phase = passes.ReadProbeChunk() ? Phase::kMatches : Phase::kUnmatchedBuildRows;
+                    if (passes.phase == Phase::kMatches) {
+                        StartChunk(passes.probe_chunk);
+                    }
+                    break;
+                case Phase::kMatches:
+                    ReadPassMatches(output);
+                    break;
+                case Phase::kUnmatchedBuildRows:
+                    if (is_matched_.empty() || !ReadUnmatchedRows(passes.next_build_row, output)) {
+                        passes.phase = passes.has_build_rows ? Phase::kBuild : Phase::kRemainingProbeRows;
+                        passes.RestartProbeScan();
+                    }
+                    break;
+                case Phase::kRemainingProbeRows:
+                    if (!passes.ReadProbeChunk()) {
+                        return false;
+                    }
+                    WriteRemainingProbeRows(output);
+                    break;
+            }
         }
+        return true;
     }
 
     /// `input` must stay unchanged until ReadJoinedRows returns false.
@@ -145,10 +194,7 @@ public:
         if (pairs == nullptr) {
             return false;
         }
-        for (size_t index = 0; index < pairs->count && !is_matched_.empty(); ++index) {
-            is_matched_[pairs->build_rows[index]] = true;
-        }
-        WriteOutput(*pairs, output);
+        WriteMatches(*pairs, output);
         return true;
     }
 
@@ -165,6 +211,110 @@ public:
     }
 
 private:
+    enum class Phase : uint8_t { kBuild, kNextChunk, kMatches, kUnmatchedBuildRows, kRemainingProbeRows };
+
+    /// The progress of a multipass join.
+    struct Passes {
+        Passes(ClientContext& context, const duckdb::vector<duckdb::LogicalType>& probe_types)
+            : probe_rows(duckdb::BufferManager::GetBufferManager(context), probe_types) {
+            probe_chunk.Initialize(context, probe_types);
+        }
+
+        void RestartProbeScan() {
+            probe_chunk.Reset();
+            probe_rows.InitializeScan(probe_scan);
+            first_probe_row = 0;
+        }
+
+        bool ReadProbeChunk() {
+            first_probe_row += probe_chunk.size();
+            return probe_rows.Scan(probe_scan, probe_chunk);
+        }
+
+        Phase phase = Phase::kBuild;
+        duckdb::ColumnDataScanState build_scan;
+        bool has_build_rows = true;  ///< False once `build_scan` has ended.
+        uint32_t next_build_row = 0;
+        duckdb::ColumnDataCollection probe_rows;
+        duckdb::ColumnDataScanState probe_scan;
+        DataChunk probe_chunk;
+        uint64_t first_probe_row = 0;  ///< Of `probe_chunk`.
+        std::vector<bool> is_probe_row_matched;
+    };
+
+    void CreateMatcher() {
+        matcher_ = std::make_unique<JoinMatcher>(
+            context_, definition_.plan,
+            BuildSide{.input = build_rows_.get(), .column_indexes = definition_.build_column_indexes},
+            definition_.scheduler);
+        if (duckdb::IsRightOuterJoin(definition_.join_type)) {
+            is_matched_.assign(build_rows_->GetRowCount() + 1, false);
+        }
+    }
+
+    /// Indexes the next part of the build side.
+    void StartPass() {
+        const uint64_t max_bytes =
+            duckdb::BufferManager::GetBufferManager(context_).GetMaxMemory() / kPartMemoryDivisor;
+        uint64_t byte_count = 0;
+        const auto read_chunk = [&](DataChunk& chunk) {
+            if (byte_count >= max_bytes) {
+                return false;
+            }
+            passes_->has_build_rows = buffered_rows_.Scan(passes_->build_scan, chunk);
+            byte_count += chunk.size() * kIndexBytesPerRow * executors_.size();
+            for (Vector& vector : chunk.data) {
+                vector.Flatten(chunk.size());
+                byte_count += MeasureVectorBytes(vector, chunk.size());
+            }
+            return passes_->has_build_rows;
+        };
+        matcher_.reset();
+        build_rows_.reset();
+        build_rows_ = std::make_unique<InputRelation>(buffered_rows_.Types(), read_chunk, definition_.scheduler);
+        CreateMatcher();
+        passes_->next_build_row = 0;
+        passes_->RestartProbeScan();
+        passes_->phase = Phase::kNextChunk;
+    }
+
+    void ReadPassMatches(DataChunk& output) {
+        const RowPairs* pairs = matcher_->FindPairs(*this);
+        if (pairs == nullptr) {
+            passes_->phase = Phase::kNextChunk;
+            return;
+        }
+        for (const uint32_t index : std::span(pairs->probe_indexes).first(pairs->count)) {
+            passes_->is_probe_row_matched[passes_->first_probe_row + index] = true;
+        }
+        if (definition_.plan.join_type == duckdb::JoinType::INNER) {
+            WriteMatches(*pairs, output);
+        }
+    }
+
+    /// Writes the rows of the probe chunk whose result depends on all passes.
+    void WriteRemainingProbeRows(DataChunk& output) {
+        const duckdb::JoinType type = definition_.join_type;
+        const bool keeps_unmatched_rows = type == duckdb::JoinType::ANTI || duckdb::IsLeftOuterJoin(type);
+        RowPairs pairs{};
+        pairs.build_rows.fill(build_rows_->GetRowCount());
+        for (uint32_t index = 0; index < passes_->probe_chunk.size(); ++index) {
+            const bool is_matched = passes_->is_probe_row_matched[passes_->first_probe_row + index];
+            if (is_matched ? type == duckdb::JoinType::SEMI : keeps_unmatched_rows) {
+                pairs.probe_indexes[pairs.count++] = index;
+            }
+        }
+        probe_rows_ = &passes_->probe_chunk;
+        WriteOutput(pairs, output);
+    }
+
+    void WriteMatches(const RowPairs& pairs, DataChunk& output) {
+        for (size_t index = 0; index < pairs.count && !is_matched_.empty(); ++index) {
+            is_matched_[pairs.build_rows[index]] = true;
+        }
+        WriteOutput(pairs, output);
+    }
+
     void LookUpKeys(size_t lookup_index, const KeyIndex& index, uint32_t* key_ids) override {
         const size_t key_count = definition_.plan.lookups[lookup_index].keys.size();
         LookUpVectors(index, {executors_[lookup_index].operands.data.data(), key_count}, probe_rows_->size(), key_ids);
@@ -216,6 +366,7 @@ private:
     ClientContext& context_;
     const JoinDefinition& definition_;
     duckdb::ColumnDataCollection buffered_rows_;
+    std::unique_ptr<Passes> passes_;  ///< Set in a multipass join.
     std::unique_ptr<InputRelation> build_rows_;
     std::unique_ptr<JoinMatcher> matcher_;
     std::deque<LookupExecutor> executors_;
@@ -227,13 +378,15 @@ private:
 class PhysicalIndexedJoin final : public duckdb::PhysicalJoin {
 public:
     PhysicalIndexedJoin(duckdb::PhysicalPlan& plan, duckdb::LogicalOperator& join, JoinDefinition definition)
-        : PhysicalJoin(plan, join, duckdb::PhysicalOperatorType::EXTENSION, definition.plan.join_type,
+        : PhysicalJoin(plan, join, duckdb::PhysicalOperatorType::EXTENSION, definition.join_type,
                        join.estimated_cardinality),
           definition_(std::move(definition)) {}
 
     [[nodiscard]] std::string GetName() const override { return "INDEXED_JOIN"; }
     [[nodiscard]] bool IsSink() const override { return true; }
-    [[nodiscard]] bool IsSource() const override { return duckdb::IsRightOuterJoin(join_type); }
+    [[nodiscard]] bool IsSource() const override {
+        return definition_.is_multipass || duckdb::IsRightOuterJoin(join_type);
+    }
 
     duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
         return duckdb::make_uniq<JoinState>(context, definition_, children[kRightSide].get().types);
@@ -258,6 +411,10 @@ public:
     duckdb::OperatorResultType ExecuteInternal(ExecutionContext& context, DataChunk& input, DataChunk& chunk,
                                                duckdb::GlobalOperatorState& /*global_state*/,
                                                duckdb::OperatorState& state) const override {
+        if (definition_.is_multipass) {
+            GetState().AppendProbeRows(input);
+            return duckdb::OperatorResultType::NEED_MORE_INPUT;
+        }
         bool& has_more_output = state.Cast<ProbeState>().has_more_output;
         if (!has_more_output) {
             GetState().StartChunk(input);
@@ -273,9 +430,10 @@ public:
 
     duckdb::SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
                                      duckdb::OperatorSourceInput& input) const override {
-        return GetState().ReadUnmatchedRows(input.global_state.Cast<UnmatchedRowsState>().next_row, chunk)
-                   ? duckdb::SourceResultType::HAVE_MORE_OUTPUT
-                   : duckdb::SourceResultType::FINISHED;
+        uint32_t& next_row = input.global_state.Cast<UnmatchedRowsState>().next_row;
+        const bool has_rows = definition_.is_multipass ? GetState().ReadMultipassRows(chunk)
+                                                       : GetState().ReadUnmatchedRows(next_row, chunk);
+        return has_rows ? duckdb::SourceResultType::HAVE_MORE_OUTPUT : duckdb::SourceResultType::FINISHED;
     }
 
 private:
@@ -293,11 +451,17 @@ private:
 
 class LogicalIndexedJoin final : public duckdb::LogicalExtensionOperator {
 public:
-    LogicalIndexedJoin(duckdb::LogicalOperator& join, LookupPlan plan, const BuildScheduler& scheduler)
+    LogicalIndexedJoin(duckdb::LogicalOperator& join, LookupPlan plan, const BuildScheduler& scheduler,
+                       bool is_multipass)
         : bindings_(join.GetColumnBindings()),
-          definition_{.plan = std::move(plan),
-                      .has_spilling_alternative = !staging::HasResidualPredicate(join),
+          definition_{.join_type = plan.join_type,
+                      .is_multipass = is_multipass,
+                      .plan = std::move(plan),
                       .scheduler = scheduler} {
+        if (is_multipass) {
+            using enum duckdb::JoinType;
+            definition_.plan.join_type = definition_.join_type == SEMI || definition_.join_type == ANTI ? SEMI : INNER;
+        }
         children = std::move(join.children);
         SetEstimatedCardinality(join.estimated_cardinality);
         for (const size_t side : {kLeftSide, kRightSide}) {
@@ -354,13 +518,16 @@ bool BenefitsFromIndexes(const duckdb::LogicalOperator& join) {
            IsIntegerOrdered(conditions[0].right->return_type);
 }
 
-void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler) {
+void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
+                 bool replaces_hash_joins) {
     const bool is_required = staging::HasResidualPredicate(*plan);
-    if (!is_required && (context.config.force_external || !BenefitsFromIndexes(*plan))) {
+    const bool is_multipass = context.config.force_external && (is_required || replaces_hash_joins) &&
+                              plan->type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    if (!is_required && !is_multipass && (context.config.force_external || !BenefitsFromIndexes(*plan))) {
         return;
     }
     if (auto lookups = PlanLookups(context, *plan, kLeftSide)) {
-        plan = duckdb::make_uniq<LogicalIndexedJoin>(*plan, std::move(*lookups), scheduler);
+        plan = duckdb::make_uniq<LogicalIndexedJoin>(*plan, std::move(*lookups), scheduler, is_multipass);
     } else if (is_required) {
         throw Error(ErrorCode::kInvalidPlan, "no operator can evaluate the predicate of a join of type={}",
                     duckdb::JoinTypeToString(staging::GetJoinType(*plan)));
@@ -368,21 +535,22 @@ void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildSched
 }
 
 void ReplaceSubtreeJoins(ClientContext& context, TableIndexAllocator& indexes, OperatorPointer& plan,
-                         const BuildScheduler& scheduler) {
+                         const BuildScheduler& scheduler, bool replaces_hash_joins) {
     for (auto& child : plan->children) {
         const BindingList bindings = child->GetColumnBindings();
-        ReplaceSubtreeJoins(context, indexes, child, scheduler);
+        ReplaceSubtreeJoins(context, indexes, child, scheduler, replaces_hash_joins);
         ReplaceBindings(*plan, bindings, child->GetColumnBindings());
     }
-    ReplaceJoin(context, plan, scheduler);
+    ReplaceJoin(context, plan, scheduler, replaces_hash_joins);
     RewriteAsofOuterJoin(indexes, plan);
 }
 
 }  // namespace
 
-void ReplaceJoins(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler) {
+void ReplaceJoins(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
+                  bool replaces_hash_joins) {
     TableIndexAllocator indexes(*plan);
-    ReplaceSubtreeJoins(context, indexes, plan, scheduler);
+    ReplaceSubtreeJoins(context, indexes, plan, scheduler, replaces_hash_joins);
 }
 
 }  // namespace splitplan

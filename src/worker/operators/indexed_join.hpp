@@ -7,8 +7,11 @@
 namespace splitplan {
 
 /// Replaces the ASOF joins of `plan` and those with an inequality, a disjunction or a residual predicate. The
-/// replacement holds its right child in memory. If that is too large and DuckDB's operator can execute the join, it
-/// fails so that the task is repeated with force_external, which keeps that operator. It runs on one thread.
-void ReplaceJoins(duckdb::ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler);
+/// replacement holds its right child in memory. If that is too large, it fails so that the task is repeated with
+/// force_external. That keeps DuckDB's operator if it can execute the join, unless `replaces_hash_joins` is set.
+/// Otherwise the replacement buffers both children, and joins all left rows with one part of the right rows at a time.
+/// It runs on one thread.
+void ReplaceJoins(duckdb::ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
+                  bool replaces_hash_joins = false);
 
 }  // namespace splitplan

@@ -158,6 +158,10 @@ void RowGroupCursor::FinishRowGroup() {
     RowGroup& row_group = row_groups_.front();
     for (size_t index = 0; index < row_group.columns.size(); ++index) {
         auto& request = row_group.columns[index].request;
+        if (const CachedColumn* result = request ? request->GetResult() : nullptr) {
+            columns_[index].max_chunk_bytes =
+                std::max(columns_[index].max_chunk_bytes.value_or(0), result->memory_bytes);
+        }
         if (const auto row_count = request ? request->FinishUse() : std::nullopt) {
             columns_[index].run_row_count += position_.run_row_count;
             columns_[index].read_row_count += std::min(*row_count, position_.run_row_count);
@@ -360,7 +364,7 @@ void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
             row_group.request_version = request_version_;
         }
         byte_count += row_group.requested_bytes;
-        if (byte_count >= kMaxRequestedBytes) {
+        if (byte_count >= std::min(kMaxRequestedBytes, task_.column_cache.GetTaskShareBytes())) {
             return;
         }
     }
@@ -369,8 +373,12 @@ void RowGroupCursor::RequestColumns(bool includes_unfiltered_columns) {
 void RowGroupCursor::RequestColumn(RowGroup& row_group, size_t column_index) {
     const CachedColumn* result =
         row_group.columns[column_index].request.emplace(cache_client_, row_group, columns_[column_index]).FindResult();
-    row_group.requested_bytes +=
-        result != nullptr ? result->memory_bytes : kBytesPerUnloadedValue * row_group.row_count;
+    // A nested column is never read by page, and its size is unknown until one of its chunks is loaded.
+    const Column& column = columns_[column_index];
+    const uint64_t estimated_bytes =
+        std::max(kBytesPerUnloadedValue * row_group.row_count,
+                 column.max_chunk_bytes.value_or(column.chunk_id.type.IsNested() ? kMaxRequestedBytes : 0));
+    row_group.requested_bytes += result != nullptr ? result->memory_bytes : estimated_bytes;
     row_group.prefetched_bytes.reset();
     proto::ExecutionStatistics& statistics = task_.statistics;
     if (result != nullptr) {

@@ -78,6 +78,7 @@ private:
         // Sums over the finished row groups that requested the column.
         uint64_t run_row_count = 0;
         uint64_t read_row_count = 0;
+        std::optional<uint64_t> max_chunk_bytes;  ///< Of the results for the finished row groups.
 
         [[nodiscard]] bool IsReadDensely() const;
     };

@@ -33,7 +33,6 @@ def check_grouped_aggregate(cluster, call):
     assert is_running(worker_pid)
 
 
-@pytest.mark.xfail(reason="malloc_bypasses_memory_limit", strict=False)
 def test_reservoir_quantile_stays_within_memory_limit(small_cluster):
     check_grouped_aggregate(small_cluster, "reservoir_quantile(weight, 0.5)")
 
@@ -57,7 +56,6 @@ def check_memory_after_timeouts(cluster, expression):
     assert resident_bytes <= LIMIT_BYTES, f"the idle worker has resident_mib={resident_bytes // MIB}, limit_mib=512"
 
 
-@pytest.mark.xfail(reason="malloc_bypasses_memory_limit", strict=False)
 def test_cancelled_normalization_frees_its_memory(small_cluster):
     # Canonical ordering of the combining characters takes quadratic time.
     text = "repeat(chr(769) || chr(803), 200000 + id) || repeat('a', 20000000 + id)"

@@ -35,12 +35,10 @@ def check_spill(start_cluster, run_load):
     match_all_keys(start_cluster, run_load, 1024, "md5(i::VARCHAR) || repeat('x', 60)", 4_000_000)
 
 
-@pytest.mark.xfail(reason="merge_exceeds_worker_memory", strict=False)
 def test_merge_stays_within_worker_memory(start_cluster):
     check_memory(start_cluster, run_merge)
 
 
-@pytest.mark.xfail(reason="merge_exceeds_worker_memory", strict=False)
 def test_merge_on_string_keys_spills(start_cluster):
     check_spill(start_cluster, run_merge)
 

@@ -34,7 +34,6 @@ def check_memory_after_refusals(cluster, query):
     assert resident_bytes <= LIMIT_BYTES, f"the idle worker has resident_mib={resident_bytes // MIB}, limit_mib=512"
 
 
-@pytest.mark.xfail(reason="refused_window_leaks_worker_memory", strict=True)
 def test_refused_window_aggregate_frees_its_memory(small_cluster):
     frame = "PARTITION BY depot ORDER BY id ROWS BETWEEN 30 PRECEDING AND 30 FOLLOWING EXCLUDE GROUP"
     query = f"SELECT max(len(top)) FROM (SELECT approx_top_k(parcel, 20) OVER ({frame}) AS top FROM wh.scans)"
@@ -43,3 +42,27 @@ def test_refused_window_aggregate_frees_its_memory(small_cluster):
 
 def test_refused_grouped_aggregate_frees_its_memory_control(small_cluster):
     check_memory_after_refusals(small_cluster, "SELECT length(string_agg(repeat(parcel, 100))) FROM wh.scans")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pytest.param(
+            """SELECT approx_top_k(parcel, 20) OVER (ORDER BY id ROWS BETWEEN 5 PRECEDING AND 5 FOLLOWING
+                                                     EXCLUDE CURRENT ROW) AS value FROM wh.scans WHERE id < 4000""",
+            id="right_part_of_frame",
+        ),
+        pytest.param(
+            "SELECT [id], max(repeat(parcel, 100)) AS value FROM wh.scans WHERE id < 20000 GROUP BY 1 LIMIT 1",
+            id="unread_groups",
+        ),
+    ],
+)
+def test_successful_aggregate_frees_its_states(small_cluster, rows):
+    (worker_pid,) = small_cluster.get_pids("worker")
+    connection = small_cluster.connect().execute("SET splitplan_result_cache = false")
+    with monitor_resident_memory([worker_pid], kill_bytes=5 * LIMIT_BYTES):
+        for _ in range(2 * QUERY_COUNT):
+            assert connection.execute(f"SELECT max(len(value)) > 0 FROM ({rows})").fetchall() == [(True,)]
+    time.sleep(1)
+    assert 0 < get_resident_bytes(worker_pid) <= LIMIT_BYTES

@@ -21,7 +21,6 @@ def check_memory(start_cluster, worker_memory_mib, query, key):
     assert get_peak_memory_mib(cluster.get_pids("worker")[0]) <= worker_memory_mib * MAX_EXCESS_FACTOR
 
 
-@pytest.mark.xfail(reason="string_scan_exceeds_worker_memory", strict=False)
 @pytest.mark.parametrize(("worker_memory_mib", "query"), CASES)
 def test_strings_of_92_bytes_stay_within_limit(start_cluster, worker_memory_mib, query):
     check_memory(start_cluster, worker_memory_mib, query, "md5(i::VARCHAR) || repeat('x', 60)")

@@ -72,7 +72,6 @@ def check_oversized_query(cluster, query):
     )
 
 
-@pytest.mark.xfail(reason="upload_fills_worker_disk", strict=False)
 def test_oversized_upload_fails_alone(small_disk_cluster):
     note = "md5(i::VARCHAR) || md5((i + 1e9)::VARCHAR) || md5((i + 2e9)::VARCHAR)"
     local_rows = f"SELECT i AS id, {note} AS note FROM range(3000000) t(i)"

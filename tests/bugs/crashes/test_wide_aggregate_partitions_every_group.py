@@ -1,6 +1,5 @@
 """A grouped query with a column per day must take about as long with 1,100 columns as with 700."""
 
-import pytest
 
 CHARGES = """
     SELECT (hash(i) % 30000)::INTEGER AS customer, (hash(i, 1) % 1100)::INTEGER AS day, (i % 100)::DOUBLE AS amount
@@ -18,7 +17,6 @@ def check_daily_columns(start_cluster, day_count):
     assert connection.execute(query).fetchall() == expected
 
 
-@pytest.mark.xfail(reason="wide_aggregate_partitions_every_group", strict=False)
 def test_1100_sums(start_cluster):
     check_daily_columns(start_cluster, 1100)
 

@@ -4,7 +4,6 @@ import re
 from pathlib import Path
 
 import duckdb
-import pytest
 
 LIMIT_MIB = 512
 # docs/workers.md allows the resident memory to exceed the limit by up to a fifth.
@@ -43,12 +42,10 @@ def check_embeddings(start_cluster, row_count, element_count):
     check_join(start_cluster, rows, f"embedding::FLOAT[{element_count}]", "sum(l.value[s.item_index + 1])")
 
 
-@pytest.mark.xfail(reason="wide_input_rows_exceed_memory", strict=False)
 def test_60000_texts_of_12_kb(start_cluster):
     check_texts(start_cluster, 60_000, 384)
 
 
-@pytest.mark.xfail(reason="wide_input_rows_exceed_memory", strict=False)
 def test_200000_mostly_null_embeddings(start_cluster):
     check_embeddings(start_cluster, 200_000, 1536)
 
@@ -75,12 +72,10 @@ def check_remote_texts(start_cluster, query):
     assert get_peak_resident_mib(pid) <= limit_mib * 6 // 5
 
 
-@pytest.mark.xfail(reason="wide_input_rows_exceed_memory", strict=False)
 def test_broadcast_of_remote_texts(start_cluster):
     query = "SELECT count_if(contains(note, code)) FROM wh.shipments JOIN wh.notes USING (id)"
     check_remote_texts(start_cluster, query)
 
 
-@pytest.mark.xfail(reason="string_scan_exceeds_worker_memory", strict=False)
 def test_scan_of_remote_texts_control(start_cluster):
     check_remote_texts(start_cluster, "SELECT count_if(contains(note, 'code1')) FROM wh.notes")

@@ -40,7 +40,6 @@ def make_upload_query(row_count, note_bytes):
         WHERE contains(note, code::VARCHAR)"""
 
 
-@pytest.mark.xfail(reason="wide_rows_exceed_worker_memory", strict=False)
 def test_upload_of_long_strings_stays_within_memory_limit(small_cluster):
     check_peak_memory(small_cluster, make_upload_query(row_count=12_000, note_bytes=50_000))
 
@@ -55,7 +54,6 @@ def check_point_query(cluster, row_count, document_bytes):
     check_peak_memory(cluster, "SELECT length(document) FROM wh.documents WHERE id = 7")
 
 
-@pytest.mark.xfail(reason="wide_rows_exceed_worker_memory", strict=False)
 def test_point_query_on_long_strings_stays_within_memory_limit(small_cluster):
     check_point_query(small_cluster, row_count=2_000, document_bytes=250_000)
 

@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from bugs.isolation_support import MIB
 from bugs.saturation_support import connect_uncached, read_status_bytes
 from harness.cluster import connect_plain_duckdb
@@ -36,7 +34,6 @@ def measure_peak_mib(start_cluster, tmp_path, session_count):
     return resident_mib - file_mib
 
 
-@pytest.mark.xfail(reason="worker_memory_limit", strict=False)
 def test_twelve_concurrent_aggregates(start_cluster, tmp_path):
     assert measure_peak_mib(start_cluster, tmp_path, session_count=12) <= MEMORY_LIMIT_MIB
 

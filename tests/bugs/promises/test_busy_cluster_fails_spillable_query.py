@@ -64,6 +64,5 @@ def test_query_succeeds_on_idle_cluster_control(small_cluster):
     check_query_beside(small_cluster, other_session_count=0)
 
 
-@pytest.mark.xfail(reason="busy_cluster_fails_spillable_query", strict=False)
 def test_query_succeeds_beside_busy_user(small_cluster):
     check_query_beside(small_cluster, other_session_count=12)

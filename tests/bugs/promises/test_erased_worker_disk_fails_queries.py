@@ -3,7 +3,6 @@
 import shutil
 
 import duckdb
-import pytest
 
 from bugs.faults_support import get_process, kill_process
 
@@ -40,12 +39,10 @@ def check_load(start_cluster, restarts):
     assert result.returncode in (0, 75), result.stderr
 
 
-@pytest.mark.xfail(reason="erased_worker_disk_fails_queries", strict=True)
 def test_query_after_erasing_a_worker_directory(start_cluster):
     check_query(start_cluster, restarts=False)
 
 
-@pytest.mark.xfail(reason="erased_worker_disk_fails_queries", strict=True)
 def test_load_after_erasing_a_coordinator_directory(start_cluster):
     check_load(start_cluster, restarts=False)
 

@@ -41,7 +41,6 @@ def assert_equal_to_duckdb(cluster, sql):
     assert connection.execute(sql.format("wh.events")).fetchall() == expected
 
 
-@pytest.mark.xfail(reason="refused_instead_of_spill", strict=True)
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_query_spills(warehouse, query_name):
     assert_equal_to_duckdb(warehouse, QUERIES[query_name])
@@ -59,10 +58,35 @@ def count_first_matches(cluster, key_sql):
     return cluster.connect().execute("SET splitplan_statement_timeout_seconds = 120").execute(sql).fetchone()[0]
 
 
-@pytest.mark.xfail(reason="refused_instead_of_spill", strict=True)
 def test_frequent_key_on_both_sides(warehouse):
     assert count_first_matches(warehouse, "id // 6000000") == 1000
 
 
 def test_rare_keys_control(warehouse):
     assert count_first_matches(warehouse, "id // 6") == 1000
+
+
+@pytest.mark.parametrize("join_type", ["LEFT", "RIGHT", "FULL", "SEMI", "ANTI"])
+def test_multipass_join_keeps_unmatched_rows(warehouse, join_type):
+    # Each key has two rows on each side, which are far apart, so their matches are found in different passes.
+    rows = "(SELECT id, nullif(id % 1500000, 7) AS key, digest FROM {0} WHERE id < 3000000)"
+    sides = (
+        f"{rows} a {{1}} JOIN {rows} b ON a.key = b.key AND a.digest || b.digest LIKE '%a%a%a%a%a%' AND a.id <> b.id"
+    )
+    pairs = f"SELECT a.id AS left_id, b.id AS right_id FROM {sides}"
+    path = f"'{warehouse.directory}/events.parquet'"
+    oracle = connect_plain_duckdb(threads=2)
+    oracle.execute(f"CREATE TABLE pairs AS {pairs.format(path, 'INNER')}")
+    unmatched_left = "SELECT range, NULL FROM range(3000000) WHERE range NOT IN (SELECT left_id FROM pairs)"
+    unmatched_right = "SELECT NULL, range FROM range(3000000) WHERE range NOT IN (SELECT right_id FROM pairs)"
+    expected_rows = {
+        "LEFT": f"FROM pairs UNION ALL {unmatched_left}",
+        "RIGHT": f"FROM pairs UNION ALL {unmatched_right}",
+        "FULL": f"FROM pairs UNION ALL {unmatched_left} UNION ALL {unmatched_right}",
+        "SEMI": "SELECT DISTINCT left_id, NULL FROM pairs",
+        "ANTI": unmatched_left,
+    }[join_type]
+    actual_rows = pairs.replace("b.id AS", "NULL AS") if join_type in ("SEMI", "ANTI") else pairs
+    checksum = "SELECT count(*), sum(hash(left_id, right_id::BIGINT)) FROM ({}) result(left_id, right_id)"
+    actual = warehouse.connect().execute(checksum.format(actual_rows.format("wh.events", join_type))).fetchall()
+    assert actual == oracle.execute(checksum.format(expected_rows)).fetchall()

@@ -23,7 +23,6 @@ def check_deletion(start_cluster, deleted_tenths):
     return cluster
 
 
-@pytest.mark.xfail(reason="wide_rows_cannot_be_deleted", strict=True)
 def test_deletion_of_most_rows(start_cluster):
     check_deletion(start_cluster, deleted_tenths=7)
 

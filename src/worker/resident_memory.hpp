@@ -1,0 +1,39 @@
+// Keeps the whole process within its memory limit, including the memory that no share covers.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "proto/config.pb.h"
+#include "scan/column_cache.hpp"
+
+namespace splitplan {
+
+/// Measures the resident memory. Near the limit, it releases free pages, and then shrinks the column cache.
+/// Thread-safe.
+class ResidentMemory {
+public:
+    explicit ResidentMemory(const proto::WorkerConfig& config);
+
+    /// Sets the capacity of `cache` to what the rest of the process leaves. Call it periodically.
+    void ResizeCache(ColumnCache& cache);
+    /// Returns true if `byte_count` more bytes fit within the limit. It can wait for the next ResizeCache, because the
+    /// calling thread can hold the cache's mutex.
+    bool TryMakeRoom(uint64_t byte_count);
+    /// A DecoderRunner. Throws LIMIT_EXCEEDED if `decode` is too large for the worker, and OVERLOADED if other work
+    /// holds the memory.
+    void RunDecoder(const std::function<void()>& decode);
+
+private:
+    void WaitForDecoderRoom(uint64_t decoder_bytes, uint64_t added_bytes);
+
+    uint64_t limit_bytes_;
+    uint64_t headroom_bytes_;  ///< The column cache leaves this much of the limit free.
+    std::mutex mutex_;
+    std::condition_variable cache_resized_;
+    uint64_t requested_bytes_ = 0;  ///< By the calls that wait for the next resize.
+    uint64_t started_resize_count_ = 0;
+    uint64_t finished_resize_count_ = 0;
+};
+
+}  // namespace splitplan
