@@ -14,7 +14,8 @@ scan loop finds the row ends. In 8,000 generated files, malformed ones included,
 DuckDB with one buffer, except for 3 unclosed quotes that only the extension reports.
 
 The comparison also showed that DuckDB returns no row if both `strict_mode = true` and `new_line = '\r\n'` are given.
-The binding now clears the flag that selects that code.
+The binding now clears the flag that selects that code. DuckDB also dropped the rest of the buffer if a skipped row had
+text after a closing quote, so the scanner skips those rows itself.
 
 **Failed attempt.** Examining the bytes at each boundary in advance, and reading an affected file as one buffer, missed
 pipes, [other encodings](bug-csv_boundary_check_ignores_encoding.md) and long lines.

@@ -80,3 +80,9 @@ def test_explicit_strict_mode_with_crlf(client, tmp_path):
     path.write_bytes(b"id,note\r\n1,a\r\n2,b\r\n")
     sql = rf"FROM read_csv('{path}', {COLUMNS}, strict_mode = true, new_line = '\r\n')"
     assert client.execute(sql).fetchall() == [(1, "a"), (2, "b")]
+
+
+def test_title_with_text_after_quote_is_skipped(client, tmp_path):
+    path = tmp_path / "input.csv"
+    path.write_text('"Report" Q1\nid,note\n1,a\n2,b\n')
+    assert client.execute(f"FROM read_csv('{path}', {COLUMNS}, skip = 1)").fetchall() == [(1, "a"), (2, "b")]

@@ -2,6 +2,7 @@
 
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/execution/operator/csv_scanner/csv_file_scanner.hpp>
+#include <duckdb/execution/operator/csv_scanner/skip_scanner.hpp>
 
 #include <limits>
 
@@ -20,6 +21,42 @@ duckdb::shared_ptr<duckdb::CSVBufferManager> CreateEmptyBuffers(duckdb::ClientCo
         context, file_system.OpenFile("/dev/null", duckdb::FileFlags::FILE_FLAGS_READ), file, options);
     return duckdb::make_shared_ptr<duckdb::CSVBufferManager>(context, options, file, true, std::move(handle));
 }
+
+/// Returns buffers of the file of `scanner` that can be read from the start. DuckDB can have evicted a buffer that it
+/// has passed, and when it rereads one, it disregards the decoder's state and the decoded offsets.
+duckdb::shared_ptr<duckdb::CSVBufferManager> OpenSource(duckdb::StringValueScanner& scanner) {
+    const auto& buffers = scanner.buffer_manager;
+    const auto& options = scanner.state_machine->options;
+    if (buffers->file_handle->IsPipe() ||
+        (options.encoding == "utf-8" && scanner.GetIteratorPosition().buffer_idx == 0)) {
+        return buffers;
+    }
+    return duckdb::make_shared_ptr<duckdb::CSVBufferManager>(buffers->context, options, scanner.csv_file_scan->file,
+                                                             true);
+}
+
+/// Skips the title and the header. DuckDB's scanner drops the rest of the buffer if they have text after a closing
+/// quote.
+class HeaderScanner final : public duckdb::SkipScanner {
+public:
+    using SkipScanner::SkipScanner;
+
+    void SkipRows() {
+        while (cur_buffer_handle && GetResult().row_count < GetResult().rows_to_skip) {
+            if (iterator.pos.buffer_pos < cur_buffer_handle->actual_size) {
+                ParseChunk();
+            } else {
+                iterator.pos = {iterator.pos.buffer_idx + 1, 0};
+                cur_buffer_handle = buffer_manager->GetBuffer(iterator.pos.buffer_idx);
+                buffer_handle_ptr = cur_buffer_handle ? cur_buffer_handle->Ptr() : nullptr;
+            }
+        }
+        iterator.pos.buffer_pos += states.IsCarriageReturn() ? 1 : 0;  // That state exists only for CRLF.
+    }
+
+private:
+    void FinalizeChunkProcess() override {}
+};
 
 }  // namespace
 
@@ -47,24 +84,23 @@ public:
 };
 
 RowAlignedScanner::RowAlignedScanner(duckdb::StringValueScanner& original)
-    : StringValueScanner(original.scanner_idx, original.buffer_manager, original.state_machine, original.error_handler,
-                         original.csv_file_scan, false, original.GetIterator()),
+    : StringValueScanner(original.scanner_idx, OpenSource(original), original.state_machine, original.error_handler,
+                         original.csv_file_scan),
       source_(buffer_manager),
       source_position_(iterator.pos) {
     original.GetIterator().done = true;
     original.buffer_tracker->buffer_idx = std::numeric_limits<uint64_t>::max();  // It would free a buffer twice.
-    auto& context = source_->context;
-    const auto& options = state_machine->options;
-    // When DuckDB rereads a sniffed or evicted buffer, it disregards the decoder's state and the decoded offsets.
-    if (!source_->file_handle->IsPipe() && options.encoding != "utf-8") {
-        source_ = duckdb::make_shared_ptr<duckdb::CSVBufferManager>(context, options, csv_file_scan->file, true);
-        if (const uint64_t row_count = options.GetSkipRows() + (options.GetHeader() ? 1 : 0); row_count > 0) {
-            source_position_ = SkipCSVRows(source_, state_machine, row_count).pos;
-        }
+    if (const uint64_t row_count =
+            state_machine->options.GetSkipRows() + (state_machine->dialect_options.header.GetValue() ? 1 : 0);
+        row_count > 0) {
+        HeaderScanner header(source_, state_machine, error_handler, row_count);
+        header.SkipRows();
+        source_position_ = header.GetIteratorPosition();
+        lines_read = header.GetLinesRead();
     }
     source_buffer_ = source_->GetBuffer(source_position_.buffer_idx);
     text_offset_ = (source_position_.buffer_idx * source_->GetBufferSize()) + source_position_.buffer_pos;
-    buffer_manager = CreateEmptyBuffers(context, csv_file_scan->file);
+    buffer_manager = CreateEmptyBuffers(source_->context, csv_file_scan->file);
     states.Initialize();
     iterator.done = true;
     result_ = &StringValueScanner::ParseChunk();  // Parses nothing, and is the only access to the result.

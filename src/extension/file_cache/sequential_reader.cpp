@@ -106,12 +106,10 @@ void ScanFiles(duckdb::ClientContext& context, duckdb::TableFunctionInput& input
         chunk.Reset();
         // NOLINTNEXTLINE(cppcoreguidelines-pro-type-static-cast-downcast): the dynamic type is DuckDB's.
         auto& scanner = static_cast<CsvLocalState&>(*local_state.local_state).scanner;
-        if (!scanner->FinishedIterator() && dynamic_cast<RowAlignedScanner*>(scanner.get()) == nullptr) {
+        if (dynamic_cast<RowAlignedScanner*>(scanner.get()) == nullptr) {
             scanner = duckdb::make_uniq<RowAlignedScanner>(*scanner);
         }
-        if (auto* aligned_scanner = dynamic_cast<RowAlignedScanner*>(scanner.get())) {
-            aligned_scanner->ReadChunk(chunk);
-        }
+        dynamic_cast<RowAlignedScanner&>(*scanner).ReadChunk(chunk);
         output.SetCardinality(chunk.size());
         if (chunk.size() > 0) {
             files.multi_file_reader->FinalizeChunk(context, files, *local_state.reader, *local_state.reader_data, chunk,
