@@ -1,14 +1,18 @@
 #include "planner/staging/broadcast_join.hpp"
 
+#include <duckdb/planner/expression/bound_unnest_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_unnest.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include <algorithm>
 #include <utility>
 
+#include "planner/corrections/sort_keys.hpp"
 #include "planner/determinism.hpp"
+#include "planner/joins/join_terms.hpp"
 #include "planner/staging/join_properties.hpp"
 #include "planner/staging/key_semi_join.hpp"
 #include "planner/staging/partial_aggregate_merger.hpp"
@@ -81,6 +85,42 @@ void DeduplicateOperands(StageBuilder& builder, BroadcastJoin& join) {
     join.distributed_rows = builder.GatherRows(std::move(join.distributed_rows), std::nullopt, merger);
 }
 
+/// Reduces the distributed rows to each task's extreme operands of `inequality` for each key, and gathers them. If any
+/// row satisfies it, an extreme one does.
+void KeepExtremeOperands(StageBuilder& builder, BroadcastJoin& join, duckdb::JoinCondition& inequality) {
+    auto& context = builder.GetContext();
+    const size_t side = 1 - join.broadcast_side;
+    const auto group_index = builder.AllocateTableIndex();
+    const auto aggregate_index = builder.AllocateTableIndex();
+    ExpressionList keys;
+    for (auto* condition : GetKeyConditions(*join.node)) {
+        auto& operand = GetOperand(*condition, side);
+        operand = AddOutputColumn(keys, group_index, std::move(operand));
+    }
+    auto grouping = MakeGrouping(group_index, aggregate_index, std::move(keys));
+    auto& operand = GetOperand(inequality, side);
+    const auto type = operand->return_type;
+    ExpressionList extremes;
+    for (const char* name : {"min", "max"}) {
+        extremes.push_back(AddOutputColumn(grouping->expressions, aggregate_index,
+                                           BindAggregateCall(context, name, MakeExpressionList(operand->Copy()))));
+    }
+    auto columns = grouping->GetColumnBindings();
+    const auto merger = MakePartialAggregateMerger(builder, grouping->Cast<duckdb::LogicalAggregate>());
+    auto rows = ApplyOperator(context, std::move(grouping), std::move(join.distributed_rows), columns);
+    rows.row_count = columns.size() > extremes.size() ? join.broadcast_rows.row_count : 1;
+    rows = builder.GatherRows(std::move(rows), std::nullopt, merger);
+
+    auto unnest = duckdb::make_uniq<duckdb::LogicalUnnest>(builder.AllocateTableIndex());
+    auto element = duckdb::make_uniq<duckdb::BoundUnnestExpression>(type);
+    columns.resize(columns.size() - extremes.size());
+    columns.emplace_back(unnest->unnest_index, 0);
+    element->child = BindScalarCall(context, "list_value", std::move(extremes));
+    unnest->expressions.push_back(std::move(element));
+    operand = MakeColumnReference(type, columns.back());
+    join.distributed_rows = ApplyOperator(context, std::move(unnest), std::move(rows), columns);
+}
+
 /// Appends a unique BIGINT column to complete `rows` and broadcasts them.
 Fragment AppendRowNumbers(StageBuilder& builder, Fragment rows) {
     auto row_number = duckdb::make_uniq<duckdb::BoundWindowExpression>(duckdb::ExpressionType::WINDOW_ROW_NUMBER,
@@ -142,16 +182,20 @@ BroadcastJoin JoinByRowNumber(StageBuilder& builder, Fragment numbered_rows, Fra
 }
 
 /// Returns the broadcast rows with a match if `type` is SEMI, or without one if it is ANTI. Each task reports at most
-/// one row per broadcast row.
+/// two rows per broadcast row.
 Fragment FilterBroadcastRows(StageBuilder& builder, BroadcastJoin join, JoinType type, const BindingList& required) {
     if (IsEquiJoin(*join.node)) {
         DropUnmatchedKeys(builder, join);
+        DeduplicateOperands(builder, join);
+    } else if (auto* inequality = FindOnlyInequality(builder.GetContext(), *join.node)) {
+        DropUnmatchedKeys(builder, join);
+        KeepExtremeOperands(builder, join, *inequality);
     } else {
         NumberBroadcastRows(builder, join);
         auto matches = FindMatches(builder, join, {join.broadcast_rows.columns.back()});
         join = JoinByRowNumber(builder, std::move(join.broadcast_rows), std::move(matches));
+        DeduplicateOperands(builder, join);
     }
-    DeduplicateOperands(builder, join);
     MoveBroadcastToSide(join, kLeftSide);
     join.node->Cast<duckdb::LogicalJoin>().join_type = type;
     return JoinInOneTask(builder, std::move(join), required);
@@ -269,6 +313,28 @@ Fragment ApplyAsofJoin(StageBuilder& builder, BroadcastJoin join, const BindingL
 }
 
 }  // namespace
+
+duckdb::JoinCondition* FindOnlyInequality(duckdb::ClientContext& context, duckdb::LogicalOperator& join) {
+    if (join.type != LOGICAL_COMPARISON_JOIN || HasResidualPredicate(join) || HasVolatileExpression(join)) {
+        return nullptr;
+    }
+    auto& conditions = join.Cast<LogicalComparisonJoin>().conditions;
+    const auto condition = std::ranges::find_if_not(conditions, IsEquality);
+    if (GetKeyConditions(join).size() + 1 != conditions.size() ||
+        (!IsInequality(*condition) && condition->comparison != duckdb::ExpressionType::COMPARE_NOTEQUAL)) {
+        return nullptr;
+    }
+    // min and max would apply a collation again, and do not order nested NULLs or time zones as a join does.
+    const auto& type = condition->left->return_type;
+    const bool is_collated =
+        type.id() == duckdb::LogicalTypeId::VARCHAR &&
+        (IsChangedBySort(context, type) || IsChangedBySort(context, condition->right->return_type));
+    // DuckDB's nested loop semi join does not support intervals.
+    const bool is_unsupported = type.id() == duckdb::LogicalTypeId::INTERVAL && conditions.size() == 1;
+    return is_unsupported || type.IsNested() || type.id() == duckdb::LogicalTypeId::TIME_TZ || is_collated
+               ? nullptr
+               : &*condition;
+}
 
 Fragment ApplyBroadcastJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required) {
     if (join.distributed_rows.IsComplete()) {

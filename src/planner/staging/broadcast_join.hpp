@@ -2,6 +2,8 @@
 // reduce their rows to a summary, and one task joins the broadcast rows to the summaries.
 #pragma once
 
+#include <duckdb/planner/joinside.hpp>
+
 #include "planner/staging/stage_builder.hpp"
 
 namespace splitplan::staging {
@@ -12,6 +14,9 @@ struct BroadcastJoin {
     Fragment broadcast_rows;  ///< A result of StageBuilder::BroadcastRows.
     Fragment distributed_rows;
 };
+
+/// Returns the condition of `join` that is no key, if there is exactly one and the extremes of its operands decide it.
+duckdb::JoinCondition* FindOnlyInequality(duckdb::ClientContext& context, duckdb::LogicalOperator& join);
 
 Fragment ApplyBroadcastJoin(StageBuilder& builder, BroadcastJoin join, const BindingList& required);
 

@@ -8,6 +8,9 @@
 
 #include "planner/determinism.hpp"
 #include "planner/joins/join_terms.hpp"
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/opaque_ids.hpp"
+#include "planner/staging/broadcast_join.hpp"
 #include "planner/staging/cardinality.hpp"
 #include "planner/staging/fragment.hpp"
 #include "planner/staging/join_properties.hpp"
@@ -142,6 +145,52 @@ OperatorPointer RewriteDelimJoin(const StageBuilder& builder, OperatorPointer no
     return selection;
 }
 
+/// If only the existence of a match matters, replaces the subquery's inner join on one inequality with a semi join. The
+/// former would enumerate all matching pairs.
+void UseSemiJoinInSubquery(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& delim_join) {
+    using enum duckdb::JoinType;
+    if (delim_join.delim_flipped ||
+        (delim_join.join_type != SEMI && delim_join.join_type != ANTI && delim_join.join_type != MARK)) {
+        return;
+    }
+    LogicalOperator* parent = &delim_join;
+    while (parent->children.back()->type == LOGICAL_PROJECTION && !HasVolatileExpression(*parent->children.back())) {
+        parent = parent->children.back().get();
+    }
+    LogicalOperator& node = *parent->children.back();
+    if (parent == &delim_join || FindOnlyInequality(context, node) == nullptr || GetJoinType(node) != INNER) {
+        return;
+    }
+    auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
+    const size_t scan_side = join.children[kLeftSide]->type == LOGICAL_DELIM_GET ? kLeftSide : kRightSide;
+    if (join.children[scan_side]->type != LOGICAL_DELIM_GET) {
+        return;
+    }
+    // DuckDB can select either column of an equality.
+    BindingList other_keys;
+    BindingList scanned_keys;
+    for (auto* condition : GetKeyConditions(join)) {
+        const auto other_key = GetReferencedBinding(*GetOperand(*condition, 1 - scan_side));
+        const auto scanned_key = GetReferencedBinding(*GetOperand(*condition, scan_side));
+        if (other_key && scanned_key && HasBinaryEquality(condition->left->return_type)) {
+            other_keys.push_back(*other_key);
+            scanned_keys.push_back(*scanned_key);
+        }
+    }
+    BindingList other_columns = join.children[1 - scan_side]->GetColumnBindings();
+    std::erase_if(other_columns, [&](auto column) { return FindBinding(other_keys, column).has_value(); });
+    if (HasExpression(*parent, [&](auto& output) { return ReadsAnyOf(output, other_columns); })) {
+        return;
+    }
+    ReplaceBindings(*parent, other_keys, scanned_keys);
+    if (scan_side == kRightSide) {
+        SwapJoinSides(join);
+    }
+    join.join_type = SEMI;
+    join.left_projection_map.clear();
+    join.right_projection_map.clear();
+}
+
 }  // namespace
 
 OperatorPointer RewriteCorrelatedExists(const StageBuilder& builder, OperatorPointer node) {
@@ -157,6 +206,9 @@ OperatorPointer RewriteCorrelatedExists(const StageBuilder& builder, OperatorPoi
     };
     mirror_join();
     node = RewriteDelimJoin(builder, std::move(node));
+    if (node->type == LOGICAL_DELIM_JOIN && !IsDistributed(*node->children[kLeftSide])) {
+        UseSemiJoinInSubquery(builder.GetContext(), node->Cast<duckdb::LogicalComparisonJoin>());
+    }
     mirror_join();
     return node;
 }

@@ -7,7 +7,7 @@ namespace splitplan::staging {
 
 /// If `node` is a delim semi or anti join of a distributed plan, whose subquery only joins the correlated columns on
 /// conditions that an index finds exactly, returns that join without the deduplication. So it does for any condition if
-/// the deduplication would remove few rows. Otherwise returns `node`.
+/// the deduplication would remove few rows. Otherwise returns `node`, whose subquery can have become a semi join.
 OperatorPointer RewriteCorrelatedExists(const StageBuilder& builder, OperatorPointer node);
 
 }  // namespace splitplan::staging

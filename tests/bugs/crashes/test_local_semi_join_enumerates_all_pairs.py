@@ -24,7 +24,6 @@ def check_count(connections, clauses):
     assert connection.execute(query).fetchall() == oracle.execute(query).fetchall()
 
 
-@pytest.mark.xfail(reason="local_semi_join_enumerates_all_pairs", strict=True)
 @pytest.mark.parametrize("join_type", ["SEMI", "ANTI"])
 def test_join_on_inequality(connections, join_type):
     check_count(connections, f"{join_type} JOIN {CONDITION}")
@@ -35,3 +34,61 @@ def test_join_on_inequality(connections, join_type):
 )
 def test_equivalent_query_control(connections, clauses):
     check_count(connections, clauses)
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "WHERE EXISTS (FROM wh.events WHERE scanned_at < filed_at)",
+        "WHERE NOT EXISTS (FROM wh.events WHERE scanned_at > filed_at + INTERVAL 40 DAY)",
+        "WHERE filed_at > ANY (SELECT scanned_at FROM wh.events)",
+        "SEMI JOIN wh.events ON filed_at <> scanned_at",
+        "WHERE EXISTS (FROM wh.events WHERE scanned_at < filed_at) OR month(filed_at) = 12",
+    ],
+    ids=["exists", "not_exists", "any", "not_equal", "mark"],
+)
+def test_subquery_with_inequality(connections, clauses):
+    connection, oracle = connections
+    extremes = "WITH events AS (SELECT unnest([min(scanned_at), max(scanned_at)]) AS scanned_at FROM wh.events)"
+    expected = oracle.execute(f"{extremes} SELECT count(*) FROM claims {clauses.replace('wh.', '')}").fetchall()
+    assert connection.execute(f"SELECT count(*) FROM claims {clauses}").fetchall() == expected
+
+
+@pytest.mark.parametrize("comparison", ["<", "<=", ">", ">=", "<>"])
+def test_extremes_of_each_type_and_key(cluster, connections, comparison):
+    """Each key has other extremes, and some have only NULLs or one value."""
+    values = "CASE WHEN i % 7 > 0 AND i % 10 > 0 THEN if(i % 10 = 1, 3, i % 23 % (i % 10)) END"
+    rows = f"""
+        SELECT nullif(i % 10, 9) AS key, {values} AS number, if(number = 4, 'nan'::DOUBLE, number / 2) AS fraction,
+               ['a', 'B', 'c', 'D'][number] AS letter  FROM range({{}}) t(i)"""
+    table_name = f"readings_{comparison.encode().hex()}"
+    cluster.create_table(table_name, rows.format(3000))
+    connection, oracle = cluster.connect(), cluster.connect_oracle()
+    for database in (connection, oracle):
+        database.execute(f"CREATE TABLE limits AS SELECT * REPLACE ((key * 3) % 11 AS key) FROM ({rows.format(60)})")
+    for column in ["number", "fraction", "letter", "letter COLLATE nocase", "number * INTERVAL 15 DAY"]:
+        for join_type, key in [
+            ("SEMI", "l.key = r.key"),
+            ("ANTI", "l.key IS NOT DISTINCT FROM r.key"),
+            ("ANTI", "true"),
+        ]:
+            condition = f"{key} AND l.{column} {comparison} r.{column}"
+            matches = f"FROM wh.{table_name} r WHERE {condition}"
+            negation = "NOT" if join_type == "ANTI" else ""
+            select = "SELECT key, number FROM limits l"
+            # Plain DuckDB's own semi join is wrong for a key beside an inequality.
+            reference_sql = f"{select} WHERE {negation} (SELECT count(*) > 0 {matches}) ORDER BY ALL"
+            expected = oracle.execute(reference_sql).fetchall()
+            for clause in [
+                f"{join_type} JOIN wh.{table_name} r ON {condition}",
+                f"WHERE {negation} EXISTS ({matches})",
+                f"WHERE key = 99 OR {negation} EXISTS ({matches})",
+            ]:
+                assert connection.execute(f"{select} {clause} ORDER BY ALL").fetchall() == expected, clause
+
+
+@pytest.mark.xfail(reason="local_semi_join_enumerates_all_pairs", strict=True)
+def test_join_on_two_inequalities(cluster, connections):
+    connection = cluster.connect().execute(CREATE_CLAIMS).execute("SET splitplan_statement_timeout_seconds = 3")
+    sql = f"SELECT count(*) FROM claims SEMI JOIN {CONDITION} AND day(filed_at) <= id"
+    assert connection.execute(sql).fetchone()[0] > 0
