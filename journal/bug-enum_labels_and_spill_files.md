@@ -8,6 +8,9 @@ until its next start.
 **Cause.** DuckDB folds the labels before they are masked, and spill files have names. This is the tester's reading, not
 confirmed by a fix.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix of the labels.** A folded constant that is only output or grouped on gets an opaque id. The cluster still needs one that it
+computes on, as for `PIVOT ... IN tier`; `EXPLAIN` now shows `Labels Sent` for it, and `keys_only` refuses it as before.
+
+**Fix of the spill files.** None yet.
 
 **Test.** `tests/bugs/security/test_enum_labels_and_spill_files.py`

@@ -4,8 +4,13 @@
 
 **Symptom.** Behind a UDF, the rows on which a later cast fails are downloaded.
 
-**Cause.** They are kept so that the client can raise the error. This is the tester's reading, not confirmed by a fix.
+**Cause.** In `is_numeric(code) AND code::INTEGER = 8`, DuckDB fails if and only if the function accepts a code whose cast
+fails. `MakeTrueOrFailedTest` keeps those rows so that the client can decide.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**State.** Open, and no fix meets both promises. The function is opaque and runs only on the client, so the client must receive
+every distinct failing code to know whether the statement fails. The test has 199,800 of them, which do not compress.
+
+**Rejected.** Dropping the failing rows, or all but a sample, loses the error: `code::INTEGER > 5` would silently omit
+`'99999999999'`. Refusing the statement would break one that downloads less than the function alone does.
 
 **Test.** `tests/bugs/security/test_failed_casts_download_rows.py`

@@ -8,11 +8,11 @@ and the column was uploaded as a value.
 **Cause.** DuckDB copies a CTE by serializing it, which restores the statistics that placement hides. Its compressed
 materialization then computed on the column.
 
-**State.** Open. The following attempt passed its tests, but caused `bug-shared_local_cte_is_materialized.md` and was undone.
+**Fix.** `HideLocalStatistics` first runs DuckDB's own expression rewriter and CTE inlining, which are the optimizer's first two
+steps, and then hides the statistics of the copies too. The CTEs that still have several readers are marked as materialized.
 
-**Attempt.** In a statement with a remote table, a CTE with several readers is materialized if it scans a local table that has
-statistics.
+**Failed attempt.** Materializing every such CTE caused `bug-shared_local_cte_is_materialized.md` and was undone.
 
-**Its cost.** `NOT MATERIALIZED` has no effect on such a CTE.
+**Cost.** DuckDB's second inlining step, which follows filter pushdown, no longer applies to those CTEs.
 
 **Tests.** `tests/bugs/security/test_inlined_cte_leaks_local_values.py`.

@@ -13,7 +13,10 @@ moves one input above the remote join, together with the comparison. While an in
 statement timeout, and stops at 16 times `splitplan_max_input_bytes` of buffered rows.
 
 **Cost.** The columns of that comparison are uploaded, so `keys_only` can refuse an inequality, and a selective local
-join no longer reduces the upload. A many-to-many join of an input that has no key to remote rows still runs on the
-client.
+join no longer reduces the upload.
+
+**Still open.** A many-to-many join of an input that has no key to remote rows still runs on the client: two inputs of 2,000 rows
+upload 800,000. Deferring every such join would also defer a selective lookup, and upload the keys that it excludes. Telling them
+apart needs the distinct counts of the inputs, which files do not have.
 
 **Tests.** `tests/bugs/crashes/test_local_many_to_many_join.py` and `tests/sql/test_local_join_order.py`.

@@ -6,16 +6,19 @@
 
 **Cause.** The call made the aggregate a client operator. Expressions moved into local inputs only after the plan was cut.
 
-**State.** Open. The following attempt passed its tests, but caused `bug-local_udf_swallows_interrupt.md` and was undone.
+**Fix.** `TabulateClientFunctions` runs a copy of the operator's input in the cluster, under the `CASE`, `COALESCE`, `AND` and
+`OR` guards of the call, and downloads the ids of its distinct arguments. The client calls the function once on each, and
+the cluster joins the results to the input. The function sees no argument that it did not see before, and no `TRY` hides its errors.
 
-**Attempt.** The same code now also runs before the cut, for client-only calls in filters, in aggregates and in the projections
-below an aggregate or `DISTINCT`. An error is deferred until the cluster uses the row, as for built-in functions.
+**Failed attempts.** Calling the function on every local row under `TRY` caused `bug-local_udf_swallows_interrupt.md` and was
+undone. Moving a call under `keys_only` refused queries that had run, so that policy gets the fix only where ids suffice.
 
-**Failed attempt.** Doing so under `keys_only` refused a query that had run, because the cluster would have computed on the
-function's result. That policy therefore keeps the download.
+**Cost.** Each such call scans the remote input once more, also below a `LIMIT`, and takes a further remote call. The client
+holds the local input as a CTE, which the upload cache does not cover. The function's result, and the other local operands of
+the operator, are uploaded as values if the cluster computes on them.
 
-**Its cost.** The function runs twice on every local row, also on those that the join drops, and its error names the function but
-not the exception. Its result is uploaded as a value if the cluster computes on it. A function with side effects, or with an
-argument that can fail, still runs on downloaded rows.
+**Still open.** The joined rows are downloaded if the call is in a join condition that mixes both sides, or if the input cannot
+run twice with the same rows, as with `random()`, a floating-point sum or a correlated scalar subquery. The same holds for a
+sorted input, a call inside `TRY` beside remote columns, and a function with side effects.
 
-**Tests.** `tests/bugs/security/test_local_udf_downloads_raw_rows.py`.
+**Tests.** `tests/bugs/security/test_local_udf_downloads_raw_rows.py` and `tests/sql/test_function_tables.py`.

@@ -9,6 +9,6 @@ for the failure flag. `TRY` also catches `KeyboardInterrupt`.
 
 **Fix.** That attempt is undone. One call that returns both would cure the wrong answer, but not the lost interrupt.
 
-**Cost.** `local_udf_downloads_raw_rows` is open again.
+**Cost.** None remains: the later fix of `local_udf_downloads_raw_rows` uses no `TRY`.
 
 **Test.** `tests/bugs/wrong_answers/test_local_udf_swallows_interrupt.py`

@@ -9,7 +9,12 @@
 **Fix.** A filter below it keeps the rows on which a clause can act. It evaluates the conditions in the order of the clauses,
 so it raises no further error.
 
-**Cost.** A remote condition is evaluated twice. A condition that reads a local column, is volatile or calls a client-only
-function counts as true, because the filter would otherwise upload values. The rows that reach it are still downloaded.
+A first version ignored every condition that read a local column. The filter now evaluates those too, and tabulates a UDF on
+local columns. Of a condition that the cluster cannot evaluate, it uses the other terms of `AND` and `OR` under `TRY`. So it does
+for all later clauses, because the skipped one can guard them.
 
-**Tests.** `tests/bugs/security/test_merge_downloads_raw_rows.py`.
+**Cost.** A condition is evaluated twice. The local columns that it compares with remote ones are uploaded as values, as for a
+join. Under `keys_only` they are not, so the rows that reach such a term are downloaded, as are those that reach a volatile term or a
+UDF on remote columns.
+
+**Tests.** `tests/bugs/security/test_merge_downloads_raw_rows.py` and `tests/sql/test_function_tables.py`.

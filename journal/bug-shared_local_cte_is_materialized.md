@@ -8,8 +8,8 @@ filtered column.
 **Cause.** The attempt at `inlined_cte_leaks_local_values` materialized such CTEs, which keeps the readers' filters
 above them.
 
-**Fix.** That attempt is undone. Hiding the statistics again after DuckDB's inlining remains to be tried.
+**Fix.** That attempt is undone.
 
-**Cost.** `inlined_cte_leaks_local_values` is open again.
+**Cost.** None remains: the later fix of `inlined_cte_leaks_local_values` keeps the inlining.
 
 **Test.** `tests/bugs/security/test_shared_local_cte_is_materialized.py`

@@ -39,7 +39,7 @@ The cluster still learns the number of labels, the codes of uploaded values, and
 ## Constants that hold labels
 
 `typeof(tier)`, `enum_range(NULL::tier)` and `PIVOT ... IN tier` become strings before placement, so masking does not see
-them. They are still sent. We turned each into the column of a cross product with one local row, which gave it an opaque id, and
+them. A constant that is only output or grouped on now gets an opaque id; `EXPLAIN` reports the others. Earlier, we turned each into the column of a cross product with one local row, which gave it an opaque id, and
 removed that again after a review:
 
 - `s IN enum_range(NULL::code) AND s::INTEGER > 3` became a join, and DuckDB pushed the cast below its guard.

@@ -15,10 +15,12 @@
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
 #include "extension/file_cache/file_cache.hpp"
+#include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
 #include "planner/corrections/collated_arguments.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/folded_labels.hpp"
+#include "planner/placement/local_statistics.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -76,13 +78,13 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     });
     if (state->is_bound_to_remote_table) {
         state->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
-        HideLocalStatistics(*plan);
         PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
         BlockClientFilterPushdown(input.context, *plan);
         state->binds_every_column = BindsEveryColumn(*plan) || HasBoundHiddenSql(input.context);
         if (state->binds_every_column || pins->IsInPivot()) {
             RequireCurrentSchemas(input.context);
         }
+        HideLocalStatistics(input.optimizer, plan);
     }
 }
 
@@ -104,26 +106,28 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     EnableFileCacheRecording(*plan);
-    const auto possible_labels = ConnectionState::Get(input.context)->can_fold_enum_labels
-                                     ? CollectConstantStrings(*plan)
-                                     : std::set<std::string>();
+    PlacementOptions options{.can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
+    if (ConnectionState::Get(input.context)->can_fold_enum_labels) {
+        options.possible_labels = CollectConstantStrings(*plan);
+    }
     bool has_bridge = false;
     // DESCRIBE, for example, looks a table up without scanning it, and the optimizer can remove a scan.
     auto unscanned_tables = ConnectionState::Get(input.context)->bound_tables;
     const bool describes_table = ConnectionState::Get(input.context)->remote_lookup_count > unscanned_tables.size();
     const bool is_explained = IsPlainExplain(*plan);
-    PlaceOperators(input.optimizer.binder, plan, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
-        has_bridge = true;
-        VisitOperators(*fragment.plan, [&](duckdb::LogicalOperator& node) {
-            if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node); scan != nullptr && !scan->at_snapshot_id) {
-                unscanned_tables.erase({fragment.catalog_name, scan->table.name()});
-            }
+    PlaceOperators(
+        input.optimizer.binder, plan, options, [&](RemoteFragment fragment, duckdb::vector<Plan> local_inputs) {
+            has_bridge = true;
+            VisitOperators(*fragment.plan, [&](duckdb::LogicalOperator& node) {
+                if (const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
+                    scan != nullptr && !scan->at_snapshot_id) {
+                    unscanned_tables.erase({fragment.catalog_name, scan->table.name()});
+                }
+            });
+            fragment.binds_every_column = describes_table || ConnectionState::Get(input.context)->binds_every_column;
+            fragment.view_description = is_explained ? ExplainViews(input.context, fragment) : "";
+            return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
         });
-        fragment.possible_labels = possible_labels;
-        fragment.binds_every_column = describes_table || ConnectionState::Get(input.context)->binds_every_column;
-        fragment.view_description = is_explained ? ExplainViews(input.context, fragment) : "";
-        return duckdb::make_uniq<LogicalBridge>(std::move(fragment), std::move(local_inputs));
-    });
     const bool has_unscanned_tables = describes_table || !unscanned_tables.empty();
     if (has_bridge && has_unscanned_tables) {
         PinOpenWarehouses(input.context);

@@ -240,12 +240,13 @@ def find_sent_labels(client, proxy, plain_duckdb):
         "tier = channel, tier < channel, concat(tier, channel), hash(tier, channel)",
         "TRY_CAST(if(sku > 'a', tier, NULL) AS INTEGER)",
         "enum_code(if(channel = 'web', tier, 'web'::tier)), greatest(tier, if(channel = 'app', '#0'::tier, NULL))",
-        "TRY_CAST(lag(tier) OVER (ORDER BY order_id) AS medal), lag(tier) OVER (ORDER BY order_id) = medal",
+        "TRY_CAST(lag(tier, 1, NULL) OVER (ORDER BY order_id) AS medal), "
+        "lag(tier, 1, NULL) OVER (ORDER BY order_id) = medal",
         "list_transform(tier_list, t -> t || channel), list_aggregate(tier_list[:length(channel)], 'string_agg')",
         "to_json({'a': tier_array, 'c': channel}), (lag(tier_array) OVER (ORDER BY order_id))::tier[]",
         "tier_struct::STRUCT(n BIGINT, T tier, m medal), row(tier, length(channel))::STRUCT(t tier, n INTEGER)",
         "tier_map[length(channel) - 2], tier_map::MAP(BIGINT, tier)",
-        "union_tag(lag(tier_union) OVER (ORDER BY order_id))",
+        "union_tag(lag(tier_union, 1, NULL) OVER (ORDER BY order_id))",
         "if(channel = 'web', tier, NULL)::UNION(t tier, n INTEGER)",
         "(lag(tier) OVER (ORDER BY order_id))::VARIANT::VARCHAR",
         "name::tier",
@@ -262,7 +263,8 @@ def test_enum_expression_sends_only_the_labels_of_uploaded_rows(find_sent_labels
     [
         "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) > tier",
         "SELECT DISTINCT tier FROM orders JOIN tiers ON if(channel = 'app', 'web'::tier, '#0'::tier) = tier",
-        f"SELECT arg_max(tier, order_id) FROM {TIER_ORDERS} UNION SELECT arg_min(medal, order_id) FROM {TIER_ORDERS}",
+        f"SELECT arg_max(tier, [order_id]) FROM {TIER_ORDERS} "
+        f"UNION SELECT arg_min(medal, [order_id]) FROM {TIER_ORDERS}",
         f"SELECT channel, list(DISTINCT tier ORDER BY tier) FROM {TIER_ORDERS} GROUP BY 1",
         f"SELECT column_type, min, max, count FROM (SUMMARIZE SELECT tier, channel, quantity FROM {TIER_ORDERS})",
         f"SELECT channel, unnest(tier_list) FROM {TIER_ORDERS}",
@@ -317,6 +319,8 @@ def test_computing_on_all_labels_is_explained_and_refused(client, proxy, find_se
         "SELECT DISTINCT TRY_CAST(channel AS ENUM('web', 'app')) FROM orders",
         "SELECT DISTINCT enum_first(tier), channel FROM orders JOIN tiers USING (quantity)",
         "SELECT DISTINCT type_name, channel FROM orders, (SELECT typeof(NULL::tier) AS type_name)",
+        "SELECT channel, typeof(tier) FROM orders JOIN tiers USING (quantity)",
+        "SELECT channel, enum_range(NULL::tier) FROM orders",
     ],
 )
 def test_keys_only_allows_literal_and_locally_computed_labels(client, find_sent_labels, sql):
@@ -327,9 +331,8 @@ def test_keys_only_allows_literal_and_locally_computed_labels(client, find_sent_
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT channel, typeof(tier) FROM orders JOIN tiers USING (quantity)",
         "SELECT channel || upper(typeof([NULL::tier])) FROM orders",
-        "SELECT channel, enum_range(NULL::tier) FROM orders",
+        "SELECT list_position(enum_range(NULL::tier), channel) FROM orders",
         "SELECT count(*) FROM orders WHERE channel = enum_last(NULL::tier)",
         "PIVOT orders ON channel IN tier USING count(*) GROUP BY quantity",
         "SET pivot_filter_threshold = 0; PIVOT orders ON channel IN tier USING count(*) GROUP BY quantity",
@@ -353,7 +356,7 @@ def test_categorical_column_sends_no_unused_category(client, plain_duckdb, find_
     frame = pd.DataFrame({"quantity": [1, 2], "tier": pd.Categorical(categories[-2:], categories)})
     for connection in (client, plain_duckdb):
         connection.register("frame", frame)
-    sql = "SELECT arg_max(tier, order_id) FROM orders JOIN frame USING (quantity)"
+    sql = "SELECT arg_max(tier, [order_id]) FROM orders JOIN frame USING (quantity)"
     assert find_sent_labels(sql) == UPLOADED_LABELS
 
 

@@ -10,6 +10,7 @@
 
 #include "extension/bridge/bridge_upload.hpp"
 #include "planner/placement/enum_labels.hpp"
+#include "planner/placement/folded_labels.hpp"
 #include "planner/plan_leaves.hpp"
 
 namespace splitplan {
@@ -65,6 +66,20 @@ ExplainParameters DescribeRemoteScan(const LogicalRemoteScan& scan) {
     parameters["Projections"] = absl::StrJoin(names, "\n");
     scan.SetParamsEstimatedCardinality(parameters);
     return parameters;
+}
+
+std::string DescribeSentLabels(const RemoteFragment& fragment) {
+    const auto readers = ListLabelReaders(*fragment.plan);
+    auto constants = ListFoldedLabels(*fragment.plan, fragment.possible_labels);
+    for (const auto& reader : readers) {
+        for (const auto& label : GetLabels(reader.type)) {
+            constants.erase(label.GetString());
+        }
+    }
+    const std::string description = DescribeLabelReaders(readers, "\n");
+    return constants.empty() ? description
+                             : std::format("{}{}{} constants that can derive from ENUM labels", description,
+                                           readers.empty() ? "" : "\n", constants.size());
 }
 
 /// An operator that is only rendered.
@@ -165,10 +180,10 @@ ExplainParameters DescribeDownload(const RemoteFragment& fragment) {
     parameters[kSiteKey] = "REMOTE to LOCAL";
     parameters["Columns"] =
         absl::StrJoin(fragment.downloads, "\n", [](std::string* text, const DownloadColumn& column) {
-            text->append(column.name).append(column.opaque_source ? " (opaque id)" : "");
+            text->append(column.name).append(column.opaque_source || column.opaque_constant ? " (opaque id)" : "");
         });
-    if (const auto readers = ListLabelReaders(*fragment.plan); !readers.empty()) {
-        parameters["Labels Sent"] = DescribeLabelReaders(readers, "\n");
+    if (const std::string description = DescribeSentLabels(fragment); !description.empty()) {
+        parameters["Labels Sent"] = description;
     }
     if (!fragment.local_reason.empty()) {
         parameters["Reason"] = fragment.local_reason;

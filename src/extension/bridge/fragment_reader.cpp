@@ -14,6 +14,18 @@ void SetConstantIds(const EncodedInput& input, const std::vector<UploadColumn>& 
     }
 }
 
+/// An outer join or a grouping set makes some of `ids` NULL.
+void DecodeConstant(const duckdb::Value& constant, duckdb::Vector& ids, uint64_t row_count, duckdb::Vector& values) {
+    duckdb::Vector dictionary(constant.type(), 2);
+    dictionary.SetValue(0, duckdb::Value(constant.type()));
+    dictionary.SetValue(1, constant);
+    duckdb::SelectionVector selection(row_count);
+    for (uint64_t row = 0; row < row_count; ++row) {
+        selection.set_index(row, duckdb::FlatVector::IsNull(ids, row) ? 0 : 1);
+    }
+    values.Slice(dictionary, selection, row_count);
+}
+
 }  // namespace
 
 FragmentReader::FragmentReader(duckdb::ClientContext& context, const RemoteFragment& fragment,
@@ -56,6 +68,8 @@ duckdb::SourceResultType FragmentReader::ReadChunk(duckdb::DataChunk& chunk, con
         if (const auto& source = fragment_.downloads[index].opaque_source) {
             const auto& dictionary = *inputs_[source->input_id]->dictionaries.at(source->column_index);
             dictionary.DecodeIds(plan_chunk->data[index], chunk.size(), chunk.data[index]);
+        } else if (const auto& constant = fragment_.downloads[index].opaque_constant) {
+            DecodeConstant(*constant, plan_chunk->data[index], chunk.size(), chunk.data[index]);
         } else {
             chunk.data[index].Reference(plan_chunk->data[index]);
         }

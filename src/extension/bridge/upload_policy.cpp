@@ -50,9 +50,8 @@ void RejectLabelReaders(const RemoteFragment& fragment, const std::string& state
 
 /// Folding can transform labels arbitrarily, so this allows only the strings that occur in the text of `statement`.
 void RejectFoldedLabels(const RemoteFragment& fragment, const std::string& statement) {
-    for (const auto& text : CollectConstantStrings(*fragment.plan)) {
-        if (fragment.possible_labels.contains(text) &&
-            !absl::StrContains(statement, duckdb::KeywordHelper::EscapeQuotes(text, '\''))) {
+    for (const auto& text : ListFoldedLabels(*fragment.plan, fragment.possible_labels)) {
+        if (!absl::StrContains(statement, duckdb::KeywordHelper::EscapeQuotes(text, '\''))) {
             throw Error(ErrorCode::kUploadPolicyViolation,
                         "the cluster needs the constant {}, which can derive from the labels of a local ENUM and which "
                         "splitplan_upload_policy='keys_only' forbids; select it from a local subquery, write it as a "

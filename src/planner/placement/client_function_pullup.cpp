@@ -49,15 +49,6 @@ bool HasFallibleStringCast(duckdb::Expression& expression) {
     return has_cast;
 }
 
-/// Returns a condition that is true if `predicate` is true or fails.
-ExpressionPointer MakeTrueOrFailedTest(const duckdb::Expression& predicate) {
-    using enum duckdb::ExpressionType;
-    auto is_true =
-        MakeComparison(COMPARE_NOT_DISTINCT_FROM, predicate.Copy(), MakeConstant(duckdb::Value::BOOLEAN(true)));
-    return MakeComparison(COMPARE_DISTINCT_FROM, MakeTry(std::move(is_true)),
-                          MakeConstant(duckdb::Value::BOOLEAN(false)));
-}
-
 /// Removes the predicates that the client must evaluate from `predicates`, and returns them. If an earlier predicate
 /// can guard a cast, as in `is_number(code) AND code::INTEGER > 5`, the client repeats the cast and alone raises its
 /// errors. `is_guarded` is true if a client predicate precedes all of `predicates`.

@@ -45,4 +45,11 @@ ExpressionPointer InlineDefinitions(const duckdb::Expression& expression, const 
         expression, [&](const Reference& reference) { return definitions[reference.binding.column_index]->Copy(); });
 }
 
+ExpressionPointer SubstituteColumns(const duckdb::Expression& expression, const BindingList& columns,
+                                    const ExpressionList& definitions) {
+    return ReplaceReferences(expression, [&](const Reference& reference) {
+        return definitions[std::ranges::find(columns, reference.binding) - columns.begin()]->Copy();
+    });
+}
+
 }  // namespace splitplan

@@ -25,4 +25,8 @@ ExpressionPointer ReplaceReferences(
 /// Rewrites `expression`, which reads the output of a projection with `definitions`, to read that projection's input.
 ExpressionPointer InlineDefinitions(const duckdb::Expression& expression, const ExpressionList& definitions);
 
+/// Returns a copy of `expression` that reads `definitions[i]` instead of `columns[i]`.
+ExpressionPointer SubstituteColumns(const duckdb::Expression& expression, const BindingList& columns,
+                                    const ExpressionList& definitions);
+
 }  // namespace splitplan

@@ -1,8 +1,10 @@
 #include "planner/placement/deferred_errors.hpp"
 
 #include <absl/strings/str_split.h>
+#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <algorithm>
 #include <format>
 #include <set>
 
@@ -76,6 +78,26 @@ ExpressionPointer MakeFailureCheck(duckdb::ClientContext& context, ExpressionPoi
         function_name));
     auto argument = MakeValueOrNull(MakeIsNotNull(std::move(failure_flag)), std::move(message));
     return MakeIsNull(BindScalarCall(context, "error", MakeExpressionList(std::move(argument))));
+}
+
+bool IsConjunction(const duckdb::Expression& expression) {
+    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONJUNCTION;
+}
+
+bool IsCondition(const duckdb::Expression& child, const duckdb::Expression& parent, bool is_parent_condition) {
+    if (const auto* choice = dynamic_cast<const duckdb::BoundCaseExpression*>(&parent)) {
+        return std::ranges::any_of(choice->case_checks,
+                                   [&](const auto& check) { return check.when_expr.get() == &child; });
+    }
+    return is_parent_condition && IsConjunction(parent);
+}
+
+ExpressionPointer MakeTrueOrFailedTest(const duckdb::Expression& predicate) {
+    using enum duckdb::ExpressionType;
+    auto is_true =
+        MakeComparison(COMPARE_NOT_DISTINCT_FROM, predicate.Copy(), MakeConstant(duckdb::Value::BOOLEAN(true)));
+    return MakeComparison(COMPARE_DISTINCT_FROM, MakeTry(std::move(is_true)),
+                          MakeConstant(duckdb::Value::BOOLEAN(false)));
 }
 
 }  // namespace splitplan

@@ -24,4 +24,12 @@ ExpressionPointer MakeFailureFlag(const duckdb::Expression& expression);
 ExpressionPointer MakeFailureCheck(duckdb::ClientContext& context, ExpressionPointer failure_flag,
                                    const std::string& function_name);
 
+bool IsConjunction(const duckdb::Expression& expression);
+
+/// Returns true if `parent` only tests whether its operand `child` is true.
+bool IsCondition(const duckdb::Expression& child, const duckdb::Expression& parent, bool is_parent_condition);
+
+/// Returns a condition that is true if `predicate` is true or fails.
+ExpressionPointer MakeTrueOrFailedTest(const duckdb::Expression& predicate);
+
 }  // namespace splitplan

@@ -13,12 +13,14 @@
 
 #include "planner/determinism.hpp"
 #include "planner/expression_identity.hpp"
+#include "planner/joins/join_terms.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/site_assignment.hpp"
+#include "planner/placement/subexpressions.hpp"
 #include "planner/placement/subtree_copies.hpp"
 #include "planner/staging/join_properties.hpp"
 
@@ -38,14 +40,6 @@ struct Download {
     OperatorPointer* rows;
     Keys keys;
 };
-
-/// Returns a copy of `expression` that reads `definitions[i]` instead of `columns[i]`.
-ExpressionPointer SubstituteColumns(const Expression& expression, const BindingList& columns,
-                                    const ExpressionList& definitions) {
-    return ReplaceReferences(expression, [&](const duckdb::BoundColumnRefExpression& reference) {
-        return definitions[std::ranges::find(columns, reference.binding) - columns.begin()]->Copy();
-    });
-}
 
 /// Returns true if `key` has one value in each group of rows with equal `groups`.
 bool IsConstantInGroups(const Expression& key, const ExpressionList& groups) {
@@ -87,6 +81,9 @@ ExpressionPointer TranslateKey(const Expression& key, LogicalOperator& node, siz
                 is_valid &= IsConstantInGroups(key, window->Cast<duckdb::BoundWindowExpression>().partitions);
             }
             break;
+        case LOGICAL_DELIM_JOIN:
+            is_valid &= !IsDelimReaderChild(node, child);
+            [[fallthrough]];
         case LOGICAL_COMPARISON_JOIN:
         case LOGICAL_ANY_JOIN:
         case LOGICAL_CROSS_PRODUCT:
@@ -110,6 +107,63 @@ bool IsInfallible(const Expression& key) {
            duckdb::CastRules::ImplicitCast(source_type, key.return_type) >= 0 && IsInfallible(*cast->child);
 }
 
+bool IsPortable(duckdb::ClientContext& context, Expression& key) {
+    return !IsVolatile(key) && !FindClientOnlyFunction(context, key);
+}
+
+/// Returns the downloads in `node` that a restriction of `keys` can reach, lower ones first.
+std::vector<Download> FindDownloads(duckdb::ClientContext& context, const SiteAssignment& sites, OperatorPointer& node,
+                                    Keys keys, bool has_local_consumer = false) {
+    std::vector<Download> downloads;
+    if (keys.empty()) {
+        return downloads;
+    }
+    const bool is_remote = !sites.GetSite(*node).empty();
+    for (size_t child_index = 0; child_index < node->children.size(); ++child_index) {
+        Keys child_keys;
+        for (const auto& [index, key] : keys) {
+            if (auto child_key = TranslateKey(*key, *node, child_index); child_key && IsPortable(context, *child_key)) {
+                child_keys[index] = std::move(child_key);
+            }
+        }
+        std::ranges::move(FindDownloads(context, sites, node->children[child_index], std::move(child_keys), !is_remote),
+                          std::back_inserter(downloads));
+    }
+    if (has_local_consumer && is_remote) {
+        downloads.push_back({.rows = &node, .keys = std::move(keys)});
+    }
+    return downloads;
+}
+
+/// DuckDB's CanThrow misses some casts.
+bool NeedsTry(Expression& predicate) {
+    bool has_cast = false;
+    ForEachSubexpression(predicate, [&](Expression& node) {
+        has_cast |= node.type == duckdb::ExpressionType::OPERATOR_CAST && !IsInfallible(node);
+    });
+    return has_cast || CanFail(predicate);
+}
+
+/// Repeats the predicates of `filter` below the downloads in its input. DuckDB pushes none into a lateral join.
+void RepeatPredicates(duckdb::ClientContext& context, LogicalOperator& plan, LogicalOperator& filter) {
+    Keys predicates;
+    for (size_t index = 0; index < filter.expressions.size(); ++index) {
+        if (auto& predicate = *filter.expressions[index]; IsPortable(context, predicate) && !predicate.IsVolatile()) {
+            predicates[index] = predicate.Copy();
+        }
+    }
+    const SiteAssignment sites(context, plan);
+    for (auto& [rows, keys] : FindDownloads(context, sites, filter.children[0], std::move(predicates))) {
+        auto copy = duckdb::make_uniq<duckdb::LogicalFilter>();
+        for (auto& [index, predicate] : keys) {
+            // It can fail on a row for which the lateral function yields nothing.
+            copy->expressions.push_back(NeedsTry(*predicate) ? MakeTrueOrFailedTest(*predicate) : std::move(predicate));
+        }
+        copy->AddChild(std::move(*rows));
+        *rows = std::move(copy);
+    }
+}
+
 /// Reduces one side of one join.
 class JoinReducer {
 public:
@@ -118,15 +172,15 @@ public:
 
     /// `scope` contains the join.
     void ReduceSide(OperatorPointer& scope) {
-        FindDownloads(join_.children[side_], ListKeys(), false);
+        auto downloads = FindDownloads(binder_.context, sites_, join_.children[side_], ListKeys());
         auto& other_side = join_.children[1 - side_];
         // A copy of a download would add to the transfer.
-        if (downloads_.empty() || ContainsDownload(*other_side) ||
-            !SubtreeCopier::CanCopy(*other_side, downloads_.size())) {
+        if (downloads.empty() || sites_.ContainsDownload(*other_side) ||
+            !SubtreeCopier::CanCopy(*other_side, downloads.size())) {
             return;
         }
         SubtreeCopier copier(binder_, plan_, other_side);
-        for (auto& download : downloads_) {
+        for (auto& download : downloads) {
             AddSemiJoin(download, copier.MakeCopy());
         }
         copier.DefineLocalCtes(scope);
@@ -139,40 +193,11 @@ private:
         for (size_t index = 0; index < join_.conditions.size(); ++index) {
             auto& condition = join_.conditions[index];
             if ((staging::IsMembershipTest(join_) || std::ranges::count(key_conditions, &condition) > 0) &&
-                IsPortable(*staging::GetOperand(condition, 1 - side_))) {
+                IsPortable(binder_.context, *staging::GetOperand(condition, 1 - side_))) {
                 keys[index] = staging::GetOperand(condition, side_)->Copy();
             }
         }
         return keys;
-    }
-
-    bool IsPortable(Expression& key) const { return !IsVolatile(key) && !FindClientOnlyFunction(binder_.context, key); }
-
-    [[nodiscard]] bool IsRemote(const LogicalOperator& node) const { return !sites_.GetSite(node).empty(); }
-
-    bool ContainsDownload(LogicalOperator& subtree) const {
-        return ContainsOperator(subtree, [&](LogicalOperator& node) {
-            return !IsRemote(node) && std::ranges::any_of(node.children, [&](auto& child) { return IsRemote(*child); });
-        });
-    }
-
-    /// Appends lower downloads first.
-    void FindDownloads(OperatorPointer& node, Keys keys, bool has_local_consumer) {
-        if (keys.empty()) {
-            return;
-        }
-        for (size_t child_index = 0; child_index < node->children.size(); ++child_index) {
-            Keys child_keys;
-            for (const auto& [index, key] : keys) {
-                if (auto child_key = TranslateKey(*key, *node, child_index); child_key && IsPortable(*child_key)) {
-                    child_keys[index] = std::move(child_key);
-                }
-            }
-            FindDownloads(node->children[child_index], std::move(child_keys), !IsRemote(*node));
-        }
-        if (has_local_consumer && IsRemote(*node)) {
-            downloads_.push_back({.rows = &node, .keys = std::move(keys)});
-        }
     }
 
     void AddSemiJoin(Download& download, OperatorPointer other_rows) {
@@ -209,13 +234,17 @@ private:
     Join& join_;
     size_t side_;
     SiteAssignment sites_;
-    std::vector<Download> downloads_;
 };
 
 }  // namespace
 
+bool IsLateralCall(const LogicalOperator& node) { return node.type == LOGICAL_GET && !node.children.empty(); }
+
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
     for (auto* subtree : ListSubtrees(plan)) {
+        if ((*subtree)->type == LOGICAL_FILTER && ContainsOperator(**subtree, IsLateralCall)) {
+            RepeatPredicates(binder.context, *plan, **subtree);
+        }
         auto* join = dynamic_cast<Join*>(subtree->get());
         for (size_t side = 0; join != nullptr && side < 2; ++side) {
             if (!staging::PreservesUnmatchedRows(join->join_type, side)) {

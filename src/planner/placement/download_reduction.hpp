@@ -7,8 +7,11 @@
 
 namespace splitplan {
 
+/// Returns true for a table function that reads the rows of another operator, and therefore runs on the client.
+bool IsLateralCall(const duckdb::LogicalOperator& node);
+
 /// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
-/// side below that download.
+/// side below that download. Repeats the predicates that follow a lateral call there too.
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan);
 
 }  // namespace splitplan

@@ -101,4 +101,18 @@ bool CanFoldEnumLabels(duckdb::ClientContext& context, duckdb::LogicalOperator& 
            (!strings.empty() && ContainsNamedEnum(context, strings));
 }
 
+bool IsLabelConstant(const duckdb::Expression& expression, const std::set<std::string>& possible_labels) {
+    std::set<std::string> strings;
+    if (!possible_labels.empty() && expression.type == duckdb::ExpressionType::VALUE_CONSTANT) {
+        AddStrings(expression.Cast<duckdb::BoundConstantExpression>().value, strings);
+    }
+    return std::ranges::any_of(strings, [&](const auto& text) { return possible_labels.contains(text); });
+}
+
+std::set<std::string> ListFoldedLabels(duckdb::LogicalOperator& plan, const std::set<std::string>& possible_labels) {
+    auto strings = possible_labels.empty() ? std::set<std::string>() : CollectConstantStrings(plan);
+    std::erase_if(strings, [&](const auto& text) { return !possible_labels.contains(text); });
+    return strings;
+}
+
 }  // namespace splitplan

@@ -15,4 +15,10 @@ std::set<std::string> CollectConstantStrings(duckdb::LogicalOperator& plan);
 /// enum_range or its relatives, or `PIVOT ... IN` a named ENUM.
 bool CanFoldEnumLabels(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
+/// Returns true if `expression` is a constant that holds one of `possible_labels`.
+bool IsLabelConstant(const duckdb::Expression& expression, const std::set<std::string>& possible_labels);
+
+/// Returns those of `possible_labels` that the constants of `plan` hold.
+std::set<std::string> ListFoldedLabels(duckdb::LogicalOperator& plan, const std::set<std::string>& possible_labels);
+
 }  // namespace splitplan

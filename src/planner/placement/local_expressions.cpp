@@ -3,9 +3,14 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
-#include <duckdb/planner/operator/logical_join.hpp>
+#include <duckdb/planner/operator/logical_cte.hpp>
+#include <duckdb/planner/operator/logical_cteref.hpp>
+#include <duckdb/planner/operator/logical_delim_get.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
 #include <map>
@@ -13,11 +18,14 @@
 #include "planner/determinism.hpp"
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
+#include "planner/placement/column_selections.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/enum_labels.hpp"
 #include "planner/placement/opaque_ids.hpp"
-#include "planner/placement/projection_map.hpp"
+#include "planner/placement/selecting_calls.hpp"
+#include "planner/placement/site_assignment.hpp"
 #include "planner/placement/subexpressions.hpp"
+#include "planner/placement/value_domains.hpp"
 #include "planner/plan_leaves.hpp"
 #include "planner/staging/join_properties.hpp"
 
@@ -66,19 +74,6 @@ ExpressionPointer CopyWithoutErrors(Expression& expression) {
     return FindFallibleFunction(expression) ? MakeTry(expression.Copy()) : expression.Copy();
 }
 
-bool IsConjunction(const Expression& expression) {
-    return expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONJUNCTION;
-}
-
-/// Returns true if `parent` only tests whether its operand `child` is true.
-bool IsCondition(const Expression& child, const Expression& parent, bool is_parent_condition) {
-    if (const auto* choice = dynamic_cast<const duckdb::BoundCaseExpression*>(&parent)) {
-        return std::ranges::any_of(choice->case_checks,
-                                   [&](const auto& check) { return check.when_expr.get() == &child; });
-    }
-    return is_parent_condition && IsConjunction(parent);
-}
-
 /// DuckDB short-circuits AND and OR only in a condition. Returns `CASE WHEN condition THEN true END` if that can
 /// prevent an error, and otherwise nullptr.
 ExpressionPointer WrapFallibleConjunction(Expression& condition) {
@@ -92,31 +87,121 @@ bool PadsWithNulls(LogicalOperator& node, size_t child_index) {
     return join != nullptr && staging::PreservesUnmatchedRows(join->join_type, 1 - child_index);
 }
 
+/// Returns the output columns for the calls of an aggregate or a window.
+BindingList ListCallColumns(LogicalOperator& node) {
+    const auto table_index = node.GetTableIndex()[node.type == LOGICAL_WINDOW ? 0 : 1];
+    return LogicalOperator::GenerateColumnBindings(table_index, node.expressions.size());
+}
+
+bool HasDefinitions(const LogicalOperator& node) {
+    return node.type == LOGICAL_PROJECTION || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY ||
+           node.type == LOGICAL_FILTER;
+}
+
+/// Returns true if `expression` moves below `node` only to keep an operand private. Where ids suffice, as for
+/// `label = 'x'`, a move would upload the result as a value, which the policy keys_only refuses.
+bool MovesOnlyForPrivacy(LogicalOperator& node, const Expression& expression) {
+    if (const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node)) {
+        return aggregate->grouping_sets.size() > 1 || ReadsOnly(expression, ListCallColumns(node));
+    }
+    if (node.type == LOGICAL_WINDOW) {
+        return ReadsOnly(expression, ListCallColumns(node));
+    }
+    return node.type == LOGICAL_DISTINCT || node.type == LOGICAL_UNION || node.type == LOGICAL_CTE_REF ||
+           node.type == LOGICAL_DELIM_GET || node.type == LOGICAL_MATERIALIZED_CTE || node.type == LOGICAL_SAMPLE;
+}
+
+bool IsRangeOffset(duckdb::WindowBoundary boundary) {
+    return boundary == duckdb::WindowBoundary::EXPR_PRECEDING_RANGE ||
+           boundary == duckdb::WindowBoundary::EXPR_FOLLOWING_RANGE;
+}
+
+/// Returns the operands of `node`, which is no projection, aggregate or filter, that a column can replace.
+std::vector<ExpressionPointer*> ListMovableOperands(LogicalOperator& node) {
+    std::vector<ExpressionPointer*> operands;
+    if (staging::IsJoin(node) || node.type == LOGICAL_ORDER_BY || node.type == LOGICAL_TOP_N) {
+        duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+            node, [&](ExpressionPointer* operand) { operands.push_back(operand); });
+    } else if (node.type == LOGICAL_UNNEST || node.type == LOGICAL_WINDOW) {
+        for (auto& call : node.expressions) {
+            // The boundaries of a RANGE frame repeat its sort key, and later steps recognize their form.
+            auto* window = dynamic_cast<duckdb::BoundWindowExpression*>(call.get());
+            const auto is_range_operand = [&](const ExpressionPointer& operand) {
+                return window != nullptr && (IsRangeOffset(window->start) || IsRangeOffset(window->end)) &&
+                       (operand == window->start_expr || operand == window->end_expr ||
+                        operand == window->orders[0].expression);
+            };
+            duckdb::ExpressionIterator::EnumerateChildren(*call, [&](ExpressionPointer& operand) {
+                if (!is_range_operand(operand)) {
+                    operands.push_back(&operand);
+                }
+            });
+        }
+    }
+    return operands;
+}
+
+/// Returns true if every column that `expression` reads has identical values wherever they are equal.
+bool HasBinaryOperands(const Expression& expression) {
+    bool is_binary = true;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+        expression, [&](const auto& reference) { is_binary &= HasBinaryEquality(reference.return_type); });
+    return is_binary;
+}
+
+/// Rewrites `expression` to read `columns[i]` instead of the column with index i.
+ExpressionPointer RebindByPosition(const Expression& expression, const BindingList& columns) {
+    return ReplaceReferences(expression, [&](const duckdb::BoundColumnRefExpression& reference) {
+        auto column = MakeColumnReference(reference.return_type, columns.at(reference.binding.column_index));
+        column->alias = reference.alias;
+        return column;
+    });
+}
+
 class ExpressionMover {
 public:
     ExpressionMover(duckdb::Binder& binder, RemoteFragment& fragment, duckdb::vector<OperatorPointer>& local_inputs)
-        : binder_(binder), fragment_(fragment), local_inputs_(local_inputs) {}
+        : binder_(binder), fragment_(fragment), local_inputs_(local_inputs), selections_(fragment.plan) {}
+
+    void RewritePlan() {
+        FindOwners(*fragment_.plan, nullptr);
+        VisitOperator(*fragment_.plan);
+        // This comes last, because an expression that reads a checked value cannot be moved.
+        VisitOperators(*fragment_.plan, [&](LogicalOperator& node) {
+            duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+                node, [&](ExpressionPointer* expression) { InsertFailureChecks(*expression); });
+        });
+        selections_.ApplySelections();
+    }
+
+private:
+    void FindOwners(LogicalOperator& node, LogicalOperator* delim_join) {
+        if (node.type == LOGICAL_MATERIALIZED_CTE) {
+            ctes_[node.Cast<duckdb::LogicalCTE>().table_index] = &node;
+        } else if (node.type == LOGICAL_CTE_REF) {
+            owners_[&node] = ctes_[node.Cast<duckdb::LogicalCTERef>().cte_index];
+        } else if (node.type == LOGICAL_DELIM_GET) {
+            owners_[&node] = delim_join;
+        }
+        for (auto& child : node.children) {
+            FindOwners(*child, IsDelimReaderChild(node, *child) ? &node : delim_join);
+        }
+    }
 
     void VisitOperator(LogicalOperator& node) {
         for (auto& child : node.children) {
             VisitOperator(*child);
         }
-        if (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY ||
-            node.type == LOGICAL_FILTER) {
+        if (HasDefinitions(node)) {
             duckdb::LogicalOperatorVisitor::EnumerateExpressions(
                 node, [&](ExpressionPointer* expression) { VisitDefinition(node, *expression); });
+            return;
+        }
+        for (auto* operand : ListMovableOperands(node)) {
+            MoveSubexpressions(node, *operand, node.type == LOGICAL_ANY_JOIN);
         }
     }
 
-    /// Call it last, because an expression that reads a checked value cannot be moved.
-    void InsertFailureChecks() {
-        VisitOperators(*fragment_.plan, [&](LogicalOperator& node) {
-            duckdb::LogicalOperatorVisitor::EnumerateExpressions(
-                node, [&](ExpressionPointer* expression) { InsertFailureChecks(*expression); });
-        });
-    }
-
-private:
     void VisitDefinition(LogicalOperator& node, ExpressionPointer& definition) {
         const bool is_fallible = definition->type == ExpressionType::OPERATOR_TRY || FindFallibleFunction(*definition);
         auto original = is_fallible ? definition->Copy() : nullptr;
@@ -126,23 +211,23 @@ private:
         }
     }
 
-    /// Moves the largest subexpressions that can be moved. The output columns of `node` are unchanged.
+    /// Moves the largest subexpressions that can be moved.
     void MoveSubexpressions(LogicalOperator& node, ExpressionPointer& expression, bool is_condition) {
-        if (!expression->IsAggregate() && IsMovable(*expression)) {
-            const auto output_bindings = node.GetColumnBindings();
+        const auto child = std::ranges::find_if(node.children, [&](const auto& candidate) {
+            return node.children.size() == 1 || ReadsOnly(*expression, candidate->GetColumnBindings());
+        });
+        if (child != node.children.end() && !expression->IsAggregate() && IsMovable(*expression) &&
+            (HasDefinitions(node) || CanRevealOperands(*expression))) {
             const auto wrapped_condition = is_condition ? WrapFallibleConjunction(*expression) : nullptr;
-            auto reference = TryMoveExpression(*node.children[0], wrapped_condition ? *wrapped_condition : *expression);
-            if (auto* map = FindProjectionMap(node, 0); map != nullptr && node.GetColumnBindings() != output_bindings) {
-                *map = MakeProjectionMap(node.children[0]->GetColumnBindings(), output_bindings);
-            }
+            auto reference = TryMoveExpression(**child, wrapped_condition ? *wrapped_condition : *expression);
             if (reference) {
                 reference->alias = expression->GetName();
                 expression = std::move(reference);
                 return;
             }
         }
-        duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& child) {
-            MoveSubexpressions(node, child, IsCondition(*child, *expression, is_condition));
+        duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPointer& operand) {
+            MoveSubexpressions(node, operand, IsCondition(*operand, *expression, is_condition));
         });
     }
 
@@ -208,9 +293,12 @@ private:
         }
     }
 
-    /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt,
-    /// and keeps the output columns of `node`, if no local input can compute it.
+    /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt if
+    /// no local input can compute it.
     std::optional<ColumnBinding> AddColumn(LogicalOperator& node, const Expression& expression) {
+        if (MovesOnlyForPrivacy(node, expression) && !CanRevealOperands(expression)) {
+            return std::nullopt;
+        }
         switch (node.type) {
             case LOGICAL_EXTENSION_OPERATOR: {
                 auto* input = dynamic_cast<LogicalInput*>(&node);
@@ -219,7 +307,20 @@ private:
             case LOGICAL_PROJECTION:
                 return AddDefinition(node, node.expressions, expression);
             case LOGICAL_AGGREGATE_AND_GROUP_BY:
-                return AddGroup(node.Cast<duckdb::LogicalAggregate>(), expression);
+                return ReadsOnly(expression, ListCallColumns(node))
+                           ? AddCall(node, expression)
+                           : AddGroup(node.Cast<duckdb::LogicalAggregate>(), expression);
+            case LOGICAL_WINDOW:
+                return ReadsOnly(expression, ListCallColumns(node)) ? AddCall(node, expression)
+                                                                    : AddPassedColumn(node, expression);
+            case LOGICAL_DISTINCT:
+                return AddDistinctColumn(node.Cast<duckdb::LogicalDistinct>(), expression);
+            case LOGICAL_UNION:
+                return AddUnionColumn(node.Cast<duckdb::LogicalSetOperation>(), expression);
+            case LOGICAL_CTE_REF:
+                return AddCteColumn(node, expression);
+            case LOGICAL_DELIM_GET:
+                return AddCorrelatedColumn(node, expression);
             case LOGICAL_ANY_JOIN:
             case LOGICAL_ASOF_JOIN:
             case LOGICAL_COMPARISON_JOIN:
@@ -227,10 +328,11 @@ private:
             case LOGICAL_DELIM_JOIN:
             case LOGICAL_FILTER:
             case LOGICAL_LIMIT:
+            case LOGICAL_MATERIALIZED_CTE:
             case LOGICAL_ORDER_BY:
+            case LOGICAL_SAMPLE:
             case LOGICAL_TOP_N:
             case LOGICAL_UNNEST:
-            case LOGICAL_WINDOW:
                 return AddPassedColumn(node, expression);
             default:
                 return std::nullopt;
@@ -309,14 +411,141 @@ private:
                 keys.emplace_back(aggregate.group_index, index);
             }
         }
-        if (aggregate.grouping_sets.size() > 1 || !ReadsOnly(expression, keys)) {
+        if (!ReadsOnly(expression, keys)) {
             return std::nullopt;
         }
+        const BindingList operands = ListReferences(expression);
+        std::vector<duckdb::GroupingSet*> extended_sets;
+        for (auto& set : aggregate.grouping_sets) {
+            const auto is_in_set = [&](ColumnBinding operand) { return set.contains(operand.column_index); };
+            if (std::ranges::all_of(operands, is_in_set)) {
+                extended_sets.push_back(&set);
+            } else if (std::ranges::any_of(operands, is_in_set) || !IsNullForNulls(expression)) {
+                return std::nullopt;
+            }
+        }
         const auto binding = AddDefinition(aggregate, aggregate.groups, expression);
-        if (binding && !aggregate.grouping_sets.empty()) {
-            aggregate.grouping_sets[0].insert(binding->column_index);
+        for (auto* set : binding ? extended_sets : decltype(extended_sets)()) {
+            set->insert(binding->column_index);
         }
         return binding;
+    }
+
+    /// `expression` reads the result of a call of `node`, an aggregate or a window. If that call selects the argument
+    /// of one row, as lag does, a further call can select the expression's value in that row.
+    std::optional<ColumnBinding> AddCall(LogicalOperator& node, const Expression& expression) {
+        const BindingList operands = ListReferences(expression);
+        auto& call = *node.expressions[operands[0].column_index];
+        // A call that skips NULLs must skip the same rows.
+        const bool keeps_nulls = expression.type == ExpressionType::OPERATOR_CAST &&
+                                 expression.return_type == duckdb::LogicalType::VARCHAR &&
+                                 GetReferencedBinding(*expression.Cast<duckdb::BoundCastExpression>().child);
+        const auto selection = ClassifySelection(call);
+        if (!ReadsOnly(expression, {operands[0]}) || !IsNullForNulls(expression) ||
+            (selection != ValueSelection::kAnyRow && (selection != ValueSelection::kNonNullRow || !keeps_nulls)) ||
+            IsDistinctCall(call)) {
+            return std::nullopt;
+        }
+        const auto& argument = *GetArguments(call)[0];
+        if (!GetReferencedBinding(argument) || HasFailureCheck(call)) {
+            return std::nullopt;
+        }
+        const auto binding =
+            AddColumn(*node.children[0], *ReplaceReferences(expression, [&](const auto&) { return argument.Copy(); }));
+        if (!binding) {
+            return std::nullopt;
+        }
+        auto new_call = call.Copy();
+        GetArguments(*new_call)[0] = MakeColumnReference(expression.return_type, *binding);
+        RebindCall(binder_.context, *new_call);
+        if (new_call->return_type != expression.return_type) {
+            return std::nullopt;  // The overload casts its argument.
+        }
+        node.expressions.push_back(std::move(new_call));
+        return ColumnBinding(operands[0].table_index, node.expressions.size() - 1);
+    }
+
+    [[nodiscard]] bool HasFailureCheck(Expression& expression) const {
+        bool has_check = false;
+        ForEachSubexpression(expression, [&](Expression& node) {
+            const auto checks = failure_checks_.find(&node);
+            has_check |= checks != failure_checks_.end() && !checks->second.empty();
+        });
+        return has_check;
+    }
+
+    std::optional<ColumnBinding> AddDistinctColumn(duckdb::LogicalDistinct& distinct, const Expression& expression) {
+        BindingList targets;
+        for (const auto& target : distinct.distinct_targets) {
+            targets.push_back(GetReferencedBinding(*target).value_or(ColumnBinding()));
+        }
+        const bool is_target = ReadsOnly(expression, targets) && HasBinaryOperands(expression);
+        const auto binding = is_target || distinct.distinct_type == duckdb::DistinctType::DISTINCT_ON
+                                 ? AddPassedColumn(distinct, expression)
+                                 : std::nullopt;
+        if (binding && is_target) {
+            distinct.distinct_targets.push_back(MakeColumnReference(expression.return_type, *binding));
+        }
+        return binding;
+    }
+
+    std::optional<ColumnBinding> AddUnionColumn(duckdb::LogicalSetOperation& node, const Expression& expression) {
+        if (!node.setop_all && !HasBinaryOperands(expression)) {
+            return std::nullopt;
+        }
+        BindingList columns;
+        for (size_t index = 0; index < node.children.size(); ++index) {
+            const auto binding =
+                AddColumn(*node.children[index], *RebindByPosition(expression, selections_.GetColumns(node, index)));
+            if (!binding) {
+                return std::nullopt;
+            }
+            columns.push_back(*binding);
+        }
+        for (size_t index = 0; index < columns.size(); ++index) {
+            selections_.GetColumns(node, index).push_back(columns[index]);
+        }
+        return ColumnBinding(node.table_index, node.column_count++);
+    }
+
+    std::optional<ColumnBinding> AddCteColumn(LogicalOperator& reader, const Expression& expression) {
+        auto* cte = owners_.at(&reader);  // Null for a recursive CTE.
+        const auto binding = cte != nullptr ? AddColumn(*cte->children[0],
+                                                        *RebindByPosition(expression, selections_.GetColumns(*cte, 0)))
+                                            : std::nullopt;
+        if (!binding) {
+            return std::nullopt;
+        }
+        selections_.GetColumns(*cte, 0).push_back(*binding);
+        ++cte->Cast<duckdb::LogicalCTE>().column_count;
+        return ExtendReaders(reader, expression);
+    }
+
+    std::optional<ColumnBinding> AddCorrelatedColumn(LogicalOperator& reader, const Expression& expression) {
+        auto& join = owners_.at(&reader)->Cast<duckdb::LogicalComparisonJoin>();
+        const auto inlined = InlineDefinitions(expression, join.duplicate_eliminated_columns);
+        const auto binding = HasBinaryOperands(expression) && IsMovable(*inlined)
+                                 ? AddColumn(*join.children[join.delim_flipped ? 1 : 0], *inlined)
+                                 : std::nullopt;
+        if (!binding) {
+            return std::nullopt;
+        }
+        join.duplicate_eliminated_columns.push_back(MakeColumnReference(expression.return_type, *binding));
+        return ExtendReaders(reader, expression);
+    }
+
+    /// Appends a column for `expression` to `reader` and to the other readers of its owner.
+    ColumnBinding ExtendReaders(LogicalOperator& reader, const Expression& expression) {
+        for (const auto& [node, owner] : owners_) {
+            if (owner == owners_.at(&reader) && node->type == LOGICAL_DELIM_GET) {
+                node->Cast<duckdb::LogicalDelimGet>().chunk_types.push_back(expression.return_type);
+            } else if (owner == owners_.at(&reader)) {
+                auto& cte_reader = node->Cast<duckdb::LogicalCTERef>();
+                cte_reader.chunk_types.push_back(expression.return_type);
+                cte_reader.bound_columns.emplace_back();
+            }
+        }
+        return reader.GetColumnBindings().back();
     }
 
     std::optional<ColumnBinding> AddPassedColumn(LogicalOperator& node, const Expression& expression) {
@@ -327,11 +556,8 @@ private:
                 continue;
             }
             const auto binding = AddColumn(child, expression);
-            auto* map = FindProjectionMap(node, index);
-            if (binding && map != nullptr && !map->empty()) {
-                auto selected = LogicalOperator::MapBindings(child_bindings, *map);
-                selected.push_back(*binding);
-                *map = MakeProjectionMap(child.GetColumnBindings(), selected);
+            if (binding) {
+                selections_.GetColumns(node, index).push_back(*binding);
             }
             return binding;
         }
@@ -349,6 +575,9 @@ private:
     duckdb::Binder& binder_;
     RemoteFragment& fragment_;
     duckdb::vector<OperatorPointer>& local_inputs_;
+    ColumnSelections selections_;
+    std::map<duckdb::idx_t, LogicalOperator*> ctes_;       ///< The materialized ones, by index.
+    std::map<LogicalOperator*, LogicalOperator*> owners_;  ///< The CTE or delim join of each reader.
     /// The table index under which the remote plan reads the new columns, by input_id.
     std::map<uint32_t, duckdb::idx_t> projection_indexes_;
     std::map<const Expression*, ExpressionList> failure_checks_;  ///< By the reference that they guard.
@@ -361,9 +590,7 @@ private:
 void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
                                duckdb::vector<OperatorPointer>& local_inputs) {
     if (!local_inputs.empty()) {
-        ExpressionMover mover(binder, fragment, local_inputs);
-        mover.VisitOperator(*fragment.plan);
-        mover.InsertFailureChecks();
+        ExpressionMover(binder, fragment, local_inputs).RewritePlan();
     }
 }
 

@@ -8,7 +8,7 @@
 
 namespace splitplan {
 
-/// Moves expressions such as `upper(p.label)` from the projections, aggregates and filters of `fragment` into new
+/// Moves expressions such as `upper(p.label)` from the operators of `fragment` into new
 /// columns of `local_inputs`. A moved expression also sees the rows that a join drops, so one that DuckDB labels as
 /// fallible is not moved, and the errors of the others are deferred.
 void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,

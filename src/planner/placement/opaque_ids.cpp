@@ -13,6 +13,8 @@
 
 #include <map>
 
+#include "planner/placement/folded_labels.hpp"
+#include "planner/placement/selecting_calls.hpp"
 #include "planner/placement/value_domains.hpp"
 #include "planner/plan_leaves.hpp"
 
@@ -28,12 +30,14 @@ using enum duckdb::LogicalOperatorType;
 /// Follows each uploaded column through a plan and raises its domain's exposure at every use.
 class ExposureAnalysis {
 public:
-    explicit ExposureAnalysis(ValueDomains& domains) : domains_(domains) {}
+    ExposureAnalysis(ValueDomains& domains, const std::set<std::string>& possible_labels)
+        : domains_(domains), possible_labels_(possible_labels) {}
 
     void VisitOperator(LogicalOperator& node) {
         VisitChildren(node);
         switch (node.type) {
             case LOGICAL_PROJECTION:
+            case LOGICAL_WINDOW:
                 DefineColumns(node.GetTableIndex()[0], node.expressions, kNone);
                 break;
             case LOGICAL_AGGREGATE_AND_GROUP_BY: {
@@ -77,7 +81,6 @@ public:
             case LOGICAL_POSITIONAL_JOIN:
             case LOGICAL_SAMPLE:
             case LOGICAL_UNNEST:
-            case LOGICAL_WINDOW:
                 ExposeExpressions(node, kComputed);
                 break;
             default:
@@ -117,7 +120,10 @@ private:
 
     void DefineColumns(duckdb::idx_t table_index, const ExpressionList& expressions, ColumnExposure exposure) {
         for (size_t index = 0; index < expressions.size(); ++index) {
-            domains_.SetDomain({table_index, index}, ExposeExpression(*expressions[index], exposure));
+            auto& expression = *expressions[index];
+            domains_.SetDomain({table_index, index}, IsLabelConstant(expression, possible_labels_)
+                                                         ? domains_.AddPrivateConstant(expression)
+                                                         : ExposeExpression(expression, exposure));
         }
     }
 
@@ -198,6 +204,7 @@ private:
     }
 
     ValueDomains& domains_;
+    const std::set<std::string>& possible_labels_;
     std::vector<DomainList> delim_domains_;            ///< Of the enclosing delim joins, innermost last.
     std::map<duckdb::idx_t, DomainList> cte_domains_;  ///< By CTE index.
 };
@@ -225,18 +232,9 @@ void ApplyDomain(const ValueDomain& domain, RemoteFragment& fragment) {
             if (!value.IsNull()) {
                 id_space->constants.push_back({.value = value, .id = &value});
             }
-            value = duckdb::Value(expression->return_type);
+            value = domain.constant ? duckdb::Value::INTEGER(0) : duckdb::Value(expression->return_type);
         }
     }
-}
-
-/// Binds `aggregate` to the overload for its argument, which now is an opaque id.
-void RebindAggregate(duckdb::ClientContext& context, duckdb::BoundAggregateExpression& aggregate) {
-    auto rebound = BindAggregateCall(context, aggregate.function.name, std::move(aggregate.children));
-    aggregate.function = rebound->function;
-    aggregate.children = std::move(rebound->children);
-    aggregate.bind_info = std::move(rebound->bind_info);
-    aggregate.return_type = rebound->return_type;
 }
 
 /// Updates the types that `node` stores outside its expressions' return types.
@@ -266,13 +264,16 @@ void RetypeOperator(ValueDomains& domains, LogicalOperator& node) {
 
 void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     ValueDomains domains;
-    ExposureAnalysis(domains).VisitOperator(*fragment.plan);
+    ExposureAnalysis(domains, fragment.possible_labels).VisitOperator(*fragment.plan);
     domains.ResolveNeededValues();
     const auto bindings = fragment.plan->GetColumnBindings();
     for (size_t index = 0; index < bindings.size(); ++index) {
         if (auto* domain = domains.FindDomain(bindings[index])) {
             domains.Expose(domain, kCarried);
-            fragment.downloads[index].opaque_source = domain->columns[0];
+            fragment.downloads[index].opaque_constant = domain->constant;
+            if (!domain->constant) {
+                fragment.downloads[index].opaque_source = domain->columns[0];
+            }
         }
     }
 
@@ -286,10 +287,9 @@ void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     VisitOperators(*fragment.plan, [&](LogicalOperator& node) {
         RetypeOperator(domains, node);
         for (auto& expression : node.expressions) {
-            auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(expression.get());
-            if (aggregate != nullptr && !aggregate->children.empty() &&
-                id_expressions.contains(aggregate->children[0].get())) {
-                RebindAggregate(context, *aggregate);
+            if (ClassifySelection(*expression) != ValueSelection::kNone &&
+                id_expressions.contains(GetArguments(*expression)[0].get())) {
+                RebindCall(context, *expression);
             }
         }
     });

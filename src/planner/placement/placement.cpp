@@ -15,6 +15,8 @@
 #include "planner/placement/column_names.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/download_reduction.hpp"
+#include "planner/placement/enum_definitions.hpp"
+#include "planner/placement/function_tables.hpp"
 #include "planner/placement/local_expressions.hpp"
 #include "planner/placement/local_join_keys.hpp"
 #include "planner/placement/local_join_order.hpp"
@@ -68,12 +70,13 @@ void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& pla
 
 bool CallsClientFunction(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
     return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
-        return HasExpression(node, [&](auto& root) { return FindClientOnlyFunction(context, root).has_value(); });
+        return IsLateralCall(node) ||
+               HasExpression(node, [&](auto& root) { return FindClientOnlyFunction(context, root).has_value(); });
     });
 }
 
 /// Rewrites `plan` so that its client operators keep as little work as possible from the cluster.
-void MinimizeDownloads(duckdb::Binder& binder, Plan& plan) {
+void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_values) {
     const bool has_client_function = CallsClientFunction(binder.context, *plan);
     NarrowCteScopes(plan);
     bool has_copies = false;
@@ -87,6 +90,7 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan) {
         // A semi-join can have added a reader below a download.
         while (InlineDownloadedCte(binder, plan)) {
         }
+        TabulateClientFunctions(binder, plan, can_upload_values);
     }
     if (has_client_function || has_copies) {
         PruneUnusedColumns(binder.context, *plan);
@@ -112,8 +116,9 @@ void RemoveUnorderedDynamicFilter(duckdb::LogicalOperator& node) {
 /// Cuts a plan wherever an operator's site differs from its parent's.
 class PlanCutter {
 public:
-    PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const BridgeFactory& make_bridge)
-        : binder_(binder), sites_(binder.context, plan), names_(plan), make_bridge_(make_bridge) {}
+    PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const PlacementOptions& options,
+               const BridgeFactory& make_bridge)
+        : binder_(binder), sites_(binder.context, plan), names_(plan), options_(options), make_bridge_(make_bridge) {}
 
     /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root. `is_deduplicated`
     /// is true if a local UNION removes duplicate rows, which then need not be downloaded.
@@ -158,6 +163,7 @@ private:
         FragmentParts parts;
         parts.fragment.catalog_name = sites_.GetSite(*plan);
         parts.fragment.settings = CapturePlanSettings(binder_.context);
+        parts.fragment.possible_labels = options_.possible_labels;
         parts.fragment.local_reason = DescribeConsumer(consumer);
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
@@ -200,35 +206,28 @@ private:
     duckdb::Binder& binder_;
     SiteAssignment sites_;
     ColumnNames names_;
+    const PlacementOptions& options_;
     const BridgeFactory& make_bridge_;
 };
 
 }  // namespace
 
-void HideLocalStatistics(duckdb::LogicalOperator& plan) {
-    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_GET && FindRemoteTable(node) == nullptr) {
-            auto& function = node.Cast<duckdb::LogicalGet>().function;
-            function.statistics = nullptr;
-            function.late_materialization = false;
-        }
-    });
-}
-
-void PlaceOperators(duckdb::Binder& binder, Plan& plan, const BridgeFactory& make_bridge) {
+void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options,
+                    const BridgeFactory& make_bridge) {
     SeparateInListBindings(binder, *plan);
     RewriteLateralFunctions(binder.context, plan);
     RemovePushdownBarriers(plan);
     DeferLocalJoins(binder, plan);
-    FilterMergeInputs(binder.context, *plan);
-    MinimizeDownloads(binder, plan);
+    FilterMergeInputs(binder.context, *plan, options.can_upload_values);
+    DeduplicateEnumDefinitions(binder.context, *plan);
+    MinimizeDownloads(binder, plan, options.can_upload_values);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         node.estimated_cardinality = node.EstimateCardinality(binder.context);
         RemoveUnorderedDynamicFilter(node);
     });
-    PlanCutter(binder, *plan, make_bridge).CutSubtree(plan, nullptr);
+    PlanCutter(binder, *plan, options, make_bridge).CutSubtree(plan, nullptr);
 }
 
 }  // namespace splitplan

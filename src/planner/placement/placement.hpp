@@ -14,12 +14,14 @@ namespace splitplan {
 using BridgeFactory = std::function<duckdb::unique_ptr<duckdb::LogicalOperator>(
     RemoteFragment fragment, duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs)>;
 
-/// Must run before DuckDB's optimizer, which would otherwise copy the minima and maxima of local columns into remote
-/// operators, and split local scans in two for late materialization.
-void HideLocalStatistics(duckdb::LogicalOperator& plan);
+struct PlacementOptions {
+    /// If false, a download is not reduced where the cluster would have to compute on a local column.
+    bool can_upload_values = true;
+    std::set<std::string> possible_labels;  ///< See RemoteFragment.
+};
 
 /// Replaces every remote fragment of the optimized `plan` with a bridge.
 void PlaceOperators(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan,
-                    const BridgeFactory& make_bridge);
+                    const PlacementOptions& options, const BridgeFactory& make_bridge);
 
 }  // namespace splitplan

@@ -29,4 +29,13 @@ ProjectionMap MakeProjectionMap(const BindingList& available, const BindingList&
     return map;
 }
 
+void SelectOutputColumns(OperatorPointer& plan, const BindingList& columns) {
+    if (plan->GetColumnBindings() != columns) {
+        auto selection = duckdb::make_uniq<duckdb::LogicalFilter>(MakeConstant(duckdb::Value::BOOLEAN(true)));
+        selection->projection_map = MakeProjectionMap(plan->GetColumnBindings(), columns);
+        selection->AddChild(std::move(plan));
+        plan = std::move(selection);
+    }
+}
+
 }  // namespace splitplan

@@ -13,4 +13,7 @@ ProjectionMap* FindProjectionMap(duckdb::LogicalOperator& node, size_t child_ind
 /// Returns the position in `available` of each of `selected`.
 ProjectionMap MakeProjectionMap(const BindingList& available, const BindingList& selected);
 
+/// Makes `plan` output exactly `columns`, which keep their bindings. Adds no operator if it already does.
+void SelectOutputColumns(OperatorPointer& plan, const BindingList& columns);
+
 }  // namespace splitplan

@@ -56,6 +56,8 @@ struct DownloadColumn {
     duckdb::LogicalType type;  ///< On the client.
     /// Set if the remote plan yields the opaque ids of this uploaded column.
     std::optional<UploadColumnIndex> opaque_source;
+    /// Set if the remote plan yields an opaque id in place of this constant.
+    std::optional<duckdb::Value> opaque_constant;
 };
 
 struct RemoteFragment {

@@ -146,6 +146,13 @@ bool SiteAssignment::AppendsLocalRows(duckdb::LogicalOperator& node) const {
             std::ranges::any_of(node.children, [&](const auto& child) { return AppendsLocalRows(*child); }));
 }
 
+bool SiteAssignment::ContainsDownload(duckdb::LogicalOperator& subtree) const {
+    return ContainsOperator(subtree, [&](duckdb::LogicalOperator& node) {
+        return GetSite(node).empty() &&
+               std::ranges::any_of(node.children, [&](auto& child) { return !GetSite(*child).empty(); });
+    });
+}
+
 bool IsDelimReaderChild(const duckdb::LogicalOperator& node, const duckdb::LogicalOperator& child) {
     return node.type == LOGICAL_DELIM_JOIN &&
            &child == node.children[node.Cast<duckdb::LogicalComparisonJoin>().delim_flipped ? 0 : 1].get();

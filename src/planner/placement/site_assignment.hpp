@@ -24,6 +24,7 @@ public:
     /// Returns true if the output of `node` is that of a UNION with a local child. Running it on the client uploads
     /// less and downloads no more.
     [[nodiscard]] bool AppendsLocalRows(duckdb::LogicalOperator& node) const;
+    [[nodiscard]] bool ContainsDownload(duckdb::LogicalOperator& subtree) const;
 
 private:
     using Owner = const duckdb::LogicalOperator*;

@@ -10,6 +10,7 @@
 
 #include "planner/determinism.hpp"
 #include "planner/placement/column_names.hpp"
+#include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/site_assignment.hpp"
 
@@ -49,6 +50,16 @@ bool IsRepeatable(LogicalOperator& node, bool has_delim_join, size_t& operator_c
            });
 }
 
+/// DuckDB's deep copy clears each projection map whose child gets new bindings, which shifts the output columns.
+void RestoreProjectionMaps(LogicalOperator& original, LogicalOperator& copy) {
+    for (size_t index = 0; index < original.children.size(); ++index) {
+        if (const auto* map = FindProjectionMap(original, index)) {
+            *FindProjectionMap(copy, index) = *map;
+        }
+        RestoreProjectionMaps(*original.children[index], *copy.children[index]);
+    }
+}
+
 }  // namespace
 
 bool SubtreeCopier::CanCopy(LogicalOperator& subtree, size_t copy_count) {
@@ -62,7 +73,9 @@ SubtreeCopier::SubtreeCopier(duckdb::Binder& binder, LogicalOperator& plan, Oper
 }
 
 OperatorPointer SubtreeCopier::MakeCopy() {
-    return duckdb::LogicalOperatorDeepCopy(binder_, nullptr).DeepCopy(subtree_);
+    auto copy = duckdb::LogicalOperatorDeepCopy(binder_, nullptr).DeepCopy(subtree_);
+    RestoreProjectionMaps(*subtree_, *copy);
+    return copy;
 }
 
 void SubtreeCopier::DefineLocalCtes(OperatorPointer& scope) {

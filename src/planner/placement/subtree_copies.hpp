@@ -18,7 +18,7 @@ public:
     /// Replaces the local scans of `subtree`, which is part of `plan`. Can change its bindings.
     SubtreeCopier(duckdb::Binder& binder, duckdb::LogicalOperator& plan, OperatorPointer& subtree);
 
-    /// The copy has new bindings.
+    /// The copy has new bindings, in the same order.
     OperatorPointer MakeCopy();
     /// Defines the CTEs above `scope`, which must contain the subtree and its copies.
     void DefineLocalCtes(OperatorPointer& scope);

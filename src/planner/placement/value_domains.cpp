@@ -2,13 +2,14 @@
 
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include <algorithm>
-#include <map>
 
 #include "planner/placement/opaque_ids.hpp"
+#include "planner/placement/selecting_calls.hpp"
 
 namespace splitplan {
 namespace {
@@ -17,27 +18,20 @@ using duckdb::Expression;
 using duckdb::ExpressionType;
 using enum ColumnExposure;
 
-/// Returns what an aggregate must know about its argument. Below kComputed, its result is a count or an argument value.
-ColumnExposure GetArgumentExposure(const duckdb::BoundAggregateExpression& aggregate) {
-    static const std::map<std::string, ColumnExposure> kExposures = {
-        {"count", kCarried}, {"any_value", kCarried}, {"arbitrary", kCarried}, {"first", kCarried},
-        {"last", kCarried},  {"min", kRanked},        {"max", kRanked}};
-    const auto exposure = kExposures.find(aggregate.function.name);
-    if (exposure == kExposures.end() || aggregate.children.size() != 1) {
-        return kComputed;
-    }
-    return std::max(exposure->second, aggregate.IsDistinct() ? kGrouped : kNone);
+bool IsSelectedArgument(Expression& parent, const Expression& child) {
+    return ClassifySelection(parent) != ValueSelection::kNone && GetArguments(parent)[0].get() == &child;
 }
 
 /// Returns what `parent` must know about the value of its operand `child`.
-ColumnExposure GetOperandExposure(const Expression& parent, const Expression& child) {
+ColumnExposure GetOperandExposure(Expression& parent, const Expression& child) {
     if (IsNullTest(parent)) {
         return kCarried;
     }
-    if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE) {
-        const auto& aggregate = parent.Cast<duckdb::BoundAggregateExpression>();
-        const bool is_argument = !aggregate.children.empty() && aggregate.children[0].get() == &child;
-        return is_argument ? GetArgumentExposure(aggregate) : kComputed;
+    if (IsSelectedArgument(parent, child)) {
+        if (ClassifySelection(parent) == ValueSelection::kExtreme) {
+            return kRanked;
+        }
+        return IsDistinctCall(parent) ? kGrouped : kCarried;
     }
     if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW) {
         const auto& window = parent.Cast<duckdb::BoundWindowExpression>();
@@ -59,6 +53,13 @@ void ValueDomains::AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumn
     domains_.push_back(
         {.columns = {index}, .has_binary_equality = HasBinaryEquality(type), .is_nested = type.IsNested()});
     SetDomain(binding, &domains_.back());
+}
+
+ValueDomain* ValueDomains::AddPrivateConstant(Expression& expression) {
+    domains_.push_back({.expressions = {&expression},
+                        .constant = expression.Cast<duckdb::BoundConstantExpression>().value,
+                        .is_nested = expression.return_type.IsNested()});
+    return &domains_.back();
 }
 
 ValueDomain* ValueDomains::FindDomain(duckdb::ColumnBinding binding) {
@@ -101,8 +102,14 @@ ValueDomain* ValueDomains::MixOperands(const std::vector<Operand>& operands) {
     return CompareOperands(operands, kCarried, kComputed);
 }
 
-ValueDomain* ValueDomains::CompareOperands(const std::vector<Operand>& operands, ColumnExposure id_exposure,
+ValueDomain* ValueDomains::CompareOperands(std::vector<Operand> operands, ColumnExposure id_exposure,
                                            ColumnExposure value_exposure) {
+    for (auto& operand : operands) {
+        // Its id belongs to no dictionary.
+        if (operand.domain != nullptr && operand.domain->constant) {
+            Expose(std::exchange(operand.domain, nullptr), kComputed);
+        }
+    }
     const bool are_all_local = std::ranges::all_of(operands, [](const Operand& operand) {
         return operand.domain != nullptr ||
                (operand.expression != nullptr && operand.expression->type == ExpressionType::VALUE_CONSTANT);
@@ -177,13 +184,13 @@ ValueDomain* ValueDomains::VisitCase(Expression& expression) {
 }
 
 ValueDomain* ValueDomains::VisitCall(Expression& expression) {
-    const bool can_yield_argument = expression.type == ExpressionType::BOUND_AGGREGATE &&
-                                    expression.Cast<duckdb::BoundAggregateExpression>().function.name != "count";
     ValueDomain* domain = nullptr;
     for (const auto& operand : VisitOperands(expression)) {
-        const auto exposure = GetOperandExposure(expression, *operand.expression);
-        Expose(operand.domain, exposure);
-        domain = can_yield_argument && exposure != kComputed ? operand.domain : domain;
+        Expose(operand.domain, GetOperandExposure(expression, *operand.expression));
+        if (IsSelectedArgument(expression, *operand.expression) &&
+            ClassifySelection(expression) != ValueSelection::kCount) {
+            domain = operand.domain;
+        }
     }
     return domain;
 }
@@ -215,6 +222,16 @@ ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
         default:
             return VisitCall(expression);
     }
+}
+
+bool CanRevealOperands(const Expression& expression) {
+    ValueDomains domains;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+        expression, [&](const auto& column) { domains.AddUploadedColumn(column.binding, {}, column.return_type); });
+    const auto copy = expression.Copy();
+    domains.Expose(domains.VisitExpression(*copy), kComputed);
+    domains.ResolveNeededValues();
+    return std::ranges::any_of(domains.GetDomains(), [](const auto& domain) { return domain.exposure >= kJoinKey; });
 }
 
 }  // namespace splitplan

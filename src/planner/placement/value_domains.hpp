@@ -15,6 +15,7 @@ namespace splitplan {
 struct ValueDomain {
     std::vector<UploadColumnIndex> columns;
     std::vector<duckdb::Expression*> expressions;  ///< Those that yield its values, including the constants.
+    std::optional<duckdb::Value> constant;         ///< If set, this is its only value, and it has no columns.
     ColumnExposure exposure = ColumnExposure::kNone;
     bool has_binary_equality = true;
     bool is_nested = false;
@@ -34,6 +35,8 @@ public:
     };
 
     void AddUploadedColumn(duckdb::ColumnBinding binding, UploadColumnIndex index, const duckdb::LogicalType& type);
+    /// Returns a new domain for the constant `expression`, whose value is sent only if a remote operator needs it.
+    ValueDomain* AddPrivateConstant(duckdb::Expression& expression);
     void SetDomain(duckdb::ColumnBinding binding, ValueDomain* domain) { domains_by_binding_[binding] = domain; }
     /// Returns nullptr if the column's values are already known to be uploaded, since no further use reveals more.
     ValueDomain* FindDomain(duckdb::ColumnBinding binding);
@@ -50,7 +53,7 @@ public:
     /// Returns the domain of a column that takes each value from one of `operands`.
     ValueDomain* MixOperands(const std::vector<Operand>& operands);
     /// Records a comparison, which needs `id_exposure` if every operand is local or constant, else `value_exposure`.
-    ValueDomain* CompareOperands(const std::vector<Operand>& operands, ColumnExposure id_exposure,
+    ValueDomain* CompareOperands(std::vector<Operand> operands, ColumnExposure id_exposure,
                                  ColumnExposure value_exposure);
 
 private:
@@ -65,5 +68,8 @@ private:
     std::unordered_map<ValueDomain*, ValueDomain*> merge_targets_;
     duckdb::column_binding_map_t<ValueDomain*> domains_by_binding_;
 };
+
+/// Returns true if the cluster cannot evaluate `expression` on opaque ids and ranks, or if it yields such an id.
+bool CanRevealOperands(const duckdb::Expression& expression);
 
 }  // namespace splitplan

@@ -99,3 +99,15 @@ def test_materialized_cte_keeps_comparison_local(warehouse, tmp_path):
     connection = connect_uncached(warehouse).execute("SET splitplan_upload_policy = 'keys_only'")
     assert connection.execute(sql).fetchall() == warehouse.connect_oracle().execute(sql).fetchall()
     assert get_last_query(connection)["rows_uploaded"] == 16_000
+
+
+@pytest.mark.xfail(reason="local_many_to_many_join", strict=True)
+def test_input_without_remote_key_is_uploaded_once(warehouse, tmp_path):
+    warehouse.create_table("transfers", make_transfers_query(3_000, 20))
+    path = write_parquet(tmp_path / "accounts.parquet", "SELECT i AS id, i % 5 AS country FROM range(2000) t(i)")
+    sql = f"""
+        SELECT max(peer.id + amount) FROM wh.transfers JOIN '{path}' sender ON sender.id = sender_id
+        JOIN '{path}' peer ON peer.country = sender.country"""
+    connection = connect_uncached(warehouse)
+    assert connection.execute(sql).fetchall() == warehouse.connect_oracle().execute(sql).fetchall()
+    assert get_last_query(connection)["rows_uploaded"] <= 2 * 2000

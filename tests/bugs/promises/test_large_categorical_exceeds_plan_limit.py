@@ -34,7 +34,6 @@ def assert_equal_to_duckdb(cluster, sql, is_categorical):
     assert actual == expected
 
 
-@pytest.mark.xfail(reason="large_categorical_exceeds_plan_limit", strict=True)
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_categorical_column(warehouse, query_name):
     assert_equal_to_duckdb(warehouse, QUERIES[query_name], is_categorical=True)
@@ -43,3 +42,9 @@ def test_categorical_column(warehouse, query_name):
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_string_column_control(warehouse, query_name):
     assert_equal_to_duckdb(warehouse, QUERIES[query_name], is_categorical=False)
+
+
+@pytest.mark.xfail(reason="large_categorical_exceeds_plan_limit", strict=True)
+def test_categorical_inside_a_nested_value(warehouse):
+    sql = "SELECT list(customer ORDER BY weight) FROM wh.shipments JOIN customers USING (id)"
+    assert_equal_to_duckdb(warehouse, sql, is_categorical=True)

@@ -27,9 +27,9 @@ def warehouse(three_worker_cluster):
     return three_worker_cluster
 
 
-def assert_label_is_private(cluster, sql):
+def assert_label_is_private(cluster, sql, setup_sql="RESET splitplan_upload_policy"):
     proxy = RecordingProxy(cluster.state["endpoint"])
-    connection = connect_endpoint(cluster, proxy.endpoint)
+    connection = connect_endpoint(cluster, proxy.endpoint).execute(setup_sql)
     other_labels = ", ".join(f"'tier {index}'" for index in range(30))
     connection.execute(f"CREATE TYPE tier_type AS ENUM ('gold', 'silver', '{PRIVATE_LABEL}', {other_labels})")
     connection.execute(
@@ -41,10 +41,14 @@ def assert_label_is_private(cluster, sql):
     assert is_announced or not is_sent
 
 
-@pytest.mark.xfail(reason="enum_labels_and_spill_files", strict=True)
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_unused_label_is_not_sent(warehouse, query_name):
     assert_label_is_private(warehouse, QUERIES[query_name])
+
+
+@pytest.mark.parametrize("query_name", ["typeof", "enum_range"])
+def test_labels_that_are_only_output_stay_local(warehouse, query_name):
+    assert_label_is_private(warehouse, QUERIES[query_name], "SET splitplan_upload_policy = 'keys_only'")
 
 
 def test_enum_as_value_control(warehouse):

@@ -50,7 +50,6 @@ def check_salary_is_private(connection, proxy, sql):
 
 
 @pytest.mark.parametrize("query_name", INLINED_QUERIES)
-@pytest.mark.xfail(reason="inlined_cte_leaks_local_values", strict=True)
 def test_inlined_cte_sends_no_salary(connection, proxy, query_name):
     check_salary_is_private(connection, proxy, INLINED_QUERIES[query_name])
 

@@ -37,7 +37,6 @@ def check_memo_stays_local(cluster, proxy, sql):
     assert not is_memo_sent
 
 
-@pytest.mark.xfail(reason="local_expression_uploads_operand", strict=True)
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_operand_stays_local(small_cluster, proxy, query_name):
     check_memo_stays_local(small_cluster, proxy, QUERIES[query_name])

@@ -31,7 +31,6 @@ def check_download_bound(cluster, proxy, sql):
 
 
 @pytest.mark.parametrize("query_name", QUERIES)
-@pytest.mark.xfail(reason="local_udf_downloads_raw_rows", strict=True)
 def test_local_udf_keeps_aggregate_remote(small_cluster, proxy, query_name):
     check_download_bound(small_cluster, proxy, QUERIES[query_name])
 
@@ -54,6 +53,20 @@ def test_udf_error_needs_a_joined_row(small_cluster, proxy):
         connection.execute(sql).fetchall()
 
 
-@pytest.mark.xfail(reason="local_udf_downloads_raw_rows", strict=True)
 def test_local_udf_under_keys_only(small_cluster, proxy):
     check_download_bound(small_cluster, proxy, f"SET splitplan_upload_policy = 'keys_only'; {QUERIES['group_key']}")
+
+
+@pytest.mark.xfail(reason="local_udf_downloads_raw_rows", strict=True)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(s.note) FROM wh.shipments s LEFT JOIN plan p ON s.route_id = p.route_id "
+        "AND (normalize_region(p.region) = 'R1' OR s.note < '1') WHERE p.region IS NULL",
+        "SELECT normalize_region(p.region), max(s.note) FROM plan p "
+        "JOIN (FROM wh.shipments WHERE random() < 0.9) s USING (route_id) GROUP BY ALL",
+    ],
+    ids=["outer_join_condition", "nondeterministic_input"],
+)
+def test_local_udf_whose_arguments_cannot_be_listed(small_cluster, proxy, sql):
+    check_download_bound(small_cluster, proxy, sql)

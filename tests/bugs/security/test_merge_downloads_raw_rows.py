@@ -88,7 +88,6 @@ def test_merge_equals_duckdb_under_keys_only(small_cluster, proxy, clauses):
     assert results[0] == results[1]
 
 
-@pytest.mark.xfail(reason="merge_downloads_raw_rows", strict=True)
 def test_merge_with_condition_on_local_column(small_cluster, proxy):
     sql = "MERGE INTO routes t USING wh.shipments s ON s.route_id = t.route_id WHEN MATCHED AND "
     check_download_bound(small_cluster, proxy, sql + "s.shipment_id < length(t.note) THEN UPDATE SET note = s.note")
