@@ -159,6 +159,8 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
             return std::move(*record);
         }
         database_.GetCatalog().CheckQuota();
+        // Not part of an attempt, which it can slow down. The swap requires the lease that keeps the segments.
+        CheckSegmentsStored(commit.write.lease_id, commit.change);
         if (auto record = AdvanceHead(commit)) {
             if (observer_.observe_segments) {
                 observer_.observe_segments(record->table_id(), commit.change.added_segments);
@@ -223,7 +225,6 @@ std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
 
 proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSnapshot& parent) {
     const LeaseId lease_id = commit.write.lease_id;
-    auto segment_check = std::async([&] { CheckSegmentsStored(lease_id, commit.change); });
     auto verification = std::async([&] { database_.VerifyHead(parent.GetRecord()); });
     const uint32_t format_version = std::max(parent.GetRecord().format_version(), database_.GetWritableFormatVersion());
     auto [manifest_content, record] =
@@ -240,7 +241,6 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
     }
     record.mutable_snapshot()->set_manifest_digest(
         database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
-    segment_check.get();
     verification.get();
     return std::move(record);
 }
