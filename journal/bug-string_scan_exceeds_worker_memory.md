@@ -16,4 +16,9 @@ the task's memory. The look-ahead uses the sizes that it has seen, and is limite
 **Cost.** Cold scans of large or nested columns overlap fewer loads, and a large column enters the memory cache only
 after a second read, from disk.
 
+**Measured.** Nine concurrent scans of three tables with row groups of 128 MiB, one of them of lists, took a worker of
+1 GiB to 992 and 1,038 MiB, and one of 512 MiB to 631 and 636 MiB. About 73 MiB of each is the program's mapped files.
+Before a decoder's latest allocation counted as pending, the first figure was 1,127 MiB. A nested column that a task
+holds after its eviction is still in no share.
+
 **Test.** `tests/bugs/crashes/test_string_scan_exceeds_worker_memory.py`

@@ -1,5 +1,7 @@
 #include "worker/resident_memory.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/thread.hpp"
 #include "containment/execution_guard.hpp"
 #include "worker/heap_usage.hpp"
@@ -10,6 +12,8 @@ namespace {
 constexpr std::chrono::milliseconds kResizeTimeout{500};
 /// The tasks that hold the memory can be waiting for the load.
 constexpr std::chrono::seconds kDecoderTimeout{3};
+/// A task waits without checking for its cancellation.
+constexpr std::chrono::milliseconds kTaskTimeout{250};
 constexpr std::chrono::milliseconds kDecoderPollInterval{25};
 
 uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
@@ -51,16 +55,29 @@ bool ResidentMemory::TryMakeRoom(uint64_t byte_count) {
     return GetAnonymousResidentBytes() + byte_count <= limit_bytes_;
 }
 
+bool ResidentMemory::WaitForRoom(uint64_t byte_count) {
+    const auto deadline = std::chrono::steady_clock::now() + kTaskTimeout;
+    while (approved_bytes_ > 0 && !TryMakeRoom(byte_count + approved_bytes_) &&
+           std::chrono::steady_clock::now() < deadline) {
+        std::this_thread::sleep_for(kDecoderPollInterval);
+    }
+    return TryMakeRoom(byte_count);
+}
+
 void ResidentMemory::RunDecoder(const std::function<void()>& decode) {
     // A guard leaves a CPU timer on its thread, whose signal would interrupt the system calls of a loader.
     StartAsyncTask([&] {
         uint64_t checked_bytes = 0;
+        uint64_t latest_bytes = 0;
+        const absl::Cleanup end_approval = [&] { approved_bytes_ -= latest_bytes; };
         ExecutionGuard guard([&](uint64_t decoder_bytes) {
             checked_bytes = std::min(checked_bytes, decoder_bytes);
             const uint64_t added_bytes = decoder_bytes - checked_bytes;
             if (decoder_bytes >= kMinLargeLoadBytes && added_bytes >= ExecutionGuard::kMemoryStepBytes) {
                 checked_bytes = decoder_bytes;
+                approved_bytes_ -= std::exchange(latest_bytes, 0);
                 WaitForDecoderRoom(decoder_bytes, added_bytes);
+                approved_bytes_ += latest_bytes = added_bytes;
             }
         });
         guard.RunGuarded(decode);
@@ -69,7 +86,7 @@ void ResidentMemory::RunDecoder(const std::function<void()>& decode) {
 
 void ResidentMemory::WaitForDecoderRoom(uint64_t decoder_bytes, uint64_t added_bytes) {
     const auto deadline = std::chrono::steady_clock::now() + kDecoderTimeout;
-    while (!TryMakeRoom(added_bytes)) {
+    while (!TryMakeRoom(added_bytes + approved_bytes_)) {
         if (decoder_bytes > limit_bytes_ || std::chrono::steady_clock::now() >= deadline) {
             throw Error(decoder_bytes > limit_bytes_ - (2 * headroom_bytes_) ? ErrorCode::kLimitExceeded
                                                                              : ErrorCode::kOverloaded,

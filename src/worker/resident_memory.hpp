@@ -1,6 +1,7 @@
 // Keeps the whole process within its memory limit, including the memory that no share covers.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
@@ -20,6 +21,8 @@ public:
     /// Returns true if `byte_count` more bytes fit within the limit. It can wait for the next ResizeCache, because the
     /// calling thread can hold the cache's mutex.
     bool TryMakeRoom(uint64_t byte_count);
+    /// Like TryMakeRoom, but also waits briefly for running decoders to free their memory.
+    bool WaitForRoom(uint64_t byte_count);
     /// A DecoderRunner. Throws LIMIT_EXCEEDED if `decode` is too large for the worker, and OVERLOADED if other work
     /// holds the memory.
     void RunDecoder(const std::function<void()>& decode);
@@ -29,6 +32,8 @@ private:
 
     uint64_t limit_bytes_;
     uint64_t headroom_bytes_;  ///< The column cache leaves this much of the limit free.
+    /// The sum of the latest allocation of each running decoder, whose pages may not be resident yet.
+    std::atomic<uint64_t> approved_bytes_ = 0;
     std::mutex mutex_;
     std::condition_variable cache_resized_;
     uint64_t requested_bytes_ = 0;  ///< By the calls that wait for the next resize.

@@ -97,7 +97,7 @@ void TaskLimits::ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, ui
         WaitForMemory();
         CheckCancellation();
     }
-    if (added_bytes >= ExecutionGuard::kMemoryStepBytes && !resident_memory.TryMakeRoom(added_bytes) &&
+    if (added_bytes >= ExecutionGuard::kMemoryStepBytes && !resident_memory.WaitForRoom(added_bytes) &&
         page_bytes > guaranteed_bytes) {
         throw Error(page_bytes > limit_bytes / 2 ? ErrorCode::kLimitExceeded : ErrorCode::kOverloaded,
                     "reading one row group needs byte_count={} or more, which is not free within a worker's "
