@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -55,9 +56,19 @@ def test_enum_as_value_control(warehouse):
     assert_label_is_private(warehouse, f"SELECT arg_max(tier, weight) {JOIN_SQL}")
 
 
-def list_files_with_private_value(directory):
+def list_open_spill_files(pid):
+    """Returns paths in /proc, which also reach the files that have no name."""
+    paths = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            if "spill" in path.readlink().parts:
+                paths.append(path)
+    return paths
+
+
+def list_files_with_private_value(paths):
     matches = []
-    for path in directory.rglob("*"):
+    for path in paths:
         with contextlib.suppress(OSError):
             if PRIVATE_LABEL.encode() in path.read_bytes():
                 matches.append(path.name)
@@ -79,17 +90,16 @@ def list_spill_files_after_ttl(start_cluster, tmp_path, kills_worker):
     worker_directory = cluster.data_directory / "worker-0"
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         query = executor.submit(connection.execute, sql)
-        while not any(list_files_with_private_value(path) for path in worker_directory.rglob("spill")):
+        while not list_files_with_private_value(list_open_spill_files(cluster.get_pids("worker")[0])):
             assert not query.done(), "the query spilled no private value"
             time.sleep(0.05)
         if kills_worker:
             os.kill(cluster.get_pids("worker")[0], signal.SIGKILL)
         connection.interrupt()
     time.sleep(3 * TTL_SECONDS)
-    return list_files_with_private_value(worker_directory)
+    return list_files_with_private_value(worker_directory.rglob("*"))
 
 
-@pytest.mark.xfail(reason="enum_labels_and_spill_files", strict=True)
 def test_spill_files_of_killed_worker_are_deleted(start_cluster, tmp_path):
     assert list_spill_files_after_ttl(start_cluster, tmp_path, kills_worker=True) == []
 
