@@ -1,7 +1,7 @@
 # A Python parameter Decimal('5E+2') is bound as 5
 
 **Status.** Fixed for parameters in a process that has called `splitplan.connect`. Open for a process that only loads the
-extension, and for such a value in a data frame. Those two tests are marked as expected to fail.
+extension, and for such a value in a data frame or a `ConstantExpression`. Those two tests are marked as expected to fail.
 
 **Found by** an independent tester of loading and public bug reports, a model.
 

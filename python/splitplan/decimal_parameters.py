@@ -2,25 +2,30 @@
 
 import functools
 import sys
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from decimal import Decimal
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import duckdb
 
 MAX_DECIMAL_WIDTH = 38
-METHOD_NAMES = ("execute", "executemany", "sql", "query", "from_query")
+FUNCTION_NAMES = ("execute", "executemany", "sql", "query", "from_query")
 CALL_NAME = "_splitplan_call"
 CALL_CODE = compile(f"{CALL_NAME}()", "<splitplan>", "eval")
 
 
 def expand_exponents(value: Any) -> Any:
-    """Returns `value` with Decimal('5E+2') as Decimal('500'), also within lists, tuples and dictionaries."""
+    """Returns `value` with Decimal('5E+2') as Decimal('500'), also within containers and iterators."""
     if isinstance(value, Decimal):
         # DuckDB converts a wider value correctly, to DOUBLE.
         return Decimal(format(value, "f")) if 0 < value.adjusted() < MAX_DECIMAL_WIDTH else value
-    if isinstance(value, list):
+    if isinstance(value, Iterator):
+        return map(expand_exponents, value)
+    if isinstance(value, duckdb.Value):
+        return duckdb.Value(expand_exponents(value.object), value.type)
+    if isinstance(value, list | deque):
         return [expand_exponents(item) for item in value]
     if isinstance(value, tuple):
         return tuple(expand_exponents(item) for item in value)
@@ -46,19 +51,27 @@ class CallerVariables(Mapping[str, Any]):
         return len(self.frame.f_locals)
 
 
-def wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(method)
-    def call_method(*arguments: Any, **keywords: Any) -> Any:
-        call = functools.partial(method, *expand_exponents(arguments), **expand_exponents(keywords))
-        caller = sys._getframe().f_back
-        # DuckDB looks data frames up in the variables of the innermost frame, which must be those of the caller.
-        return eval(CALL_CODE, caller.f_globals, CallerVariables(caller, call)) if caller else call()
+def prepare_call(
+    function: Callable[..., Any], arguments: tuple[Any, ...], keywords: dict[str, Any]
+) -> tuple[CodeType, dict[str, Any], Mapping[str, Any]]:
+    """Returns the arguments of `eval` that call `function` with the variables of the wrapper's caller."""
+    call = functools.partial(function, *expand_exponents(arguments), **expand_exponents(keywords))
+    caller = sys._getframe(1).f_back or sys._getframe()
+    return CALL_CODE, caller.f_globals, CallerVariables(caller, call)
 
-    return call_method
+
+def wrap_function(_splitplan_function: Callable[..., Any]) -> Callable[..., Any]:
+    # DuckDB looks data frames up in the innermost frame, or in every frame, so these names must not hide any.
+    @functools.wraps(_splitplan_function)
+    def call_function(*_splitplan_arguments: Any, **_splitplan_keywords: Any) -> Any:
+        return eval(*prepare_call(_splitplan_function, _splitplan_arguments, _splitplan_keywords))
+
+    return call_function
 
 
 @functools.cache
 def correct_decimal_parameters() -> None:
-    """Wraps the methods of DuckDB's connection class, because its instances and cursors cannot be subclassed."""
-    for name in METHOD_NAMES:
-        setattr(duckdb.DuckDBPyConnection, name, wrap_method(getattr(duckdb.DuckDBPyConnection, name)))
+    """Wraps DuckDB's functions and the methods of its connection class, whose instances cannot be subclassed."""
+    for owner in (duckdb, duckdb.DuckDBPyConnection):
+        for name in FUNCTION_NAMES:
+            setattr(owner, name, wrap_function(getattr(owner, name)))
