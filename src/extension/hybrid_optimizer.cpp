@@ -69,6 +69,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     const auto state = ConnectionState::Get(input.context);
     const auto pins = StatementPins::Get(input.context);
     pins->InspectPlan(input.context, *plan);
+    PivotLabels::Get(input.context)->InspectBoundPlan(*plan);
     state->is_bound_to_remote_table = ContainsRemoteTable(*plan);
     state->bound_tables.clear();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {

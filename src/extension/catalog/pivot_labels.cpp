@@ -12,15 +12,19 @@
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 #include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/parser/statement/relation_statement.hpp>
+#include <duckdb/planner/operator/logical_prepare.hpp>
 #include <duckdb/planner/planner.hpp>
 
 #include <unordered_set>
 
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/catalog/schema_validation.hpp"
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/nested_query.hpp"
+#include "planner/placement/subexpressions.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -50,6 +54,20 @@ std::string GetStatementSql(const duckdb::SQLStatement& statement) {
     return statement.query.empty() && statement.type != duckdb::StatementType::LOGICAL_PLAN_STATEMENT
                ? statement.ToString()
                : statement.query;
+}
+
+/// DuckDB binds a PIVOT to a LogicalPivot, or to aggregates with FILTER (WHERE column IS NOT DISTINCT FROM label).
+bool CanContainPivot(duckdb::LogicalOperator& plan) {
+    bool has_pivot = false;
+    VisitOperators(plan, [&](duckdb::LogicalOperator& node) {
+        has_pivot = has_pivot || node.type == duckdb::LogicalOperatorType::LOGICAL_PIVOT;
+        if (node.type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+            ForEachSubexpression(node, [&](duckdb::Expression& expression) {
+                has_pivot = has_pivot || expression.type == duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+            });
+        }
+    });
+    return has_pivot;
 }
 
 /// Runs the query of the CREATE TYPE `definition` under the pins of `context`, which is planning another statement.
@@ -82,15 +100,22 @@ duckdb::shared_ptr<PivotLabels> PivotLabels::Get(duckdb::ClientContext& context)
     return context.registered_state->GetOrCreate<PivotLabels>("splitplan_pivot_labels");
 }
 
+void PivotLabels::InspectBoundPlan(duckdb::LogicalOperator& plan) {
+    can_contain_pivot_ = !enums_.empty() && CanContainPivot(plan);
+    if (can_contain_pivot_ && plan.type == duckdb::LogicalOperatorType::LOGICAL_PREPARE) {
+        plan.Cast<duckdb::LogicalPrepare>().prepared->properties.always_require_rebind = true;
+    }
+}
+
 void PivotLabels::InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan) const {
     const bool is_executing = context.transaction.GetActiveQuery() != duckdb::MAXIMUM_QUERY_ID;
     if (!is_executing || !ConnectionState::Get(context)->CanRebind()) {
         return;
     }
-    const std::string& sql = context.GetCurrentQuery();
-    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) ||
-        (!enums_.empty() && (has_hidden_enum_ || sql.empty() || !FindEnums(context, sql).empty()))) {
-        throw Error(ErrorCode::kSchemaChanged, "the columns of a PIVOT must be computed again");
+    // The plan of a PIVOT without labels is a plain grouping.
+    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) || can_contain_pivot_ ||
+        !FindEnums(context, context.GetCurrentQuery() + '\n' + replacement_sql_).empty()) {
+        throw Error(ErrorCode::kSchemaChanged, "the columns of a PIVOT must be checked");
     }
 }
 
@@ -99,17 +124,14 @@ void PivotLabels::RecordReplacement(duckdb::ClientContext& context, const std::s
         return;
     }
     if (table.type == duckdb::TableReferenceType::SUBQUERY) {
-        if (const auto sql = table.ToString(); !FindEnums(context, sql).empty()) {
-            has_hidden_enum_ = true;
-            replacement_sql_ += ' ' + sql;
-        }
+        replacement_sql_ += '\n' + table.ToString();
     }
     // A relation keeps the first of several references to one name.
     if (table.external_dependency && StatementPins::Get(context)->FollowsPivotEnum() &&
-        (*statement_replacements_)[name].dependency.expired()) {
+        statement_->replacements[name].dependency.expired()) {
         auto copy = table.Copy();
         copy->external_dependency.reset();
-        (*statement_replacements_)[name] = {.table = std::move(copy), .dependency = table.external_dependency};
+        statement_->replacements[name] = {.table = std::move(copy), .dependency = table.external_dependency};
     }
 }
 
@@ -129,12 +151,13 @@ duckdb::unique_ptr<duckdb::TableRef> PivotLabels::FindReplacement(const std::str
 
 void PivotLabels::QueryBegin(duckdb::ClientContext& context) {
     if (!StatementPins::Get(context)->FollowsPivotEnum()) {
-        statement_replacements_ = std::make_shared<Replacements>();
+        statement_ = std::make_shared<PivotStatement>();
     }
 }
 
 bool PivotLabels::CanRequestRebind() {
     replacement_sql_.clear();
+    can_contain_pivot_ = false;
     return false;
 }
 
@@ -143,9 +166,7 @@ void PivotLabels::InspectStatement(duckdb::ClientContext& context, const duckdb:
         return;
     }
     if (!enums_.empty()) {
-        for (const size_t index : FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_)) {
-            RefreshEnum(context, enums_[index]);
-        }
+        CheckEnums(context, FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_));
     }
     if (CreatesPivotEnum(statement)) {
         RecordEnum(context, statement.Cast<duckdb::CreateStatement>());
@@ -155,24 +176,17 @@ void PivotLabels::InspectStatement(duckdb::ClientContext& context, const duckdb:
 duckdb::RebindQueryInfo PivotLabels::OnExecutePrepared(duckdb::ClientContext& context,
                                                        duckdb::PreparedStatementCallbackInfo& info,
                                                        duckdb::RebindQueryInfo current_rebind) {
-    return CheckPreparedStatement(context, info.prepared_statement);
-}
-
-duckdb::RebindQueryInfo PivotLabels::OnRebindPreparedStatement(duckdb::ClientContext& context,
-                                                               duckdb::BindPreparedStatementCallbackInfo& info,
-                                                               duckdb::RebindQueryInfo current_rebind) {
-    return CheckPreparedStatement(context, info.prepared_statement);
-}
-
-duckdb::RebindQueryInfo PivotLabels::CheckPreparedStatement(duckdb::ClientContext& context,
-                                                            const duckdb::PreparedStatementData& statement) const {
-    return has_hidden_enum_ ||
-                   (!enums_.empty() && !FindEnums(context, GetStatementSql(*statement.unbound_statement)).empty())
+    // Only Python hides SQL behind a variable, and it executes the statement that it has just planned.
+    const auto& statement = *info.prepared_statement.unbound_statement;
+    return !enums_.empty() && !FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_).empty()
                ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
                : duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
 std::vector<size_t> PivotLabels::FindEnums(duckdb::ClientContext& context, const std::string& sql) const {
+    if (enums_.empty()) {
+        return {};
+    }
     const StatementText text(context, sql);
     std::vector<size_t> indexes;
     for (size_t index = 0; index < enums_.size(); ++index) {
@@ -184,32 +198,64 @@ std::vector<size_t> PivotLabels::FindEnums(duckdb::ClientContext& context, const
 }
 
 void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement) {
-    PivotEnum pivot_enum{.name = statement.info->Cast<duckdb::CreateTypeInfo>().name, .definition = statement.Copy()};
+    PivotEnum pivot_enum{.name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
+                         .definition = statement.Copy(),
+                         .statement = statement_};
     for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
-        pivot_enum.snapshot_ids[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshotId(context);
+        pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
     }
-    if (pivot_enum.snapshot_ids.empty()) {
+    if (pivot_enum.snapshots.empty()) {
         return;
     }
-    pivot_enum.replacements = statement_replacements_;
+    statement_->last_query_number = context.transaction.GetActiveQuery();
     std::erase_if(enums_, [&](const PivotEnum& other) { return other.name == pivot_enum.name; });
     enums_.push_back(std::move(pivot_enum));
 }
 
-void PivotLabels::RefreshEnum(duckdb::ClientContext& context, PivotEnum& pivot_enum) {
-    auto snapshot_ids = pivot_enum.snapshot_ids;
-    for (auto& [catalog_name, snapshot_id] : snapshot_ids) {
-        snapshot_id = RemoteTransaction::Get(context, catalog_name).PinSnapshotId(context);
-    }
-    if (snapshot_ids == pivot_enum.snapshot_ids) {
+void PivotLabels::CheckEnums(duckdb::ClientContext& context, const std::vector<size_t>& indexes) {
+    const auto is_valid = [&](size_t index) { return HasSameLabels(context, enums_[index]); };
+    const auto outdated = std::ranges::find_if_not(indexes, is_valid);
+    if (outdated == indexes.end()) {
         return;
     }
-    active_replacements_ = pivot_enum.replacements.get();
+    // The statement began when its labels were read. It can finish on that snapshot unless the session has moved on.
+    const PivotEnum& pivot_enum = enums_[*outdated];
+    if (context.transaction.IsAutoCommit() &&
+        ConnectionState::Get(context)->GetLastQueryNumber() <= pivot_enum.statement->last_query_number) {
+        StatementPins::Get(context)->ReplacePins(context, pivot_enum.snapshots);
+        for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+            RemoteTransaction::Get(context, *catalog).ForgetPin();
+        }
+        PinOpenWarehouses(context);
+        if (std::ranges::all_of(indexes, is_valid)) {
+            return;
+        }
+    }
+    throw Error(ErrorCode::kSchemaChanged,
+                "a PIVOT has other columns than when its relation or statement was created; create it again, or list "
+                "the columns with IN");
+}
+
+bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum) {
+    auto snapshots = pivot_enum.snapshots;
+    bool is_same_snapshot = true;
+    for (auto& [catalog_name, snapshot] : snapshots) {
+        const auto old_snapshot =
+            std::exchange(snapshot, RemoteTransaction::Get(context, catalog_name).PinSnapshot(context));
+        is_same_snapshot = is_same_snapshot && old_snapshot.manifest_key() == snapshot.manifest_key();
+    }
+    if (is_same_snapshot) {
+        return true;
+    }
+    active_replacements_ = &pivot_enum.statement->replacements;
     const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
-    auto type = ComputeEnumType(context, *pivot_enum.definition);
-    duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, pivot_enum.name)
-        .user_type = std::move(type);
-    pivot_enum.snapshot_ids = std::move(snapshot_ids);
+    if (ComputeEnumType(context, *pivot_enum.definition) !=
+        duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, pivot_enum.name)
+            .user_type) {
+        return false;
+    }
+    pivot_enum.snapshots = std::move(snapshots);
+    return true;
 }
 
 }  // namespace splitplan

@@ -5,20 +5,22 @@
 #include <duckdb/parser/statement/create_statement.hpp>
 #include <duckdb/parser/tableref.hpp>
 
-#include <map>
+#include "extension/catalog/statement_pins.hpp"
 
 namespace splitplan {
 
 /// DuckDB stores the labels of a PIVOT without an IN list in a temporary ENUM when it first runs the statement. A lazy
-/// relation or a prepared statement runs the query later, so each execution on another snapshot recomputes the labels.
+/// relation or a prepared statement runs the query later, so each execution on another snapshot must check them.
+/// They cannot be replaced, because a relation keeps its column names.
 class PivotLabels final : public duckdb::ClientContextState {
 public:
     static duckdb::shared_ptr<PivotLabels> Get(duckdb::ClientContext& context);
 
+    void InspectBoundPlan(duckdb::LogicalOperator& plan);
     /// Throws SCHEMA_CHANGED in the first attempt to plan a statement that creates or can use such an ENUM, because
     /// DuckDB shows a statement to an extension only after a planning error.
     void InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan) const;
-    /// Must precede the second attempt. Records the ENUM that `statement` creates, and recomputes those that it uses.
+    /// Must precede the second attempt. Records the ENUM that `statement` creates, and checks those that it uses.
     void InspectStatement(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
     /// Records `table`, which a replacement scan has supplied for `name`.
     void RecordReplacement(duckdb::ClientContext& context, const std::string& name, duckdb::TableRef& table);
@@ -30,9 +32,6 @@ public:
     duckdb::RebindQueryInfo OnExecutePrepared(duckdb::ClientContext& context,
                                               duckdb::PreparedStatementCallbackInfo& info,
                                               duckdb::RebindQueryInfo current_rebind) override;
-    duckdb::RebindQueryInfo OnRebindPreparedStatement(duckdb::ClientContext& context,
-                                                      duckdb::BindPreparedStatementCallbackInfo& info,
-                                                      duckdb::RebindQueryInfo current_rebind) override;
 
 private:
     struct Replacement {
@@ -41,25 +40,31 @@ private:
     };
     using Replacements = duckdb::case_insensitive_map_t<Replacement>;
 
+    /// Shared by the ENUMs of one statement.
+    struct PivotStatement {
+        Replacements replacements;
+        uint64_t last_query_number = 0;  ///< Of the creation of its last ENUM.
+    };
+
     struct PivotEnum {
         std::string name;
         duckdb::unique_ptr<duckdb::SQLStatement> definition;
-        std::map<std::string, uint64_t> snapshot_ids;  ///< By the name of the attachment.
-        std::shared_ptr<Replacements> replacements;    ///< Shared by the ENUMs of one statement.
+        std::shared_ptr<PivotStatement> statement;
+        SnapshotsByCatalog snapshots;  ///< The latest on which its labels are known to be right.
     };
 
     /// Returns the indexes of the ENUMs that `sql` names, directly or through views and macros.
     [[nodiscard]] std::vector<size_t> FindEnums(duckdb::ClientContext& context, const std::string& sql) const;
-    [[nodiscard]] duckdb::RebindQueryInfo CheckPreparedStatement(duckdb::ClientContext& context,
-                                                                 const duckdb::PreparedStatementData& statement) const;
     void RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement);
-    void RefreshEnum(duckdb::ClientContext& context, PivotEnum& pivot_enum);
+    /// Pins snapshots on which the ENUMs have their labels, or throws SCHEMA_CHANGED.
+    void CheckEnums(duckdb::ClientContext& context, const std::vector<size_t>& indexes);
+    bool HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum);
 
     std::vector<PivotEnum> enums_;  ///< A definition can refer to earlier ones only.
-    std::shared_ptr<Replacements> statement_replacements_ = std::make_shared<Replacements>();
+    std::shared_ptr<PivotStatement> statement_ = std::make_shared<PivotStatement>();
     const Replacements* active_replacements_ = nullptr;
-    std::string replacement_sql_;   ///< Of the relations that the statement being planned reads by their variables.
-    bool has_hidden_enum_ = false;  ///< Such a relation has named an ENUM, so a statement's text may not show it.
+    std::string replacement_sql_;     ///< Of the relations that the statement being planned reads by their variables.
+    bool can_contain_pivot_ = false;  ///< Of the statement being planned.
 };
 
 }  // namespace splitplan

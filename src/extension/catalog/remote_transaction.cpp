@@ -164,9 +164,15 @@ void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
     }
 }
 
-uint64_t RemoteTransaction::PinSnapshotId(duckdb::ClientContext& context) {
+proto::SnapshotReference RemoteTransaction::PinSnapshot(duckdb::ClientContext& context) {
     RetainPin(context);
-    return GetSnapshotSelector(context).pin().snapshot().snapshot_id();
+    return GetSnapshotSelector(context).pin().snapshot();
+}
+
+void RemoteTransaction::ForgetPin() {
+    const std::scoped_lock lock(mutex_);
+    pin_.reset();
+    current_schema_.reset();
 }
 
 proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientContext& context) {

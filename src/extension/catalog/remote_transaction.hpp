@@ -38,8 +38,10 @@ public:
 
     /// Pins the head until the transaction ends, unless the transaction already has a pin.
     void RetainPin(duckdb::ClientContext& context);
-    /// Calls RetainPin, and returns the id of the pinned snapshot.
-    uint64_t PinSnapshotId(duckdb::ClientContext& context);
+    /// Calls RetainPin, and returns the pinned snapshot.
+    proto::SnapshotReference PinSnapshot(duckdb::ClientContext& context);
+    /// Makes RetainPin ask StatementPins again. No bound plan may exist, because it invalidates the table entries.
+    void ForgetPin();
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
     /// Returns the number of calls to the cluster since the last call.
     uint64_t TakeRoundTripCount();

@@ -34,6 +34,18 @@ bool HasSnapshot(duckdb::ClientContext& context, RemoteSession& session, const p
     }
 }
 
+/// Pins the head if `snapshot` is null.
+std::shared_ptr<const PinnedSchema> CreatePin(duckdb::ClientContext& context, RemoteCatalog& catalog,
+                                              const proto::SnapshotReference* snapshot) {
+    proto::DescribeDatabaseRequest request;
+    request.mutable_snapshot()->set_retain_pin(true);
+    if (snapshot != nullptr) {
+        *request.mutable_snapshot()->mutable_pin()->mutable_snapshot() = *snapshot;
+    }
+    auto [schema, pin] = catalog.DescribeDatabase(context, request);
+    return std::make_shared<const PinnedSchema>(catalog.GetSession(), std::move(schema), std::move(pin));
+}
+
 }  // namespace
 
 bool CreatesPivotEnum(const duckdb::LogicalOperator& plan) {
@@ -55,20 +67,13 @@ std::shared_ptr<const PinnedSchema> StatementPins::RetainPin(duckdb::ClientConte
     if (const auto entry = pins_.find(catalog.GetSession().get()); entry != pins_.end()) {
         return entry->second;
     }
-    proto::DescribeDatabaseRequest request;
-    request.mutable_snapshot()->set_retain_pin(true);
-    const auto create_pin = [&] {
-        auto [schema, pin] = catalog.DescribeDatabase(context, request);
-        return std::make_shared<const PinnedSchema>(catalog.GetSession(), std::move(schema), std::move(pin));
-    };
-    auto pinned = create_pin();
+    auto pinned = CreatePin(context, catalog, nullptr);
     // An attachment that knows a commit after its own pin is of the same database. A restored copy knows none.
     const proto::SnapshotReference head = pinned->lease.GetPin().snapshot();
     for (const auto& [session, other] : pins_) {
         const auto& earlier_snapshot = other->lease.GetPin().snapshot();
         if (earlier_snapshot.snapshot_id() < head.snapshot_id() && HasSnapshot(context, *session, head)) {
-            *request.mutable_snapshot()->mutable_pin()->mutable_snapshot() = earlier_snapshot;
-            pinned = create_pin();
+            pinned = CreatePin(context, catalog, &earlier_snapshot);
             break;
         }
     }
@@ -78,6 +83,15 @@ std::shared_ptr<const PinnedSchema> StatementPins::RetainPin(duckdb::ClientConte
 void StatementPins::CopyPins(StatementPins& source) {
     const std::scoped_lock lock(mutex_, source.mutex_);
     pins_ = source.pins_;
+}
+
+void StatementPins::ReplacePins(duckdb::ClientContext& context, const SnapshotsByCatalog& snapshots) {
+    const std::scoped_lock lock(mutex_);
+    pins_.clear();
+    for (const auto& [catalog_name, snapshot] : snapshots) {
+        RemoteCatalog& catalog = RemoteCatalog::Get(context, catalog_name);
+        pins_[catalog.GetSession().get()] = CreatePin(context, catalog, &snapshot);
+    }
 }
 
 void StatementPins::InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan) {

@@ -21,6 +21,8 @@ struct PinnedSchema {
     PinLease lease;
 };
 
+using SnapshotsByCatalog = std::map<std::string, proto::SnapshotReference>;
+
 /// Both return true for the CREATE TYPE that DuckDB's parser generates for a PIVOT column without an IN list.
 bool CreatesPivotEnum(const duckdb::LogicalOperator& plan);
 bool CreatesPivotEnum(const duckdb::SQLStatement& statement);
@@ -38,6 +40,8 @@ public:
     [[nodiscard]] bool FollowsPivotEnum() const { return follows_pivot_enum_; }
     /// Makes the running transaction read the snapshots that another connection has pinned.
     void CopyPins(StatementPins& source);
+    /// Releases all pins, and pins `snapshots`. Throws SNAPSHOT_EXPIRED if one is no longer retained.
+    void ReplacePins(duckdb::ClientContext& context, const SnapshotsByCatalog& snapshots);
     /// Must be called with the plan of each statement before the statement reads a warehouse.
     void InspectPlan(duckdb::ClientContext& context, const duckdb::LogicalOperator& plan);
 

@@ -155,7 +155,8 @@ StatementText::StatementText(duckdb::ClientContext& context, const std::string& 
     AddSql(sql);
     auto definitions = ListDefinitions(context);
     const auto find_named_definition = [&] {
-        return std::ranges::find_if(definitions, [&](const auto& entry) { return words_.contains(entry.first); });
+        return std::ranges::find_if(
+            definitions, [&](const auto& entry) { return has_dynamic_sql_ || words_.contains(entry.first); });
     };
     for (auto entry = find_named_definition(); entry != definitions.end(); entry = find_named_definition()) {
         AddSql(definitions.extract(entry).mapped());
@@ -174,6 +175,7 @@ void StatementText::AddSql(const std::string& sql) {
         const std::string& next = tokens[index + 1].text;
         words_.insert(text);
         if (kDynamicFunctions.contains(text) && next == "(") {
+            has_dynamic_sql_ = true;
             AddUnknownSql();
         }
         if (is_quoted) {

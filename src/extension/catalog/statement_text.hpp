@@ -30,6 +30,7 @@ private:
 
     duckdb::case_insensitive_set_t words_;  ///< Identifiers, keywords and strings, without their quotes.
     bool has_column_pattern_ = false;       ///< Such as `* EXCLUDE`, COLUMNS or NATURAL JOIN.
+    bool has_dynamic_sql_ = false;          ///< It can name any view or macro.
     uint64_t max_position_ = 0;
 };
 

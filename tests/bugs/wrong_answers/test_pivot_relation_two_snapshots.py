@@ -49,7 +49,9 @@ def create_and_read_table(connection, relation, directory):
 
 def fetch_in_transaction(connection, relation, directory):
     connection.begin()
-    return relation.fetchall()
+    rows = relation.fetchall()
+    connection.commit()
+    return rows
 
 
 READERS = {
@@ -57,6 +59,7 @@ READERS = {
     "frame": lambda connection, relation, directory: [tuple(row) for row in relation.df().to_numpy().tolist()],
     "variable": lambda connection, relation, directory: connection.execute("FROM relation").fetchall(),
     "variable_relation": lambda connection, relation, directory: connection.sql("FROM relation").fetchall(),
+    "query": lambda connection, relation, directory: relation.query("counts", "FROM counts").fetchall(),
     "csv": write_and_read_csv,
     "parquet": write_and_read_parquet,
     "new_table": create_and_read_table,
@@ -71,8 +74,12 @@ def test_each_use_reads_the_latest_snapshot(small_cluster, tmp_path, reader_name
     with small_cluster.connect() as connection:
         relation = connection.sql(QUERY.format(table_name=table_name))
         assert relation.limit(1).fetchall() == FIRST_SNAPSHOT
+        small_cluster.load_query(table_name, ROWS.format(status_count=2))
+        assert READERS[reader_name](connection, relation, tmp_path) == [(12, 12)]
+        connection.execute("DROP TABLE IF EXISTS pivot_copy")
         small_cluster.load_query(table_name, ROWS.format(status_count=3))
-        assert READERS[reader_name](connection, relation, tmp_path) == SECOND_SNAPSHOT
+        with pytest.raises(duckdb.Error, match=r"SCHEMA_CHANGED .* a PIVOT has other columns"):
+            READERS[reader_name](connection, relation, tmp_path)
 
 
 def test_view_of_pivot_relation(small_cluster):
@@ -83,8 +90,8 @@ def test_view_of_pivot_relation(small_cluster):
         small_cluster.load_query("viewed", ROWS.format(status_count=2))
         assert connection.execute("EXECUTE report").fetchall() == [(12, 12)]
         small_cluster.load_query("viewed", ROWS.format(status_count=3))
-        for statement in ("EXECUTE report", "FROM counts"):
-            with pytest.raises(duckdb.BinderException, match="Contents of view were altered"):
+        for statement in ("EXECUTE report", "FROM counts", "FROM query('FROM counts')"):
+            with pytest.raises(duckdb.Error, match="a PIVOT has other columns"):
                 connection.execute(statement)
 
 
@@ -104,8 +111,8 @@ def test_pivot_keeps_its_data_frame_while_the_relation_exists(small_cluster):
         connection.execute("CREATE TEMP TABLE kinds AS SELECT 'parcel' AS kind")
         relation, frame_reference = create_joined_pivot(connection)
         regions = pandas.DataFrame({"status": ["status0"], "region": ["other"]}, dtype=object)  # noqa: F841
-        small_cluster.load_query("joined", ROWS.format(status_count=3))
-        assert relation.fetchall() == SECOND_SNAPSHOT
+        small_cluster.load_query("joined", ROWS.format(status_count=2))
+        assert relation.fetchall() == [(12, 12)]
         del relation
         connection.execute("SELECT 1")
         gc.collect()
@@ -118,5 +125,5 @@ def test_pivot_relation_of_csv_file(small_cluster, tmp_path):
     with small_cluster.connect() as connection:
         source = f"SELECT region FROM wh.with_file JOIN '{tmp_path}/regions.csv' USING (status)"
         relation = connection.sql(f"PIVOT ({source}) ON region USING count(*)")
-        small_cluster.load_query("with_file", ROWS.format(status_count=3))
-        assert relation.fetchall() == SECOND_SNAPSHOT
+        small_cluster.load_query("with_file", ROWS.format(status_count=2))
+        assert relation.fetchall() == [(12, 12)]
