@@ -10,6 +10,7 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
+#include "extension/variable_binding.hpp"
 
 namespace splitplan {
 namespace {
@@ -136,15 +137,17 @@ duckdb::RebindQueryInfo ConnectionState::OnFinalizePrepare(duckdb::ClientContext
 duckdb::RebindQueryInfo ConnectionState::OnExecutePrepared(duckdb::ClientContext& context,
                                                            duckdb::PreparedStatementCallbackInfo& info,
                                                            duckdb::RebindQueryInfo current_rebind) {
-    return HasUncheckedSchemas(context, info.prepared_statement) ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
-                                                                 : duckdb::RebindQueryInfo::DO_NOT_REBIND;
+    return SeparateEqualParameters(info.parameters.parameters) || HasUncheckedSchemas(context, info.prepared_statement)
+               ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
+               : duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
 duckdb::RebindQueryInfo ConnectionState::OnRebindPreparedStatement(duckdb::ClientContext& context,
                                                                    duckdb::BindPreparedStatementCallbackInfo& info,
                                                                    duckdb::RebindQueryInfo current_rebind) {
-    return HasUncheckedSchemas(context, info.prepared_statement) ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
-                                                                 : duckdb::RebindQueryInfo::DO_NOT_REBIND;
+    return SeparateEqualParameters(info.parameters) || HasUncheckedSchemas(context, info.prepared_statement)
+               ? duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND
+               : duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
 void RegisterConnectionState(duckdb::DatabaseInstance& database) {

@@ -56,9 +56,34 @@ def test_aggregates_of_zero_variables(connection):
     assert connection.execute(sql).fetchall() == [(float("inf"), float("-inf"))]
 
 
-@pytest.mark.xfail(reason="equal_constants_are_merged", strict=True)
 def test_aggregates_of_equal_parameters(connection):
     connection.execute(
         f"PREPARE ends AS SELECT day(min({DAY} + $1::INTERVAL)), day(min({DAY} + $2::INTERVAL)) FROM wh.shipments"
     )
     assert connection.execute("EXECUTE ends(INTERVAL 1 MONTH, INTERVAL 30 DAY)").fetchall() == [(20, 19)]
+
+
+def test_aggregate_filters_of_equal_parameters(connection):
+    month_count, days_count = (f"count(*) FILTER ({DAY} + ${index} < DATE '2026-02-21')" for index in (1, 2))
+    connection.execute(f"PREPARE counts AS SELECT {month_count}, {days_count} FROM wh.shipments")
+    assert connection.execute("EXECUTE counts(INTERVAL 1 MONTH, INTERVAL 30 DAY)").fetchall() == [(1, 2)]
+    assert connection.execute("EXECUTE counts(INTERVAL 30 DAY, INTERVAL 30 DAY)").fetchall() == [(2, 2)]
+
+
+def test_aggregates_of_nested_variables(connection):
+    connection.execute("SET VARIABLE months = {'step': [INTERVAL 1 MONTH]}")
+    connection.execute("SET VARIABLE days = {'step': [INTERVAL 30 DAY]}")
+    month_end, days_end = (f"min({DAY} + getvariable('{name}').step[1])" for name in ("months", "days"))
+    assert connection.execute(f"SELECT day({month_end}), day({days_end}) FROM wh.shipments").fetchall() == [(20, 19)]
+
+
+ZERO_QUERY = "SELECT min((id + 1) / ?), min((id + 1) / ?) FROM wh.shipments"
+
+
+def test_aggregates_of_zero_parameters_in_prepared_statement(connection):
+    assert connection.executemany(ZERO_QUERY, [[0.0, -0.0]]).fetchall() == [(float("inf"), float("-inf"))]
+
+
+@pytest.mark.xfail(reason="equal_constants_are_merged", strict=True)
+def test_aggregates_of_zero_parameters_without_prepared_statement(connection):
+    assert connection.execute(ZERO_QUERY, [0.0, -0.0]).fetchall() == [(float("inf"), float("-inf"))]
