@@ -15,6 +15,7 @@
 #include "storage/column_ranges.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/segment_tree.hpp"
+#include "storage/view_planner.hpp"
 
 namespace splitplan {
 namespace {
@@ -25,6 +26,8 @@ constexpr size_t kMaxCandidateCount = 48;
 constexpr uint64_t kMinSampleRowCount = 1 << 20;
 constexpr uint64_t kSampleRowCountPerWorker = 1 << 18;
 constexpr uint64_t kMaxSampleSegmentCount = 24;
+/// The second sample, for the selected views only. It is the whole of a table with no more segments.
+constexpr size_t kMaxVerifiedSegmentCount = 512;
 
 struct StoredSize {
     double row_count = 0;
@@ -41,11 +44,8 @@ StoredSize MeasureSegments(const Segments& segments) {
     return size;
 }
 
-/// Returns the segments that hold evenly spaced rows of the table.
-std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row_count, size_t worker_count) {
-    const uint64_t sample_row_count = std::max(kMinSampleRowCount, kSampleRowCountPerWorker * worker_count);
-    const double sample_size = std::min<double>(
-        kMaxSampleSegmentCount, std::ceil(static_cast<double>(sample_row_count * segments.size()) / row_count));
+/// Returns the segments that hold `sample_size` evenly spaced rows of the table.
+std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row_count, double sample_size) {
     const double stride = row_count / sample_size;
     std::vector<proto::Segment> sample;
     double position = stride / 2;
@@ -57,6 +57,21 @@ std::vector<proto::Segment> SelectSample(const SegmentList& segments, double row
         }
     }
     return sample;
+}
+
+/// Divides `sample` into the inputs of tasks. A group of several segments has at most `max_row_count` rows.
+SegmentGroups GroupSample(const std::vector<proto::Segment>& sample, uint64_t max_row_count) {
+    SegmentGroups groups;
+    uint64_t row_count = 0;
+    for (const proto::Segment& segment : sample) {
+        row_count += segment.row_count();
+        if (groups.empty() || row_count > max_row_count) {
+            groups.emplace_back();
+            row_count = segment.row_count();
+        }
+        groups.back().push_back(segment);
+    }
+    return groups;
 }
 
 views::TableWorkload DescribeWorkload(const Snapshot& snapshot, proto::TableDescription table,
@@ -113,7 +128,7 @@ public:
             }
         }
         for (const auto& [view, scan_count, saving_fraction] :
-             views::SelectViews(workload, existing_views, MeasureCandidates(candidates), budget_bytes)) {
+             SelectVerifiedViews(workload, existing_views, candidates, budget_bytes)) {
             constexpr size_t kMaxPrefixBytes = 64;
             const std::string& table_name = table_.schema().name();
             proto::ViewProposal& proposal = *response.add_proposals();
@@ -131,17 +146,54 @@ public:
     }
 
 private:
-    /// Builds each candidate for a sample of the segments, and omits those that fail. Garbage collection deletes the
+    [[nodiscard]] std::vector<proto::Segment> SelectFirstSample() const {
+        const uint64_t row_count = std::max(kMinSampleRowCount, kSampleRowCountPerWorker * rewrites_.CountWorkers());
+        const double segment_count = std::ceil(static_cast<double>(row_count * segments_.size()) / size_.row_count);
+        return SelectSample(segments_, size_.row_count, std::min<double>(kMaxSampleSegmentCount, segment_count));
+    }
+
+    /// The first sample can miss the rows of a view. So this measures each selected view again on a larger sample, and
+    /// repeats the selection until it holds only such views.
+    std::vector<views::SelectedView> SelectVerifiedViews(const views::TableWorkload& workload,
+                                                         const std::vector<ViewCandidate>& existing_views,
+                                                         std::vector<ViewCandidate> unverified, double budget_bytes) {
+        const auto first_sample = SelectFirstSample();
+        const auto second_sample = segments_.size() <= kMaxVerifiedSegmentCount
+                                       ? std::vector<proto::Segment>(segments_.begin(), segments_.end())
+                                       : SelectSample(segments_, size_.row_count, kMaxVerifiedSegmentCount);
+        std::vector<ViewCandidate> measured = MeasureCandidates(unverified, first_sample);
+        while (true) {
+            auto selection = views::SelectViews(workload, existing_views, measured, budget_bytes);
+            std::vector<ViewCandidate> candidates;
+            for (const views::SelectedView& view : selection) {
+                const auto entry = std::ranges::find(unverified, view.candidate.query, &ViewCandidate::query);
+                if (entry != unverified.end()) {
+                    std::erase_if(measured, [&](const ViewCandidate& other) { return other.query == entry->query; });
+                    candidates.push_back(std::move(*entry));
+                    unverified.erase(entry);
+                }
+            }
+            if (candidates.empty() || first_sample.size() == segments_.size()) {
+                return selection;
+            }
+            std::ranges::move(MeasureCandidates(candidates, second_sample), std::back_inserter(measured));
+        }
+    }
+
+    /// Builds each candidate for the segments `sample`, and omits those that fail. Garbage collection deletes the
     /// samples, which no commit names.
-    std::vector<ViewCandidate> MeasureCandidates(const std::vector<ViewCandidate>& candidates) {
+    std::vector<ViewCandidate> MeasureCandidates(const std::vector<ViewCandidate>& candidates,
+                                                 const std::vector<proto::Segment>& sample) {
         ViewTasks tasks(table_);
-        const std::vector<proto::Segment> sample = SelectSample(segments_, size_.row_count, rewrites_.CountWorkers());
+        const SegmentGroups groups = GroupSample(sample, GetMaxPartRowCount(rewrites_.CountWorkers()));
         std::vector<Error> errors;
         for (size_t index = 0; index < candidates.size(); ++index) {
             try {
                 proto::ViewState view = DefineView(candidates[index].query, table_.schema());
                 view.mutable_schema()->set_table_id(index);
-                tasks.AddBuild(view, sample, /*is_background=*/false);
+                for (const auto& group : groups) {
+                    tasks.AddBuild(view, group, /*is_background=*/false);
+                }
             } catch (const Error& error) {
                 errors.push_back(error);
             }
@@ -157,9 +209,20 @@ private:
                          error.GetCodeName());
         }
         std::vector<ViewCandidate> measured;
-        for (const ViewEdit& edit : change.view_edits) {
-            ViewCandidate& view = measured.emplace_back(candidates[edit.view_id]);
-            const StoredSize size = MeasureSegments(edit.outputs);
+        for (size_t index = 0; index < candidates.size(); ++index) {
+            std::vector<proto::Segment> outputs;
+            size_t built_group_count = 0;
+            for (const ViewEdit& edit : change.view_edits) {
+                if (edit.view_id == index) {
+                    outputs.insert(outputs.end(), edit.outputs.begin(), edit.outputs.end());
+                    ++built_group_count;
+                }
+            }
+            if (built_group_count == 0 || built_group_count < groups.size()) {
+                continue;
+            }
+            ViewCandidate& view = measured.emplace_back(candidates[index]);
+            const StoredSize size = MeasureSegments(outputs);
             // The sample shows the effect of skew and filters, but not that of merging the parts of many segments.
             view.row_fraction = std::min(view.row_fraction, size.row_count / MeasureSegments(sample).row_count);
             view.byte_count = view.row_fraction * size_.row_count * size.byte_count / std::max(1.0, size.row_count);

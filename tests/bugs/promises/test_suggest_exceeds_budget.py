@@ -37,7 +37,6 @@ def cluster(start_cluster):
     return start_cluster("--workers", 2, "--worker-threads", 1, "--worker-memory", "1GiB")
 
 
-@pytest.mark.xfail(reason="suggest_exceeds_budget", strict=True)
 def test_filter_that_selects_the_latest_batch(cluster):
     assert measure_view_percent(cluster, f"i >= {(BATCH_COUNT - 1) * BATCH_ROW_COUNT}") <= 5
 
