@@ -6,10 +6,12 @@
 
 **Cause.** `SeparateStablePredicates` moved every stable predicate below the volatile ones.
 
-**Fix.** A predicate that can fail, names one table and follows a volatile predicate stays behind it.
+**Fix.** The operand is [evaluated in place](bug-volatile_expression_evaluations.md), so no projection is added and no
+predicate moves.
 
-**Rejected or failed.** A predicate on two tables still moves, because its join would otherwise become a cross product.
+**Earlier, partial fix.**
+A predicate that can fail, names one table and follows a volatile predicate stays behind it.
 
-**Cost.** Such a predicate no longer filters in the scan.
+**Cost.** None.
 
 **Test.** `tests/bugs/promises/test_cast_moves_below_volatile_guard.py`

@@ -10,8 +10,7 @@
 lock while it computes a sort key.
 
 **Rejected or failed.** Treating all of ICU as interruptible is unsafe: the astronomical calendars take a global lock
-inside their loops. The tester also saw slow calls under `SET Calendar = 'hebrew'` on extreme dates, without a test;
-those are unchanged.
+inside their loops. Their slow calls have [another fix](bug-calendar_call_ignores_cancellation.md).
 
 **Cost.** An abandoned call leaks the buffers that ICU had taken from `malloc`.
 

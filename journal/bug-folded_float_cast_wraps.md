@@ -10,7 +10,13 @@ after constant folding.
 **Fix.** It now also runs first on the bound plan. It had also missed the casts of list and array elements, struct
 fields and map entries, which it now covers.
 
-**Cost.** One more pass over each bound plan. A constant that DuckDB evaluates while it binds, such as a LIMIT, still
-uses DuckDB's cast.
+DuckDB evaluates a `LIMIT`, a table function's argument and the like while it binds, before any pass. So the extension
+also corrects the database's default binder of casts, for these casts and for that of text such as `7.5e-9`.
+
+**Failed attempt.** Casts added with `RegisterCastFunction` counted as the client's own, so they ran on the client and
+their input was downloaded.
+
+**Cost.** One more pass over each bound plan. Once the extension is loaded, statements without a remote table get these
+two corrections too.
 
 **Tests.** `tests/bugs/lost_data/test_folded_float_cast_wraps.py`, `tests/cluster/test_deletion_predicates.py`.

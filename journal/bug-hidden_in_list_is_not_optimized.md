@@ -9,6 +9,6 @@ of five dates was not pushed below a UDF, so all rows were downloaded.
 
 **Fix.** That attempt is undone, because the error that it cured is less harmful.
 
-**Cost.** `in_list_above_distinct` is open again.
+**Cost.** None. `in_list_above_distinct` has another fix.
 
 **Test.** `tests/bugs/promises/test_hidden_in_list_is_not_optimized.py`

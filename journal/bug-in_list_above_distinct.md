@@ -9,11 +9,13 @@ with `INTERNAL` or `INVALID_PLAN`.
 list becomes a mark join there. The join order optimizer moves the predicate up again, but not the filter's projection
 map, which drops the mark. A sort in the subquery has the same shape.
 
-**State.** Open. The following attempt passed its tests, but caused `bug-hidden_in_list_is_not_optimized.md` and was undone.
+**Fix.** If a plan has such a list, a projection separates each join from a `DISTINCT` or a sort below it. The join order
+optimizer moves no predicate through a projection. The list itself is optimized as before.
 
-**Attempt.** A list of five or more values in such a predicate is hidden in a placeholder call during optimization, so it
+**Failed attempt.** It caused `bug-hidden_in_list_is_not_optimized.md` and was undone.
+A list of five or more values in such a predicate is hidden in a placeholder call during optimization, so it
 gets no mark join.
 
-**Its cost.** Such a list is compared value by value.
+**Cost.** In such a plan, a predicate that can fail is evaluated above the `DISTINCT` or sort.
 
 **Tests.** `tests/bugs/promises/test_in_list_above_distinct.py`.

@@ -12,8 +12,7 @@ no integer extractor for `epoch`.
 **Fix.** The rule skips a product with -1. A text below a tenth of the last digit is cast as 0. A pattern with the
 escape `%` is translated to the escape `\`, row by row if the escape comes from a column. `epoch` and `julian` come from
 their own functions. The call's type is `BIGINT` before any pass runs, so a value with a fraction fails with an error
-that names the function to call. A first attempt used the overload of `TIMESTAMP`, which lacks `epoch` too. A volatile
-escape is not corrected.
+that names the function to call. A first attempt used the overload of `TIMESTAMP`, which lacks `epoch` too.
 
 **Cost.** A cast of text to an exact number looks for a negative exponent first. Not measured.
 

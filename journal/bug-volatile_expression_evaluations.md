@@ -10,10 +10,15 @@ volatility.
 
 **Fix.** A volatile grouping key is computed in a projection, which stops the filter. An `IN` with a volatile operand is
 hidden in a placeholder call during optimization. `nullif` and `CASE x WHEN` copy their operand before binding.
-`ProjectVolatileOperands` recognizes the copies by their common location in the statement, and computes them once in a
-projection. It does not correct other macros, a lambda's body, a join condition, or an operand that can fail under `TRY`
-or in a conditional branch.
+`ShareCaseOperands` recognizes the copies by their common locations in the statement. It moves the `CASE` into a lambda
+function over one element, which captures the operand. Copies of a volatile subquery read the first one's result. The
+corrections of `LIKE ... ESCAPE` and `date_part` capture volatile arguments in the same way. The volatile operands of
+`fill`, of calls with an argument order and of frame bounds are computed in a projection.
 
-**Cost.** Such an `IN` compares with each value, also in a long list.
+**Failed attempt.** Computing the `CASE` operand in a projection missed lambda functions and join conditions, and caused
+`volatile_operand_moves_below_guard`, `volatile_operand_makes_cross_product` and `cast_moves_below_volatile_guard`.
+
+**Cost.** Such an `IN` compares with each value, also in a long list. Such a `CASE` builds a list for each row, and is not
+simplified. Any other macro substitutes its argument wherever its body names it, as in DuckDB.
 
 **Tests.** `tests/bugs/inherited/test_volatile_expression_evaluations.py`.

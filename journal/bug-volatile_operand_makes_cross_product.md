@@ -8,7 +8,11 @@
 **Cause.** The fix of `volatile_expression_evaluations` put a projection below the whole filter, and DuckDB pushes no
 predicate that can fail through one.
 
-**Fix.** The predicates that are not volatile stay in a filter below the projection.
+**Fix.** The operand is [evaluated in place](bug-volatile_expression_evaluations.md), so no projection is added and no
+predicate moves.
+
+**Earlier, partial fix.**
+The predicates that are not volatile stay in a filter below the projection.
 
 **Cost.** None.
 

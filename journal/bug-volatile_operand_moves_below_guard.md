@@ -8,8 +8,12 @@ and a UDF had further side effects.
 **Cause.** The fix of `volatile_expression_evaluations` did not count `AND` and `OR` as guards, and trusted `CanThrow`
 for UDFs.
 
-**Fix.** A guarded operand is projected only if it cannot fail and its only volatile calls draw random numbers.
+**Fix.** The operand is [evaluated in place](bug-volatile_expression_evaluations.md), so no projection is added and no
+predicate moves.
 
-**Cost.** Other guarded operands are still evaluated twice, as in DuckDB.
+**Earlier, partial fix.**
+A guarded operand is projected only if it cannot fail and its only volatile calls draw random numbers.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/promises/test_volatile_operand_moves_below_guard.py`

@@ -13,7 +13,7 @@ extrapolation that swaps its points with the wrong sign.
 `nth_value`, and clamps offsets so that an empty frame ends where it starts. `fill` of integers and decimals also runs
 in 128 bits, whose code is right, and that result replaces one that differs. Using it alone lost digits above 2^53.
 `fill` of dates and times also runs on the negated count of units, which is exact where the values decrease, and on a
-`DOUBLE`, which selects between the two results. It is not corrected if its argument is volatile.
+`DOUBLE`, which selects between the two results.
 
 **Cost.** Those `mad` and `mode` calls take time proportional to the frame for each row. `fill` runs twice, or three
 times for dates and times.

@@ -12,6 +12,7 @@
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
 #include "extension/variable_binding.hpp"
+#include "planner/corrections/default_casts.hpp"
 #include "planner/plan_leaves.hpp"
 
 extern "C" {
@@ -26,6 +27,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan, loader) {
     splitplan::RegisterRemoteCatalog(database);
     splitplan::RegisterFileCache(database);
     splitplan::CorrectVariableBinding(loader);
+    splitplan::CorrectDefaultCasts(duckdb::CastFunctionSet::Get(database));
     splitplan::RegisterWarehouseSecret(loader);
     splitplan::RegisterStatusFunctions(loader);
     splitplan::RegisterQueryListFunctions(loader);

@@ -11,6 +11,7 @@
 #include "base/file.hpp"
 #include "ingest/compressed_input.hpp"
 #include "ingest/in_list_hashing.hpp"
+#include "planner/placement/deferred_errors.hpp"
 #include "planner/plan_preparation.hpp"
 
 namespace splitplan {
@@ -34,6 +35,12 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& p
 }
 
 void PrepareOptimizedPlan(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
+    // DuckDB then keeps the order of a conjunction's operands, which can guard each other.
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        if (node.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
+            std::ranges::for_each(node.expressions, [](const auto& predicate) { MarkFallibleFunctions(*predicate); });
+        }
+    });
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);

@@ -11,6 +11,7 @@
 #include "planner/corrections/expressions.hpp"
 #include "planner/corrections/function_calls.hpp"
 #include "planner/corrections/joins.hpp"
+#include "planner/corrections/late_projections.hpp"
 #include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/repeated_expressions.hpp"
 #include "planner/corrections/row_membership.hpp"
@@ -18,6 +19,7 @@
 #include "planner/corrections/sort_keys.hpp"
 #include "planner/corrections/struct_updates.hpp"
 #include "planner/corrections/subqueries.hpp"
+#include "planner/corrections/volatile_operands.hpp"
 #include "planner/corrections/window_frames.hpp"
 #include "planner/joins/one_sided_predicates.hpp"
 #include "planner/pruning/list_membership.hpp"
@@ -45,14 +47,15 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = CompleteToBaseSignatures},
     {.phase = PlanPhase::kBound, .run = ComputeBitstringRanges},
     {.phase = PlanPhase::kBound, .run = ApplyCollations},
+    {.phase = PlanPhase::kBound, .run = ProjectVolatileOperands},
     {.phase = PlanPhase::kBound, .run = EmptyInvertedRangeFrames},
     {.phase = PlanPhase::kBound, .run = CompleteNthValues},
     {.phase = PlanPhase::kBound, .run = WidenFillArguments},
-    {.phase = PlanPhase::kBound, .run = ProjectVolatileGroups},
-    {.phase = PlanPhase::kBound, .run = ProjectVolatileOperands},
+    {.phase = PlanPhase::kBound, .run = ShareCaseOperands},
     {.phase = PlanPhase::kBound, .run = KeepLossyCasts},
     {.phase = PlanPhase::kBound, .run = KeepNegatingProducts},
     {.phase = PlanPhase::kBound, .run = RestrictEqualOrNullRule},
+    {.phase = PlanPhase::kBound, .run = IsolateJoinInputs},
     {.phase = PlanPhase::kBound, .run = AddOptimizerGuards},
     {.phase = PlanPhase::kBound, .run = AddPlaceholders},
     {.phase = PlanPhase::kOptimized, .run = RemovePlaceholders},
@@ -60,6 +63,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
     {.phase = PlanPhase::kOptimized, .run = CorrectArgumentOrders},
     {.phase = PlanPhase::kOptimized, .run = MoveOneSidedPredicates},
+    {.phase = PlanPhase::kOptimized, .run = DeferFallibleProjections},
     {.phase = PlanPhase::kOptimized, .run = PinCollatedKeys},
     {.phase = PlanPhase::kExecutable, .run = MirrorRightSemiJoins},
     {.phase = PlanPhase::kExecutable, .run = ExtendAsofNullChecks},
@@ -70,6 +74,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kExecutable, .run = CompleteUnionCasts},
     {.phase = PlanPhase::kExecutable, .run = CheckFloatCasts},
     {.phase = PlanPhase::kExecutable, .run = CorrectTextCasts},
+    {.phase = PlanPhase::kExecutable, .run = IsolateSlowCalendarRows},
     {.phase = PlanPhase::kFinal, .run = FlattenSingleRowGroups},
     {.phase = PlanPhase::kFinal, .run = ResolveRowMarks},
     {.phase = PlanPhase::kFinal, .run = SeparateWindows},

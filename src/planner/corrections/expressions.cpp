@@ -1,5 +1,6 @@
 #include "planner/corrections/expressions.hpp"
 
+#include <duckdb/main/client_context.hpp>
 #include <duckdb/planner/expression/bound_between_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
@@ -12,7 +13,9 @@
 
 #include <algorithm>
 
+#include "planner/corrections/cast_wrappers.hpp"
 #include "planner/corrections/float_casts.hpp"
+#include "planner/corrections/row_evaluation.hpp"
 #include "planner/corrections/text_parsing.hpp"
 #include "planner/corrections/union_casts.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -63,17 +66,51 @@ void VisitPlanSubexpressions(duckdb::LogicalOperator& plan) {
     });
 }
 
+/// TRY does not catch the SyntaxException that these functions raise for an invalid pattern or escape.
+void ConvertLikeErrors(duckdb::ScalarFunction& function) {
+    function.function = [evaluate = function.function](duckdb::DataChunk& arguments, duckdb::ExpressionState& state,
+                                                       duckdb::Vector& result) {
+        try {
+            evaluate(arguments, state, result);
+        } catch (const duckdb::SyntaxException& exception) {
+            throw duckdb::InvalidInputException(duckdb::ErrorData(exception).RawMessage());
+        }
+    };
+}
+
 void BufferTryOperand(duckdb::Expression& expression) {
     if (expression.type == duckdb::ExpressionType::OPERATOR_TRY) {
         auto& operand = expression.Cast<duckdb::BoundOperatorExpression>().children[0];
         ForEachSubexpression(*operand, [](duckdb::Expression& node) {
             if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&node)) {
                 call->function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+                if (call->function.name.ends_with("like_escape")) {
+                    ConvertLikeErrors(call->function);
+                }
             }
         });
         const auto type = operand->return_type;
         operand =
             duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), type, duckdb::DefaultCasts::NopCast);
+    }
+}
+
+void IsolateCalendarRows(duckdb::Expression& expression) {
+    const auto is_instant = [](const duckdb::Expression& node) {
+        return node.return_type.id() == duckdb::LogicalTypeId::TIMESTAMP_TZ;
+    };
+    bool has_instant = is_instant(expression);
+    duckdb::ExpressionIterator::EnumerateChildren(expression,
+                                                  [&](duckdb::Expression& child) { has_instant |= is_instant(child); });
+    if (!has_instant) {
+        return;
+    }
+    // The bind data of an ICU function holds its calendar.
+    if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
+        call != nullptr && call->bind_info && call->function.bind_lambda == nullptr) {
+        EvaluateByRow(call->function);
+    } else if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression)) {
+        WrapCast(cast->bound_cast, CastByRow);
     }
 }
 
@@ -100,6 +137,15 @@ void CorrectTextCasts(const PassContext& /*context*/, OperatorPointer& plan) {
 
 void IsolateDependentRows(const PassContext& /*context*/, OperatorPointer& plan) {
     VisitPlanSubexpressions<IsolateCallRows>(*plan);
+}
+
+void IsolateSlowCalendarRows(const PassContext& context, OperatorPointer& plan) {
+    if (duckdb::Value setting; context.client.TryGetCurrentSetting("Calendar", setting)) {
+        const std::string calendar = duckdb::StringUtil::Lower(setting.ToString());
+        if (calendar == "hebrew" || calendar.starts_with("islamic")) {
+            VisitPlanSubexpressions<IsolateCalendarRows>(*plan);
+        }
+    }
 }
 
 void CheckFloatCasts(const PassContext& /*context*/, OperatorPointer& plan) {

@@ -14,10 +14,15 @@ void CorrectTextCasts(const PassContext& context, OperatorPointer& plan);
 /// Applies IsolateCallRows.
 void IsolateDependentRows(const PassContext& context, OperatorPointer& plan);
 
+/// ICU cannot be interrupted, and its Hebrew and Islamic calendars can take 0.5 s for one distant date. Under those,
+/// this evaluates the functions and casts of a TIMESTAMPTZ row by row, so that a cancellation takes effect in between.
+void IsolateSlowCalendarRows(const PassContext& context, OperatorPointer& plan);
+
 /// Gives the operand of each TRY its own result vector. After an error, TRY evaluates each row into a vector of one
 /// element, which COALESCE overruns, and writes NULLs to a validity mask that a function can share with its input
 /// column. Also marks every function of the operand as fallible, because DuckDB would otherwise reuse its incomplete
-/// output for a dictionary after an error. Serialization undoes this rewrite.
+/// output for a dictionary after an error, and makes it catch the errors of LIKE with ESCAPE. Serialization undoes this
+/// rewrite.
 void BufferTryOperands(const PassContext& context, OperatorPointer& plan);
 
 /// Applies CompleteUnionCast. It must precede constant folding, and serialization undoes it.

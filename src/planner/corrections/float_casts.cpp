@@ -62,7 +62,9 @@ bool HasElements(const LogicalType& type) {
     return type.InternalType() == duckdb::PhysicalType::LIST || type.InternalType() == duckdb::PhysicalType::ARRAY;
 }
 
-void ReplaceCastFunctions(duckdb::BoundCastInfo& cast, const LogicalType& source, const LogicalType& target) {
+}  // namespace
+
+void CorrectFloatCast(duckdb::BoundCastInfo& cast, const LogicalType& source, const LogicalType& target) {
     using enum duckdb::LogicalTypeId;
     duckdb::BoundCastData* data = cast.cast_data.get();
     // A cast that the client has registered has cast_data.
@@ -73,25 +75,23 @@ void ReplaceCastFunctions(duckdb::BoundCastInfo& cast, const LogicalType& source
         }
     } else if (HasElements(source) && HasElements(target)) {
         if (auto* list = dynamic_cast<duckdb::ListBoundCastData*>(data)) {
-            ReplaceCastFunctions(list->child_cast_info, GetElementType(source), GetElementType(target));
+            CorrectFloatCast(list->child_cast_info, GetElementType(source), GetElementType(target));
         } else if (auto* array = dynamic_cast<duckdb::ArrayBoundCastData*>(data)) {
-            ReplaceCastFunctions(array->child_cast_info, GetElementType(source), GetElementType(target));
+            CorrectFloatCast(array->child_cast_info, GetElementType(source), GetElementType(target));
         }
     } else if (auto* fields = dynamic_cast<duckdb::StructBoundCastData*>(data);
                fields != nullptr && source.id() == STRUCT && target.id() == STRUCT) {
         for (size_t index = 0; index < fields->child_cast_info.size(); ++index) {
-            ReplaceCastFunctions(fields->child_cast_info[index],
-                                 duckdb::StructType::GetChildType(source, fields->source_indexes[index]),
-                                 duckdb::StructType::GetChildType(target, fields->target_indexes[index]));
+            CorrectFloatCast(fields->child_cast_info[index],
+                             duckdb::StructType::GetChildType(source, fields->source_indexes[index]),
+                             duckdb::StructType::GetChildType(target, fields->target_indexes[index]));
         }
     }
 }
 
-}  // namespace
-
 void CheckRoundedRange(duckdb::Expression& expression) {
     if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression)) {
-        ReplaceCastFunctions(cast->bound_cast, cast->child->return_type, cast->return_type);
+        CorrectFloatCast(cast->bound_cast, cast->child->return_type, cast->return_type);
     }
 }
 

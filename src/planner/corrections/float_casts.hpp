@@ -1,6 +1,7 @@
 // The cast of a floating-point number to an integer of up to 32 bits.
 #pragma once
 
+#include <duckdb/function/cast/default_casts.hpp>
 #include <duckdb/planner/expression.hpp>
 
 namespace splitplan {
@@ -9,5 +10,9 @@ namespace splitplan {
 /// also of elements or fields, this makes it fail on a value that rounds to above the maximum. Serialization undoes the
 /// change.
 void CheckRoundedRange(duckdb::Expression& expression);
+
+/// The same for `cast`, which converts `source` to `target`.
+void CorrectFloatCast(duckdb::BoundCastInfo& cast, const duckdb::LogicalType& source,
+                      const duckdb::LogicalType& target);
 
 }  // namespace splitplan

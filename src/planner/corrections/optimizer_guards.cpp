@@ -24,6 +24,7 @@
 #include <span>
 #include <vector>
 
+#include "planner/corrections/input_projection.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
@@ -210,6 +211,21 @@ void GuardAntiJoins(duckdb::Binder& binder, duckdb::LogicalOperator& plan) {
     }
 }
 
+bool HasLongInList(duckdb::LogicalOperator& node) {
+    constexpr size_t kMinMarkJoinValueCount = 5;
+    bool has_list = false;
+    VisitExpressions(node, [&](duckdb::Expression& expression) {
+        has_list |= (expression.type == COMPARE_IN || expression.type == COMPARE_NOT_IN) &&
+                    expression.Cast<duckdb::BoundOperatorExpression>().children.size() > kMinMarkJoinValueCount;
+    });
+    return has_list;
+}
+
+bool IsDistinctOrSorted(const duckdb::LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER ? IsDistinctOrSorted(*node.children[0])
+                                       : node.type == LOGICAL_DISTINCT || node.type == LOGICAL_ORDER_BY;
+}
+
 /// Returns the operand of `expression` if that is an operator of `type` with one operand, and otherwise nullptr.
 ExpressionPointer* FindOperand(ExpressionPointer* expression, duckdb::ExpressionType type) {
     if (expression == nullptr || (*expression)->type != type) {
@@ -268,6 +284,19 @@ void RestrictEqualOrNullRule(const PassContext& context, OperatorPointer& plan) 
         } else if (auto* join = dynamic_cast<duckdb::LogicalAnyJoin*>(&node);
                    join != nullptr && join->join_type != duckdb::JoinType::MARK) {
             SimplifyEqualOrNull(rule, node, join->condition);
+        }
+    });
+}
+
+void IsolateJoinInputs(const PassContext& context, OperatorPointer& plan) {
+    if (!ContainsOperator(*plan, HasLongInList)) {
+        return;
+    }
+    VisitPaths(*plan, [&](const AncestorPath& path) {
+        for (size_t side = 0; staging::IsJoin(*path.back()) && side < path.back()->children.size(); ++side) {
+            if (IsDistinctOrSorted(*path.back()->children[side])) {
+                ProjectInput(context.optimizer->binder, path, side);
+            }
         }
     });
 }

@@ -17,6 +17,11 @@ void KeepNegatingProducts(const PassContext& context, OperatorPointer& plan);
 /// NULL. This limits it to the filters and join conditions in which that makes no difference.
 void RestrictEqualOrNullRule(const PassContext& context, OperatorPointer& plan);
 
+/// An IN list of five or more values becomes a mark join, whose filter drops the mark. The join order optimizer moves
+/// that filter's predicate above a DISTINCT or a sort, where the mark is missing. If the plan has such a list, this
+/// puts a projection between those operators and a join, which the optimizer does not pass.
+void IsolateJoinInputs(const PassContext& context, OperatorPointer& plan);
+
 /// Inserts operations without effect that hide four patterns from the optimizer:
 /// - It merges grouping keys that are the same column, even if they belong to different grouping sets. Such keys get a
 ///   COALESCE of one operand.

@@ -2,21 +2,12 @@
 
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
-#include <duckdb/planner/binder.hpp>
-#include <duckdb/planner/expression/bound_case_expression.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
-#include <duckdb/planner/operator/logical_aggregate.hpp>
-#include <duckdb/planner/operator/logical_comparison_join.hpp>
-#include <duckdb/planner/operator/logical_filter.hpp>
 
-#include <algorithm>
 #include <map>
-#include <set>
 
 #include "planner/determinism.hpp"
 #include "planner/expression_identity.hpp"
@@ -124,159 +115,6 @@ void RemovePlaceholder(ExpressionPointer& expression) {
     }
 }
 
-void ProjectGroups(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate) {
-    const auto table_index = binder.GenerateTableIndex();
-    auto& child = aggregate.children[0];
-    const auto child_columns = child->GetColumnBindings();
-    auto outputs = MakeOutputReferences(*child);
-    for (auto& group : aggregate.groups) {
-        if (IsVolatile(*group)) {
-            group = AddOutputColumn(outputs, table_index, std::move(group));
-        }
-    }
-    ReplaceBindings(aggregate, child_columns,
-                    duckdb::LogicalOperator::GenerateColumnBindings(table_index, child_columns.size()));
-    child = MakeProjection(table_index, std::move(outputs), std::move(child));
-}
-
-/// The copies of one expression of the statement.
-using OperandCopies = std::vector<ExpressionPointer*>;
-
-/// Skips the casts that the binder has added, which have no location in the statement.
-ExpressionPointer& SkipImplicitCasts(ExpressionPointer& expression) {
-    auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(expression.get());
-    return cast != nullptr &&
-                   (!cast->GetQueryLocation().IsValid() || cast->GetQueryLocation() == cast->child->GetQueryLocation())
-               ? SkipImplicitCasts(cast->child)
-               : expression;
-}
-
-/// Returns the copies of a volatile `x` in the expansion of `nullif(x, y)` or `CASE x WHEN`. Unlike expressions that
-/// the statement repeats, they have the same location.
-OperandCopies FindCaseOperandCopies(duckdb::BoundCaseExpression& expression) {
-    OperandCopies copies;
-    for (auto& check : expression.case_checks) {
-        if (check.when_expr->type != ExpressionType::COMPARE_EQUAL) {
-            return {};
-        }
-        copies.push_back(&SkipImplicitCasts(check.when_expr->Cast<duckdb::BoundComparisonExpression>().left));
-    }
-    copies.push_back(&SkipImplicitCasts(expression.else_expr));
-    const duckdb::Expression& operand = **copies[0];
-    if (!operand.GetQueryLocation().IsValid() || !IsVolatile(operand)) {
-        return {};
-    }
-    std::erase_if(copies, [&](const ExpressionPointer* copy) {
-        return !((*copy)->GetQueryLocation() == operand.GetQueryLocation()) || !AreIdentical(**copy, operand);
-    });
-    return copies.size() > 1 ? copies : OperandCopies();
-}
-
-/// DuckDB reports neither the errors nor the side effects of a UDF, which it labels as volatile.
-bool IsHarmlessOnAnyRow(duckdb::Expression& operand) {
-    static const std::set<std::string_view> kRandomFunctions = {"random", "uuid", "gen_random_uuid", "uuidv4",
-                                                                "uuidv7"};
-    bool is_harmless = !operand.CanThrow();
-    ForEachSubexpression(operand, [&](const duckdb::Expression& node) {
-        const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&node);
-        is_harmless &= call == nullptr || call->function.stability != FunctionStability::VOLATILE ||
-                       kRandomFunctions.contains(call->function.name);
-    });
-    return is_harmless;
-}
-
-/// Finds the first operand to project. One that is not harmless is skipped if `is_guarded`, because a projection
-/// would evaluate it on more rows.
-OperandCopies FindCopiedOperand(duckdb::Expression& expression, bool is_guarded) {
-    OperandCopies copies;
-    auto* case_expression = dynamic_cast<duckdb::BoundCaseExpression*>(&expression);
-    if (case_expression != nullptr) {
-        copies = FindCaseOperandCopies(*case_expression);
-        if (!copies.empty() && is_guarded && !IsHarmlessOnAnyRow(**copies[0])) {
-            copies.clear();
-        }
-    }
-    is_guarded |= expression.type == ExpressionType::OPERATOR_TRY;
-    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](duckdb::Expression& child) {
-        if (copies.empty()) {
-            copies = FindCopiedOperand(child, is_guarded);
-        }
-        // Their first child is evaluated for every row.
-        is_guarded |= case_expression != nullptr || expression.type == ExpressionType::OPERATOR_COALESCE ||
-                      expression.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONJUNCTION;
-    });
-    return copies;
-}
-
-/// Finds one volatile expression over the first child of `node` that would be evaluated several times for a row.
-OperandCopies FindRepeatedOperand(duckdb::LogicalOperator& node) {
-    using enum duckdb::LogicalOperatorType;
-    OperandCopies copies;
-    if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
-        for (auto& condition : join->conditions) {
-            // ResolveRowMarks evaluates these keys again.
-            if (join->join_type == duckdb::JoinType::MARK && join->conditions.size() > 1 &&
-                IsVolatile(*condition.left)) {
-                return {&condition.left};
-            }
-        }
-    } else if (node.type == LOGICAL_PROJECTION || node.type == LOGICAL_FILTER || node.type == LOGICAL_WINDOW ||
-               node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
-        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* root) {
-            if (copies.empty()) {
-                copies = FindCopiedOperand(**root, /*is_guarded=*/false);
-            }
-        });
-    }
-    return copies;
-}
-
-/// Moves the other predicates to a filter below `filter`. DuckDB would not push those that can fail, such as a join's
-/// condition with a cast, through a projection. A predicate on one table that can fail stays behind a volatile guard.
-void SeparateStablePredicates(duckdb::LogicalOperator& filter) {
-    auto stable_filter = duckdb::make_uniq<duckdb::LogicalFilter>();
-    for (auto& predicate : std::exchange(filter.expressions, {})) {
-        std::set<uint64_t> table_indexes;
-        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
-            *predicate,
-            [&](const duckdb::BoundColumnRefExpression& column) { table_indexes.insert(column.binding.table_index); });
-        const bool is_guarded = !filter.expressions.empty() && predicate->CanThrow() && table_indexes.size() <= 1;
-        (is_guarded || IsVolatile(*predicate) ? filter : *stable_filter).expressions.push_back(std::move(predicate));
-    }
-    if (!stable_filter->expressions.empty()) {
-        stable_filter->children = std::exchange(filter.children, {});
-        filter.children.push_back(std::move(stable_filter));
-    }
-}
-
-/// `path` leads from the root of the plan to the operator to rewrite.
-void ProjectRepeatedOperands(duckdb::Binder& binder, std::vector<duckdb::LogicalOperator*>& path) {
-    duckdb::LogicalOperator& node = *path.back();
-    for (auto copies = FindRepeatedOperand(node); !copies.empty(); copies = FindRepeatedOperand(node)) {
-        if (node.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
-            SeparateStablePredicates(node);
-        }
-        const auto table_index = binder.GenerateTableIndex();
-        auto& input = node.children[0];
-        const auto input_columns = input->GetColumnBindings();
-        auto outputs = MakeOutputReferences(*input);
-        outputs.push_back(std::move(*copies[0]));
-        for (ExpressionPointer* copy : copies) {
-            *copy = MakeColumnReference(outputs.back()->return_type, {table_index, outputs.size() - 1});
-        }
-        const auto new_columns = duckdb::LogicalOperator::GenerateColumnBindings(table_index, input_columns.size());
-        for (duckdb::LogicalOperator* consumer : path) {
-            ReplaceBindings(*consumer, input_columns, new_columns);
-        }
-        input = MakeProjection(table_index, std::move(outputs), std::move(input));
-    }
-    for (auto& child : node.children) {
-        path.push_back(child.get());
-        ProjectRepeatedOperands(binder, path);
-        path.pop_back();
-    }
-}
-
 void RemoveRepeatedKeys(ExpressionList& keys) {
     for (auto& key : std::exchange(keys, {})) {
         if (IsVolatile(*key) || !ContainsIdentical(keys, *key)) {
@@ -286,21 +124,6 @@ void RemoveRepeatedKeys(ExpressionList& keys) {
 }
 
 }  // namespace
-
-void ProjectVolatileGroups(const PassContext& context, OperatorPointer& plan) {
-    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
-        auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node);
-        if (aggregate != nullptr &&
-            std::ranges::any_of(aggregate->groups, [](const auto& group) { return IsVolatile(*group); })) {
-            ProjectGroups(context.optimizer->binder, *aggregate);
-        }
-    });
-}
-
-void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan) {
-    std::vector<duckdb::LogicalOperator*> path{plan.get()};
-    ProjectRepeatedOperands(context.optimizer->binder, path);
-}
 
 void AddPlaceholders(const PassContext& context, OperatorPointer& plan) {
     RewriteSubexpressions(*plan, HideVolatileMembership);

@@ -5,14 +5,6 @@
 
 namespace splitplan {
 
-/// A filter on a grouping key is pushed below the aggregate as a copy of the key. This computes volatile keys in a
-/// projection, which stops the filter.
-void ProjectVolatileGroups(const PassContext& context, OperatorPointer& plan);
-
-/// Computes a volatile expression in a projection if it would be evaluated several times for a row: the operand of
-/// `nullif` or `CASE x WHEN`, and a field of `(a, b) IN (SELECT ...)`.
-void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan);
-
 /// Replaces two kinds of expression by calls that the optimizer leaves alone:
 /// - IN with a volatile operand, which it would expand into one comparison for each value.
 /// - Constants that compare equal but differ, such as 1 month and 30 days or 0.0 and -0.0. It would compute

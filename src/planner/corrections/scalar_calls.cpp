@@ -6,6 +6,7 @@
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include <format>
+#include "planner/corrections/single_evaluation.hpp"
 #include "planner/determinism.hpp"
 #include "planner/placement/subexpressions.hpp"
 
@@ -15,17 +16,18 @@ namespace {
 using duckdb::BoundFunctionExpression;
 using duckdb::LogicalTypeId;
 
-void ReplacePercentEscape(duckdb::ClientContext& context, BoundFunctionExpression& call) {
-    auto& pattern = call.children[1];
-    auto& escape = call.children[2];
+bool CanBePercent(duckdb::ClientContext& context, const duckdb::Expression& escape) {
     duckdb::Value constant;
-    const bool is_constant =
-        escape->IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(context, *escape, constant);
-    if (is_constant ? constant.ToString() != "%" : IsVolatile(*escape)) {
-        return;
-    }
+    return !escape.IsFoldable() || !duckdb::ExpressionExecutor::TryEvaluateScalar(context, escape, constant) ||
+           constant.ToString() == "%";
+}
+
+ExpressionPointer ReplacePercentEscape(duckdb::ClientContext& context, const BoundFunctionExpression& call) {
+    auto result = call.Copy();
+    auto& pattern = result->Cast<BoundFunctionExpression>().children[1];
+    auto& escape = result->Cast<BoundFunctionExpression>().children[2];
     const auto replace_if_percent = [&](ExpressionPointer& argument, ExpressionPointer replacement) {
-        if (!is_constant) {
+        if (!escape->IsFoldable()) {
             auto is_percent = MakeComparison(duckdb::ExpressionType::COMPARE_EQUAL, escape->Copy(), MakeConstant("%"));
             replacement = duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(is_percent), std::move(replacement),
                                                                          std::move(argument));
@@ -36,6 +38,7 @@ void ReplacePercentEscape(duckdb::ClientContext& context, BoundFunctionExpressio
                                                MakeExpressionList(pattern->Copy(), MakeConstant(R"(%(.?)|(\\))"),
                                                                   MakeConstant(R"(\\\1\2)"), MakeConstant("gs"))));
     replace_if_percent(escape, MakeConstant("\\"));
+    return result;
 }
 
 /// Returns `function_name(time)` as a BIGINT, which is the type of date_part if its part is not constant.
@@ -73,14 +76,26 @@ void RewriteCall(duckdb::ClientContext& context, ExpressionPointer& expression) 
     if (call == nullptr) {
         return;
     }
+    // `rewrite` copies the arguments.
+    const auto apply_rewrite = [&](const auto& rewrite) {
+        if (!IsVolatile(*call)) {
+            return rewrite(context, *call);
+        }
+        ExpressionList arguments;
+        for (auto& child : call->children) {
+            child = AddArgument(arguments, std::move(child));
+        }
+        auto result = EvaluateOnce(context, std::move(arguments), rewrite(context, *call));
+        result->SetQueryLocation(call->GetQueryLocation());
+        return result;
+    };
     const std::string& name = call->function.name;
-    if (name.ends_with("like_escape") && call->children.size() == 3) {
-        ReplacePercentEscape(context, *call);
+    if (name.ends_with("like_escape") && call->children.size() == 3 && CanBePercent(context, *call->children[2])) {
+        expression = apply_rewrite(ReplacePercentEscape);
     } else if ((name == "date_part" || name == "datepart") && call->children.size() == 2 &&
                call->return_type.id() == LogicalTypeId::BIGINT &&
-               call->children[1]->return_type.id() == LogicalTypeId::TIMESTAMP_TZ && !call->children[0]->IsFoldable() &&
-               !IsVolatile(*call)) {
-        expression = AddFractionalParts(context, *call);
+               call->children[1]->return_type.id() == LogicalTypeId::TIMESTAMP_TZ && !call->children[0]->IsFoldable()) {
+        expression = apply_rewrite(AddFractionalParts);
     }
 }
 

@@ -1,9 +1,11 @@
 #include "planner/corrections/text_parsing.hpp"
 
+#include <absl/strings/ascii.h>
 #include <duckdb/common/operator/cast_operators.hpp>
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/common/vector_operations/unary_executor.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 #include <string_view>
 
 #include "planner/corrections/cast_wrappers.hpp"
+#include "planner/corrections/row_evaluation.hpp"
 
 namespace splitplan {
 namespace {
@@ -49,16 +52,6 @@ bool ContainsText(Vector& texts, idx_t row_count, bool (*matches)(std::string_vi
     return false;
 }
 
-/// Fills `result` by calling `evaluate_row` with each row's index and an empty vector for its value.
-void EvaluateRows(Vector& result, idx_t row_count, const std::function<void(idx_t row, Vector& value)>& evaluate_row) {
-    result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
-    for (idx_t row = 0; row < row_count; ++row) {
-        Vector value(result.GetType(), 1);
-        evaluate_row(row, value);
-        duckdb::VectorOperations::Copy(value, result, 1, 0, row);
-    }
-}
-
 /// Returns "0" for a number of less than a tenth of `unit`. DuckDB rounds all larger ones correctly.
 string_t ReplaceTinyNumber(string_t text, double unit) {
     double number = 0;
@@ -84,12 +77,7 @@ bool CastText(Vector& source, Vector& result, idx_t row_count, duckdb::CastParam
         !ContainsText(source, row_count, CanNameTimeZone)) {
         return RunWrappedCast(source, result, row_count, parameters);
     }
-    bool has_converted_all = true;
-    EvaluateRows(result, row_count, [&](idx_t row, Vector& value) {
-        Vector text(source.GetValue(row));
-        has_converted_all &= RunWrappedCast(text, value, 1, parameters);
-    });
-    return has_converted_all;
+    return CastByRow(source, result, row_count, parameters);
 }
 
 void WrapScalarCasts(duckdb::BoundCastInfo& cast) {
@@ -126,23 +114,30 @@ void CorrectTextCast(duckdb::Expression& expression) {
     }
 }
 
+void CorrectNumberParsing(duckdb::BoundCastInfo& cast, const LogicalType& target) {
+    if (IsExactNumber(target)) {
+        WrapScalarCasts(cast);
+    }
+}
+
+bool CanMisparseText(duckdb::Expression& expression) {
+    const auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
+    if (cast == nullptr || cast->child->return_type.id() != LogicalTypeId::VARCHAR) {
+        return false;
+    }
+    const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(cast->child.get());
+    if (constant == nullptr) {
+        return true;
+    }
+    const std::string text = absl::AsciiStrToLower(constant->value.ToString());
+    return duckdb::TypeVisitor::Contains(cast->return_type, IsExactNumber) && text.find("e-") != std::string::npos;
+}
+
 void IsolateCallRows(duckdb::Expression& expression) {
     auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
-    if (call == nullptr || !HasDependentRows(*call)) {
-        return;
+    if (call != nullptr && HasDependentRows(*call)) {
+        EvaluateByRow(call->function);
     }
-    call->function.function = [evaluate = call->function.function](duckdb::DataChunk& arguments,
-                                                                   duckdb::ExpressionState& state, Vector& result) {
-        duckdb::DataChunk row_arguments;
-        row_arguments.InitializeEmpty(arguments.GetTypes());
-        row_arguments.SetCardinality(1);
-        EvaluateRows(result, arguments.size(), [&](idx_t row, Vector& value) {
-            for (idx_t column = 0; column < arguments.ColumnCount(); ++column) {
-                row_arguments.data[column].Reference(arguments.GetValue(column, row));
-            }
-            evaluate(row_arguments, state, value);
-        });
-    };
 }
 
 }  // namespace splitplan

@@ -9,7 +9,6 @@
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 
 #include <duckdb/execution/expression_executor.hpp>
-#include "planner/determinism.hpp"
 #include "planner/placement/subexpressions.hpp"
 #include "planner/pruning/monotonic_calls.hpp"
 
@@ -37,7 +36,7 @@ void ClampOffset(ExpressionPointer& offset, ExpressionType comparison, Expressio
                                                            : *offset_value > *limit_value) {
             offset = std::move(limit);
         }
-    } else if (!IsVolatile(*offset) && !IsVolatile(*limit)) {
+    } else {
         auto exceeds_limit = MakeComparison(comparison, offset->Copy(), limit->Copy());
         offset = duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(exceeds_limit), std::move(limit),
                                                                 std::move(offset));
@@ -339,27 +338,27 @@ void CorrectWindowFrames(const PassContext& context, OperatorPointer& plan) {
 
 void EmptyInvertedRangeFrames(const PassContext& context, OperatorPointer& plan) {
     duckdb::column_binding_map_t<ExpressionPointer> results;
-    VisitWindowCalls(*plan, [&](duckdb::LogicalOperator& window, duckdb::ColumnBinding column,
-                                const BoundWindowExpression& call) {
-        if (CanInvertRangeFrame(context.client, call) && !IsVolatile(*call.start_expr) && !IsVolatile(*call.end_expr)) {
-            results[column] = BuildEmptyFrameCase(window, column);
-        }
-    });
+    VisitWindowCalls(
+        *plan, [&](duckdb::LogicalOperator& window, duckdb::ColumnBinding column, const BoundWindowExpression& call) {
+            if (CanInvertRangeFrame(context.client, call)) {
+                results[column] = BuildEmptyFrameCase(window, column);
+            }
+        });
     ReplaceResults(*plan, results);
 }
 
 void WidenFillArguments(const PassContext& context, OperatorPointer& plan) {
     duckdb::column_binding_map_t<ExpressionPointer> results;
-    VisitWindowCalls(*plan, [&](duckdb::LogicalOperator& window, duckdb::ColumnBinding column,
-                                const BoundWindowExpression& call) {
-        const duckdb::LogicalType& type = call.return_type;
-        if (call.type == ExpressionType::WINDOW_FILL && type.IsNumeric() && !type.IsFloating() &&
-            duckdb::GetTypeIdSize(type.InternalType()) <= sizeof(int64_t)) {
-            results[column] = BuildWideFillCase(context.client, window, column);
-        } else if (call.type == ExpressionType::WINDOW_FILL && TemporalUnits::SupportsType(type) && !IsVolatile(call)) {
-            results[column] = BuildTemporalFillCase(context.client, window, column);
-        }
-    });
+    VisitWindowCalls(
+        *plan, [&](duckdb::LogicalOperator& window, duckdb::ColumnBinding column, const BoundWindowExpression& call) {
+            const duckdb::LogicalType& type = call.return_type;
+            if (call.type == ExpressionType::WINDOW_FILL && type.IsNumeric() && !type.IsFloating() &&
+                duckdb::GetTypeIdSize(type.InternalType()) <= sizeof(int64_t)) {
+                results[column] = BuildWideFillCase(context.client, window, column);
+            } else if (call.type == ExpressionType::WINDOW_FILL && TemporalUnits::SupportsType(type)) {
+                results[column] = BuildTemporalFillCase(context.client, window, column);
+            }
+        });
     ReplaceResults(*plan, results);
 }
 

@@ -116,6 +116,8 @@ bool IsBuiltInFunction(duckdb::ClientContext& context, const std::string& name) 
            CountOverloads(*client_entry) <= CountOverloads(*cluster_entry);
 }
 
+duckdb::BindCastFunction& GetDefaultCastBinder(CastFunctionSet& casts) { return GetCastBinders(casts).front(); }
+
 bool IsBuiltInCast(duckdb::ClientContext& context, const LogicalType& source, const LogicalType& target) {
     CastFunctionSet casts;
     auto& binder = GetCastBinders(casts).emplace_back(CompareCast, duckdb::make_uniq<CastComparison>());

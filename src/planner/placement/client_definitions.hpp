@@ -3,6 +3,7 @@
 #pragma once
 
 #include <duckdb/catalog/catalog_entry.hpp>
+#include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/function/function.hpp>
 #include <duckdb/planner/expression.hpp>
 
@@ -20,5 +21,8 @@ bool IsBuiltInFunction(duckdb::ClientContext& context, const std::string& name);
 /// Returns true if the cluster has the client's cast from `source` to `target`, and those of their child types.
 bool IsBuiltInCast(duckdb::ClientContext& context, const duckdb::LogicalType& source,
                    const duckdb::LogicalType& target);
+
+/// Returns the binder of the casts for which none is registered.
+duckdb::BindCastFunction& GetDefaultCastBinder(duckdb::CastFunctionSet& casts);
 
 }  // namespace splitplan

@@ -156,7 +156,7 @@ std::string SegmentSource::BuildMatchQuery(const proto::TableSchema& table, Segm
         std::format(", segment_index AS segment_{0}, file_row_number AS row_{0}, is_live AS is_live_{0}", suffix);
     return std::format(
         "SELECT segment_{0}::UBIGINT, row_{0}::UBIGINT FROM ({1}) AS {3} "
-        "WHERE CASE WHEN NOT is_live_{0} THEN false WHEN {2} IS TRUE THEN true ELSE false END",
+        "WHERE CASE WHEN NOT is_live_{0} THEN false WHEN {2} THEN true ELSE false END",
         suffix, BuildScans(table, segments, columns, "true"), predicate, QuoteSqlIdentifier(table.name()));
 }
 

@@ -1,5 +1,7 @@
 """Each occurrence of a volatile expression must be evaluated exactly once for each row."""
 
+import itertools
+
 import pytest
 
 from bugs.loading_support import assert_same_rows
@@ -87,7 +89,86 @@ def test_repeated_calls_draw_separately(cluster):
     assert_same_rows(cluster, f"SELECT max({expression}) FROM wh.shipments, range(100)", "SELECT 1")
 
 
-@pytest.mark.xfail(reason="volatile_expression_evaluations", strict=True)
 def test_operand_in_lambda_is_evaluated_once(cluster):
     sql = "SELECT count(*) FROM wh.shipments WHERE list_transform(range(id + 50), x -> nullif(random() < 0.5, true))"
     assert_same_rows(cluster, f"{sql}.list_contains(true)", "SELECT 0")
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "NOT list_transform(range(20), x -> nullif(floor(random() * 2) + x + id, x + id) = x + id).list_contains(true)",
+        "CASE WHEN id = 0 THEN true ELSE nullif(floor(random() * 2)::INTEGER * (id // id), 1) IS DISTINCT FROM 1 END",
+        "CASE floor(random() * 2) WHEN 0 THEN [id].list_transform(x -> x + route)[1] WHEN 1 THEN id + route END >= 0",
+        "nullif(['a', 'b'][1 + floor(random() * 2)::INTEGER], 'A' COLLATE NOCASE) IS DISTINCT FROM 'a'",
+        "nullif([{'n': floor(random() * 2)}], [{'n': 1}]) IS DISTINCT FROM [{'n': 1}]",
+        "CASE floor(random() * 2) WHEN 0 THEN NULL WHEN 1 THEN NULL END IS NULL",
+        "nullif((SELECT floor(random() * 2) + id + range * 0), id) IS DISTINCT FROM id",
+        "nullif((SELECT random() + range * 0 + id * 0) < 0.5, true) IS NOT TRUE",
+        "CASE EXISTS (SELECT 1 WHERE random() + range * id * 0 < 0.5) WHEN true THEN true WHEN false THEN true END",
+        "CASE (SELECT range % 2 FROM range(100) ORDER BY random() LIMIT 1) WHEN 0 THEN true WHEN 1 THEN true END",
+        "NOT ('2' LIKE '2%%' ESCAPE if(random() < 2, '%', '!'))",
+        "'2%' LIKE '2%%' ESCAPE if(random() < 0.5, '%', '!')",
+        "date_part(if(random() < 0.5, 'epoch', 'year'), to_timestamp(1970)) = 1970",
+    ],
+)
+def test_predicate_holds_for_every_draw(cluster, predicate):
+    assert_same_rows(cluster, f"SELECT count(*) FROM wh.shipments, range(100) WHERE {predicate}", "SELECT 3000")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["nullif(floor(random() * 2), 1) + 100 * id = 100 * range + 1", "nullif(floor(random() * 2) + id, range) = range"],
+)
+def test_operand_in_join_condition_is_evaluated_once(cluster, condition):
+    sql = f"SELECT count(range) FROM wh.shipments LEFT JOIN range(30) ON {condition}"
+    assert_same_rows(cluster, sql, "SELECT 0")
+
+
+def test_guarded_udf_is_called_once_for_each_row(cluster):
+    assert_same_rows(cluster, "SELECT count(*) FROM wh.shipments", "SELECT 30")
+    connection, counter = cluster.connect(), itertools.count()
+    connection.create_function("next_number", lambda _: next(counter), ["INTEGER"], "INTEGER", side_effects=True)
+    sql = "SELECT sum(CASE WHEN id < 10 THEN nullif(next_number(id), -1) END) FROM wh.shipments"
+    assert connection.execute(sql).fetchall() == [(45,)]
+    assert next(counter) == 10
+
+
+@pytest.mark.parametrize(
+    ("call", "reference_call"),
+    [
+        (
+            "fill(if(id IN (3, 4), DATE '2026-01-20' - id + floor(random())::INTEGER, NULL)) OVER (ORDER BY id)",
+            "DATE '2026-01-20' - id",
+        ),
+        (
+            "count(*) OVER (ORDER BY id ROWS BETWEEN 5 + floor(random() * 2)::INTEGER FOLLOWING AND 2 FOLLOWING)",
+            "0",
+        ),
+        ("count(*) OVER (ORDER BY random() RANGE BETWEEN 1e-15 PRECEDING AND 1e-15 FOLLOWING)", "1"),
+        ("count(*) OVER (ORDER BY random() RANGE BETWEEN 0.5 FOLLOWING AND 0.1 FOLLOWING)", "0"),
+    ],
+)
+def test_window_operand_is_evaluated_once(cluster, call, reference_call):
+    assert_same_rows(cluster, *(f"SELECT id, {item} FROM wh.shipments" for item in (call, reference_call)))
+
+
+def test_cast_of_two_tables_stays_behind_guard(cluster):
+    sql = """
+        SELECT count(*) FROM wh.shipments JOIN (SELECT route, if(route = 1, 'x', '1') AS code FROM plan) USING (route)
+        WHERE nullif(floor(random()) + length(code) + id * 0 + (code = 'x')::INTEGER, 2) = 1
+          AND (code || id)::INTEGER > 0"""
+    assert_same_rows(cluster, sql, "SELECT 20")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(CASE WHEN (SELECT floor(random() * 2) + range * 0) = 1 THEN NULL "
+        "ELSE (SELECT floor(random() * 2) + range * 0) END) FROM wh.shipments, range(1000)",
+        "WITH draws AS NOT MATERIALIZED (SELECT floor(random() * 2) AS n FROM range(100)) "
+        "SELECT max(CASE WHEN a.n = 1 THEN NULL ELSE b.n END) FROM wh.shipments, draws a, draws b",
+    ],
+)
+def test_repeated_subqueries_draw_separately(cluster, sql):
+    assert_same_rows(cluster, sql, "SELECT 1")

@@ -45,8 +45,32 @@ def test_try_cast_of_column_control(connection, value, type_name):
     assert connection.execute(sql).fetchall() == [(None,)]
 
 
-@pytest.mark.xfail(reason="folded_float_cast_wraps", strict=True)
 def test_cast_that_the_binder_evaluates_is_null(connection):
     """LIMIT NULL is no limit."""
     rows = connection.execute("FROM wh.numbers LIMIT TRY_CAST(255.5::DOUBLE AS UTINYINT)").fetchall()
     assert len(rows) == 100
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM wh.numbers OFFSET 255.5::FLOAT::UTINYINT",
+        "FROM wh.numbers, range(255.5::DOUBLE::UTINYINT)",
+        "FROM wh.numbers LIMIT ([255.5::DOUBLE]::UTINYINT[])[1]",
+        "SELECT quantile_disc(id, 255.5::DOUBLE::UTINYINT) FROM wh.numbers",
+        "PREPARE above AS FROM wh.numbers WHERE id > $1; EXECUTE above(127.5::DOUBLE::TINYINT)",
+    ],
+)
+def test_cast_that_the_binder_evaluates_fails(connection, sql):
+    with pytest.raises(duckdb.Error, match="out of range"):
+        connection.execute(sql).fetchall()
+
+
+@pytest.mark.parametrize("type_name", ["INTEGER", "DECIMAL(4, 0)"])
+def test_text_cast_that_the_binder_evaluates_is_zero(connection, type_name):
+    assert connection.execute(f"FROM wh.numbers LIMIT '7.5e-9'::{type_name}").fetchall() == []
+
+
+def test_corrected_casts_run_in_the_cluster(connection):
+    sql = "EXPLAIN SELECT sum(value::BIGINT + TRY_CAST(value AS TINYINT) + value::VARCHAR::INTEGER) FROM wh.bounds"
+    assert "Reason" not in connection.execute(sql).fetchall()[0][1]

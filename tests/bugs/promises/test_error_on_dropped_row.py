@@ -1,5 +1,6 @@
 """A query that plain DuckDB answers must not fail on a row that DuckDB never evaluates."""
 
+import duckdb
 import pytest
 
 ITEMS_SQL = """
@@ -21,7 +22,13 @@ QUERIES = {
     "cast_beyond_limit": "SELECT id, code::INTEGER FROM {0} ORDER BY id LIMIT 2",
     "like_escape": "SELECT id, text LIKE pattern ESCAPE '!' FROM {0} JOIN patterns USING (id)",
     "count_of_product": "SELECT count(amount * 1000) FROM {0}",
+    "cast_beyond_computed_key": "SELECT id * 2 AS k, code::INTEGER FROM {0} WHERE id > 5 ORDER BY k LIMIT 3 OFFSET 2",
+    "cast_in_subquery": "SELECT n + 1 FROM (SELECT id, code::INTEGER AS n FROM {0}) ORDER BY id LIMIT 2",
+    "repeated_cast": "SELECT code::INTEGER, code::INTEGER + 1 FROM {0} ORDER BY -id DESC LIMIT 2",
+    "cast_below_join": "FROM (SELECT id, code::INTEGER FROM {0} ORDER BY id LIMIT 1) JOIN wh.keys USING (id)",
 }
+OPEN_QUERY_NAMES = ("empty_remote_side", "arithmetic_after_udf", "join_on_or", "count_of_product")
+OPEN_MARK = pytest.mark.xfail(reason="error_on_dropped_row", strict=True)
 
 
 @pytest.fixture(scope="module")
@@ -43,8 +50,9 @@ def assert_equal_to_duckdb(cluster, table_name, query_name):
     assert results[1] == results[0]
 
 
-@pytest.mark.xfail(reason="error_on_dropped_row", strict=True)
-@pytest.mark.parametrize("query_name", QUERIES)
+@pytest.mark.parametrize(
+    "query_name", [pytest.param(name, marks=OPEN_MARK) if name in OPEN_QUERY_NAMES else name for name in QUERIES]
+)
 def test_dropped_row_raises_no_error(warehouse, query_name):
     assert_equal_to_duckdb(warehouse, "invalid", query_name)
 
@@ -52,6 +60,11 @@ def test_dropped_row_raises_no_error(warehouse, query_name):
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_valid_rows_control(warehouse, query_name):
     assert_equal_to_duckdb(warehouse, "valid", query_name)
+
+
+def test_cast_within_limit_fails(warehouse):
+    with pytest.raises(duckdb.Error, match="Could not convert"):
+        warehouse.connect().execute("SELECT id, code::INTEGER FROM wh.invalid ORDER BY id DESC LIMIT 2").fetchall()
 
 
 def delete_with_guard(cluster, table_name, first_code):
@@ -64,10 +77,16 @@ def delete_with_guard(cluster, table_name, first_code):
     return cluster.connect().execute(f"SELECT count(*) FROM wh.{table_name}").fetchone()[0]
 
 
-@pytest.mark.xfail(reason="error_on_dropped_row", strict=True)
 def test_replace_where_respects_guard(three_worker_cluster):
     assert delete_with_guard(three_worker_cluster, "negative_codes", -1) == 2000
 
 
 def test_replace_where_control(three_worker_cluster):
     assert delete_with_guard(three_worker_cluster, "positive_codes", 64) == 2000
+
+
+def test_replace_where_keeps_guard_over_many_chunks(three_worker_cluster):
+    """DuckDB swaps the operands of a conjunction after some chunks, unless it knows that one can fail."""
+    three_worker_cluster.create_table("many_codes", "SELECT [-1, 65, 66][1 + i % 3] AS code FROM range(600000) r(i)")
+    three_worker_cluster.run_command("load", "many_codes", "--replace-where", "code > 0 AND chr(code) = 'B'")
+    assert three_worker_cluster.connect().execute("SELECT count(*) FROM wh.many_codes").fetchall() == [(400000,)]

@@ -26,7 +26,6 @@ def assert_equal_to_duckdb(cluster, source, values):
 
 
 @pytest.mark.parametrize("source", SOURCES)
-@pytest.mark.xfail(reason="in_list_above_distinct", strict=True)
 def test_list_of_seven_values(warehouse, source):
     assert_equal_to_duckdb(warehouse, source, "0, 1, 2, 5, 17, -2, 100")
 
@@ -39,10 +38,10 @@ def test_list_of_three_values_control(warehouse, source):
 @pytest.mark.parametrize(
     "subquery",
     [
-        pytest.param(
-            "SELECT DISTINCT id, kind FROM wh.shipments",
-            marks=pytest.mark.xfail(reason="in_list_above_distinct", strict=True),
-        ),
+        "SELECT DISTINCT id, kind FROM wh.shipments",
+        "SELECT DISTINCT id, kind FROM wh.shipments ORDER BY kind",
+        "SELECT DISTINCT ON (id) id, kind FROM wh.shipments",
+        "SELECT id, kind FROM wh.shipments UNION SELECT id, kind FROM wh.shipments",
         "FROM wh.shipments ORDER BY kind",
     ],
 )
@@ -51,3 +50,21 @@ def test_cast_of_text(warehouse, subquery):
         SELECT count(*) FROM ({subquery}) a JOIN wh.shipments b USING (id)
         WHERE TRY_CAST(a.kind::VARCHAR AS TINYINT) = 2 OR a.id IN (0, 1, 2, 5, 17, -2, 100)"""
     assert warehouse.connect().execute(query).fetchall() == [(14,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM wh.shipments b, ({0}) a WHERE a.id = b.id AND ({1})",
+        "FROM ({0}) a JOIN wh.shipments b ON a.id = b.id AND ({1})",
+        "FROM ({0}) a WHERE ({1}) AND id IN (SELECT id FROM wh.shipments)",
+        "FROM ({0}) a WHERE ({1}) AND EXISTS (FROM wh.shipments b WHERE b.id = a.id)",
+        "FROM (FROM ({0}) a WHERE {1}) JOIN wh.shipments USING (id)",
+        "WITH a AS ({0}) FROM a JOIN wh.shipments b USING (id) WHERE {1}",
+        "FROM wh.shipments b, LATERAL ({0} WHERE id = b.id) a WHERE {1}",
+    ],
+)
+def test_other_joins(warehouse, query):
+    predicate = "TRY_CAST(a.kind::VARCHAR AS TINYINT) = 2 OR a.id IN (0, 1, 2, 5, 17, -2, 100)"
+    rows_sql = query.format("SELECT DISTINCT id, kind FROM wh.shipments", predicate)
+    assert warehouse.connect().execute(f"SELECT count(*) FROM ({rows_sql})").fetchall() == [(14,)]

@@ -1,0 +1,19 @@
+// Keeps DuckDB 1.4.3, and the other corrections, from evaluating a volatile expression several times for a row.
+#pragma once
+
+#include "planner/corrections/pass_context.hpp"
+
+namespace splitplan {
+
+/// Computes these volatile expressions in a projection:
+/// - A grouping key, which filter pushdown would copy.
+/// - A field of `(a, b) IN (SELECT ...)`, which ResolveRowMarks evaluates again.
+/// - The bounds of a window frame, the key that RANGE bounds copy, and the operands of the calls that other passes
+/// copy.
+void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan);
+
+/// DuckDB copies `x` in `nullif(x, y)` and `CASE x WHEN` before it binds them. This evaluates a volatile `x` once. It
+/// moves the CASE into a lambda function, so the passes that skip those must precede it.
+void ShareCaseOperands(const PassContext& context, OperatorPointer& plan);
+
+}  // namespace splitplan
