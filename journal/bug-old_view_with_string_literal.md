@@ -1,13 +1,14 @@
-# old_view_with_string_literal
+# An old view with a literal such as '5e-3' stayed in use
 
 **Found by.** An independent tester (a model) of the last batch of fixes.
 
-**Symptom.** A view of release 0.1.0 whose filter compares a `DECIMAL` with a string such as `'5e-3'` stays in use and
-can change an answer. Create it again.
+**Symptom.** A view of release 0.1.0 whose filter compares a `DECIMAL` with a string such as `'5e-3'` changed an answer.
 
-**Cause.** The literal appears to be converted before `ParsesText` looks for a cast. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** The test for casts of text read the view's definition after constant folding.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** `BindRowExpression` tests the bound expression before folding. A cast of a literal disqualifies an old view only
+if the target is an exact number and the text has a negative exponent, so `rate = '1'` keeps its view.
+
+**Cost.** Such a view must be created again.
 
 **Test.** `tests/bugs/wrong_answers/test_old_view_with_string_literal.py`

@@ -8,8 +8,13 @@ answer its own query. The answers were right.
 **Cause.** The query has a mark join or one `BETWEEN` where the view has a list or two comparisons. The constant term
 stayed in the view since the fix of `view_with_equal_or_null_is_unused`.
 
-**Fix.** Constant true terms are dropped. The other two cases are open, and no fix has been tried.
+**Fix.** Constant true terms are dropped. Implication also compares a normal form, in which `BETWEEN` and short lists are
+comparisons. The client uploads a longer list, so the coordinator compares the upload's values with those of the views'
+lists on the same operand, and replaces the mark join by the view's own list if they are equal.
 
-**Cost.** None.
+**Wrong guess.** The first attempt looked for the list among the plan's constants.
+
+**Cost.** The coordinator reads such an upload while it plans, up to 2,048 values. `EXPLAIN` sends no upload, so it can
+only say that the view is used if the values are equal.
 
 **Test.** `tests/bugs/promises/test_view_filter_is_not_matched.py`

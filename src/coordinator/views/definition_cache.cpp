@@ -4,7 +4,6 @@
 #include <absl/base/no_destructor.h>
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/valid_checker.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include <map>
 
@@ -12,9 +11,7 @@
 #include "base/mutex.hpp"
 #include "base/thread.hpp"
 #include "coordinator/query/planning_limits.hpp"
-#include "planner/placement/subexpressions.hpp"
 #include "planner/plan_codec.hpp"
-#include "planner/views/view_statement.hpp"
 
 namespace splitplan {
 namespace {
@@ -79,22 +76,6 @@ private:
         ABSL_GUARDED_BY(mutex_);
 };
 
-/// Returns true if the view casts a string, which its SQL need not show.
-bool ParsesText(const views::ViewDefinition& view) {
-    bool parses_text = false;
-    const auto inspect_expression = [&](const ExpressionPointer& root) {
-        ForEachSubexpression(*root, [&](const duckdb::Expression& node) {
-            const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&node);
-            parses_text |= cast != nullptr && cast->child->return_type.id() == duckdb::LogicalTypeId::VARCHAR;
-        });
-    };
-    std::ranges::for_each(view.predicates, inspect_expression);
-    std::ranges::for_each(view.values, inspect_expression);
-    std::ranges::for_each(view.keys, inspect_expression, &views::ViewKey::expression);
-    std::ranges::for_each(view.orders, inspect_expression, &duckdb::BoundOrderByNode::expression);
-    return parses_text;
-}
-
 DefinitionCache& GetCache() {
     static absl::NoDestructor<DefinitionCache> cache;
     return *cache;
@@ -123,8 +104,7 @@ views::AvailableView ResolveView(const proto::ViewState& view, const proto::Tabl
     std::string cause = "its stored columns are not those of its query";
     try {
         auto definition = GetViewDefinition(view.query(), named_columns);
-        if (view.schema().schema_version() < kViewSchemaVersion &&
-            (!views::ViewStatement(view.query()).HasMeaningOfFirstRelease() || ParsesText(*definition))) {
+        if (view.schema().schema_version() < kViewSchemaVersion && !definition->has_meaning_of_first_release) {
             cause = "release 0.1.0 built it, and can have computed its expressions wrongly; create it again";
         } else if (std::ranges::equal(definition->part_schema.columns(), view.schema().columns(), {},
                                       &proto::ColumnSchema::type, &proto::ColumnSchema::type)) {

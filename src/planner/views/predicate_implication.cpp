@@ -7,6 +7,7 @@
 #include "planner/expression_identity.hpp"
 #include "planner/pruning/predicate_ranges.hpp"
 #include "planner/pruning/preimage.hpp"
+#include "planner/views/predicate_normalization.hpp"
 
 namespace splitplan::views {
 namespace {
@@ -56,6 +57,35 @@ std::optional<FailingValues> CombineOperands(const std::vector<std::optional<Fai
                                                         : result->values.IntersectWith(operand->values);
     }
     return result;
+}
+
+bool IsTermImplied(duckdb::ClientContext& context, const Expression& predicate, const ExpressionList& premises,
+                   const std::vector<proto::ColumnRange>& ranges) {
+    if (ContainsIdentical(premises, predicate)) {
+        return true;
+    }
+    auto failing = premises.empty() && ranges.empty() ? std::nullopt : FindFailingValues(context, predicate);
+    if (!failing) {
+        return false;
+    }
+    bool excludes_null = false;
+    const auto restrict_values = [&](const ValueSet& values) {
+        failing->values = failing->values.IntersectWith(values);
+        excludes_null = true;
+    };
+    for (const auto& premise : premises) {
+        for (const pruning::OperandRange& range : pruning::ExtractRanges(*premise)) {
+            if (AreIdentical(*range.operand, *failing->column)) {
+                restrict_values(range.values);
+            }
+        }
+    }
+    for (const proto::ColumnRange& range : ranges) {
+        if (range.column_id() == failing->column->Cast<duckdb::BoundColumnRefExpression>().binding.column_index) {
+            restrict_values(ValueSet(range));
+        }
+    }
+    return excludes_null && failing->values.GetIntervals().empty();
 }
 
 }  // namespace
@@ -125,31 +155,17 @@ std::optional<FailingValues> FindFailingValues(duckdb::ClientContext& context, c
 
 bool IsImplied(duckdb::ClientContext& context, const Expression& predicate, const ExpressionList& premises,
                const std::vector<proto::ColumnRange>& ranges) {
-    if (ContainsIdentical(premises, predicate)) {
+    if (IsTermImplied(context, predicate, premises, ranges)) {
         return true;
     }
-    auto failing = premises.empty() && ranges.empty() ? std::nullopt : FindFailingValues(context, predicate);
-    if (!failing) {
-        return false;
-    }
-    bool excludes_null = false;
-    const auto restrict_values = [&](const ValueSet& values) {
-        failing->values = failing->values.IntersectWith(values);
-        excludes_null = true;
-    };
+    ExpressionList terms;
+    AppendNormalizedConjuncts(predicate, terms);
+    ExpressionList premise_terms;
     for (const auto& premise : premises) {
-        for (const pruning::OperandRange& range : pruning::ExtractRanges(*premise)) {
-            if (AreIdentical(*range.operand, *failing->column)) {
-                restrict_values(range.values);
-            }
-        }
+        AppendNormalizedConjuncts(*premise, premise_terms);
     }
-    for (const proto::ColumnRange& range : ranges) {
-        if (range.column_id() == failing->column->Cast<duckdb::BoundColumnRefExpression>().binding.column_index) {
-            restrict_values(ValueSet(range));
-        }
-    }
-    return excludes_null && failing->values.GetIntervals().empty();
+    return std::ranges::all_of(terms,
+                               [&](const auto& term) { return IsTermImplied(context, *term, premise_terms, ranges); });
 }
 
 }  // namespace splitplan::views

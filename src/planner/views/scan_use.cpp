@@ -29,7 +29,7 @@ bool TestsOnlyExistence(JoinType type, size_t side) {
 /// Walks from a scan toward the root, and inlines the projections on the way.
 class UseBuilder {
 public:
-    explicit UseBuilder(const OperatorPath& path) : path_(path) {
+    UseBuilder(const OperatorPath& path, const ListFinder& find_list) : path_(path), find_list_(find_list) {
         auto& scan = dynamic_cast<LogicalRemoteScan&>(**path[0]);
         use_.scan = &scan;
         for (size_t index = 0; index < scan.bindings.size(); ++index) {
@@ -42,11 +42,14 @@ public:
     }
 
     ScanUse BuildFilteredScan() {
-        remaining_node_count_ = INT64_MAX;  // Without projections, inlining adds no nodes.
+        remaining_node_count_ = INT64_MAX / 2;  // Without projections, inlining adds no nodes.
         size_t index = 1;
-        for (; index < path_.size() && GetNode(index).type == LOGICAL_FILTER && !HasVolatileExpression(GetNode(index));
-             ++index) {
-            AddStep(index);
+        for (; index < path_.size() && !HasVolatileExpression(GetNode(index)); ++index) {
+            if (GetNode(index).type == LOGICAL_FILTER) {
+                AddStep(index);
+            } else if (!TryInlineList(index)) {
+                break;
+            }
         }
         SetOutputs(RowConsumer::kAllRows, index - 1);
         return std::move(use_);
@@ -128,7 +131,32 @@ private:
         definitions_[binding] = MakeColumnReference(type, binding);
     }
 
+    /// Defines the mark of the operator `index` as an IN expression, if `find_list_` has one for it.
+    bool TryInlineList(size_t index) {
+        auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&GetNode(index));
+        if (!find_list_ || !use_.steps.empty() || GetNode(index).type != LOGICAL_COMPARISON_JOIN ||
+            join->join_type != JoinType::MARK || join->conditions.size() != 1 || join->predicate) {
+            return false;
+        }
+        const duckdb::JoinCondition& condition = join->conditions[0];
+        const auto* input = dynamic_cast<LogicalInput*>(join->children[staging::kRightSide].get());
+        if (input == nullptr || condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL ||
+            !GetReferencedBinding(*condition.right)) {
+            return false;
+        }
+        auto membership = find_list_(*InlineExpression(*condition.left), *input);
+        if (!membership) {
+            return false;
+        }
+        remaining_node_count_ += std::ssize(membership->Cast<duckdb::BoundOperatorExpression>().children);
+        definitions_[{join->mark_index, 0}] = std::move(membership);
+        return true;
+    }
+
     void AddJoin(size_t index) {
+        if (TryInlineList(index)) {
+            return;
+        }
         LogicalOperator& join = GetNode(index);
         const size_t side = GetChildIndex(index);
         const JoinType type = staging::GetJoinType(join);
@@ -190,6 +218,7 @@ private:
     }
 
     const OperatorPath& path_;
+    const ListFinder& find_list_;
     ScanUse use_;
     duckdb::column_binding_map_t<ExpressionPointer> definitions_;
     duckdb::column_binding_set_t other_columns_;
@@ -212,9 +241,13 @@ OperatorPath FindOperatorPath(OperatorPointer& plan, const LogicalOperator& leaf
     return {};
 }
 
-ScanUse DescribeFilteredScan(const OperatorPath& path) { return UseBuilder(path).BuildFilteredScan(); }
+ScanUse DescribeFilteredScan(const OperatorPath& path, const ListFinder& find_list) {
+    return UseBuilder(path, find_list).BuildFilteredScan();
+}
 
-std::optional<ScanUse> FindReducingUse(const OperatorPath& path) { return UseBuilder(path).BuildReducingUse(); }
+std::optional<ScanUse> FindReducingUse(const OperatorPath& path, const ListFinder& find_list) {
+    return UseBuilder(path, find_list).BuildReducingUse();
+}
 
 bool PropagatesNull(const duckdb::Expression& expression) {
     if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression)) {

@@ -43,11 +43,14 @@ struct ScanUse {
     uint64_t row_limit = 0;
 };
 
+/// Returns the IN expression that replaces the mark join of `operand` with `input` in a use, or null.
+using ListFinder = std::function<ExpressionPointer(const duckdb::Expression& operand, const LogicalInput& input)>;
+
 /// Returns the kAllRows use that consists of the scan and the filters directly above it.
-ScanUse DescribeFilteredScan(const OperatorPath& path);
+ScanUse DescribeFilteredScan(const OperatorPath& path, const ListFinder& find_list = nullptr);
 
 /// Returns nullopt unless the rows of the scan reach another kind of consumer through projections and steps.
-std::optional<ScanUse> FindReducingUse(const OperatorPath& path);
+std::optional<ScanUse> FindReducingUse(const OperatorPath& path, const ListFinder& find_list = nullptr);
 
 /// Returns true if `expression` is known to be NULL whenever all of the scan's columns are.
 bool PropagatesNull(const duckdb::Expression& expression);

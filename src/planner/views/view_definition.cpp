@@ -63,6 +63,7 @@ public:
             AnalyzeRows();
         }
         view_.period = FindPeriod();
+        view_.has_meaning_of_first_release = statement_.HasMeaningOfFirstRelease();
         const std::set<uint32_t>& column_ids = statement_.GetNamedColumnIds();
         view_.base_column_ids.assign(column_ids.begin(), column_ids.end());
         const std::string select_sql = std::format("AS {} SELECT ", QuoteSqlIdentifier(statement_.GetTableAlias()));

@@ -44,6 +44,8 @@ struct ViewDefinition {
     std::vector<uint32_t> base_column_ids;
     std::optional<ViewPeriod> period;  ///< Of the first key that has a grain or is a DATE column.
 
+    bool has_meaning_of_first_release = false;  ///< True only if release 0.1.0 computed the same rows.
+
     ExpressionList predicates;  ///< The conjuncts of the WHERE clause.
     std::vector<ViewKey> keys;  ///< In a kAggregate view, these are the first columns of a part.
     ExpressionList values;      ///< The other columns of a part: aggregate calls, or expressions over one row.

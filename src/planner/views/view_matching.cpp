@@ -13,6 +13,7 @@
 #include "planner/value_summaries.hpp"
 #include "planner/views/key_set.hpp"
 #include "planner/views/relation_sources.hpp"
+#include "planner/views/uploaded_lists.hpp"
 
 namespace splitplan::views {
 namespace {
@@ -35,11 +36,11 @@ std::optional<std::string> FindChangedSetting(duckdb::ClientContext& context) {
 
 class ScanRewriter {
 public:
-    ScanRewriter(staging::StageBuilder& builder, OperatorPath path)
+    ScanRewriter(staging::StageBuilder& builder, OperatorPath path, const ListFinder& find_list)
         : builder_(builder),
           path_(std::move(path)),
-          filtered_scan_(DescribeFilteredScan(path_)),
-          reducing_use_(FindReducingUse(path_).value_or(DescribeFilteredScan(path_))),
+          filtered_scan_(DescribeFilteredScan(path_, find_list)),
+          reducing_use_(FindReducingUse(path_, find_list).value_or(DescribeFilteredScan(path_, find_list))),
           context_{.client = builder.GetContext(),
                    .uses_utc_calendar = UsesUtcCalendar(builder.GetContext()),
                    .relation_index = builder.AllocateTableIndex(),
@@ -212,9 +213,14 @@ void UseMaterializedViews(staging::StageBuilder& builder, OperatorPointer& plan)
         }
         proto::ViewDecision decision;
         decision.set_table_name(scan->table.name());
-        for (const auto& [name, reason] : ScanRewriter(builder, FindOperatorPath(plan, *scan)).RewriteScan(views)) {
+        UploadedLists lists(builder.GetContext(), builder.GetOptions(), views);
+        ScanRewriter rewriter(builder, FindOperatorPath(plan, *scan),
+                              std::bind_front(&UploadedLists::FindList, &lists));
+        for (const auto& [name, reason] : rewriter.RewriteScan(views)) {
             decision.set_view_name(name);
-            decision.set_reason(reason);
+            decision.set_reason(reason.empty() && lists.HasAssumedValues()
+                                    ? "EXPLAIN sends no long IN list; an execution uses it if the values are the view's"
+                                    : reason);
             if (options.decisions != nullptr) {
                 *options.decisions->Add() = decision;
             }

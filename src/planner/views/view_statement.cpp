@@ -14,6 +14,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "planner/corrections/text_parsing.hpp"
 #include "planner/determinism.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -180,7 +181,7 @@ const std::string& ViewStatement::GetTableAlias() const {
 }
 
 bool ViewStatement::HasMeaningOfFirstRelease() const {
-    bool is_unchanged = true;
+    bool is_unchanged = !parses_text_;
     duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
         *node_, [&](duckdb::unique_ptr<ParsedExpression>& expression) {
             is_unchanged = is_unchanged && IsEvaluatedAsInFirstRelease(*expression);
@@ -260,6 +261,7 @@ ExpressionPointer ViewStatement::BindRowExpression(duckdb::ClientContext& contex
     ForEachSubexpression(*plan, [&](duckdb::Expression& node) {
         RequireViewProperty(node.IsConsistent() && !ReadsCurrentTime(node), sql, "changes between evaluations");
         uses_time_zone_ |= CanReadTimeZone(node);
+        parses_text_ |= CanMisparseText(node);
     });
     for (const ExpressionPointer& expression : plan->expressions) {
         for (const duckdb::ColumnBinding& column : ListReferences(*expression)) {

@@ -25,7 +25,7 @@ public:
     [[nodiscard]] const duckdb::SelectNode& GetSelect() const { return node_->Cast<duckdb::SelectNode>(); }
     [[nodiscard]] const std::string& GetTableName() const;
     [[nodiscard]] const std::string& GetTableAlias() const;
-    /// Returns true only if release 0.1.0 computed the same rows for this query.
+    /// Returns true only if release 0.1.0 computed the same rows for this query. Its expressions must have been bound.
     [[nodiscard]] bool HasMeaningOfFirstRelease() const;
     [[nodiscard]] bool IsAggregation(duckdb::ClientContext& context) const;
     /// Returns the window and the limit of `QUALIFY row_number() OVER (...) <= limit`. Throws UNSUPPORTED.
@@ -47,6 +47,7 @@ private:
     duckdb::unique_ptr<duckdb::QueryNode> node_;
     std::set<uint32_t> named_column_ids_;
     bool uses_time_zone_ = false;
+    bool parses_text_ = false;  ///< A bound expression has a cast for which CanMisparseText is true.
 };
 
 }  // namespace splitplan::views

@@ -43,10 +43,15 @@ def assert_view_keeps_answer(cluster, name):
         assert rows == sorted(connection.execute(query).fetchall())
 
 
-@pytest.mark.xfail(reason="old_view_with_string_literal", strict=True)
 def test_literal_with_exponent(upgraded_cluster):
     assert_view_keeps_answer(upgraded_cluster, "exponent")
 
 
 def test_literal_without_exponent_control(upgraded_cluster):
     assert_view_keeps_answer(upgraded_cluster, "integer")
+
+
+def test_view_without_exponent_stays_in_use(upgraded_cluster):
+    with upgraded_cluster.connect() as connection:
+        connection.execute(QUERY.format("wh.shipments", LITERALS["integer"])).fetchall()
+        assert "integer" in connection.execute("FROM splitplan_last_query()").fetchone()
