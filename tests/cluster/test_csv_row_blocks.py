@@ -86,3 +86,13 @@ def test_title_with_text_after_quote_is_skipped(client, tmp_path):
     path = tmp_path / "input.csv"
     path.write_text('"Report" Q1\nid,note\n1,a\n2,b\n')
     assert client.execute(f"FROM read_csv('{path}', {COLUMNS}, skip = 1)").fetchall() == [(1, "a"), (2, "b")]
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("line", ["1,a#note", '1,"a#"#"note', "1,#", "#note"])
+def test_lines_that_end_with_comment(client, plain_duckdb, tmp_path, line, line_end):
+    path = tmp_path / "input.csv"
+    path.write_bytes(line_end.join(["id,note", *[line] * 500, "2,b"]).encode())
+    sql = f"FROM read_csv('{path}', {COLUMNS}, comment = '#', parallel = false, buffer_size = ?)"
+    expected_rows = plain_duckdb.execute(sql, [1_000_000]).fetchall()
+    assert client.execute(sql, [400]).fetchall() == expected_rows

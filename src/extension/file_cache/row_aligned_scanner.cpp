@@ -73,6 +73,10 @@ public:
         return false;
     }
     static bool EmptyLine(RowEnds& ends, uint64_t position) { return AddRow(ends, position); }
+    static bool UnsetComment(RowEnds& ends, uint64_t position) {
+        ends.comment = false;
+        return AddRow(ends, position);
+    }
     static void AddValue(RowEnds& ends, uint64_t /*position*/) { ends.quoted = false; }
     static void QuotedNewLine(RowEnds& /*ends*/) {}
     static void InvalidState(RowEnds& ends) { ends.has_fatal_error |= !ends.quoted; }
