@@ -6,9 +6,10 @@
 
 **Cause.** There were two rules for aliases, and `**` skipped every link to a directory of its own tree.
 
-**Fix.** One rule applies to all arguments. `day=2 -> day=1` and `day=latest -> day=2` have one structure, so a link
-whose value has no digit, unlike that of its target, is taken for an alias. Refusing both would break a common layout.
+**Fix.** One rule applies to all arguments. `day=2 -> day=1` and `day=latest -> day=2` have one structure, so the names
+decide. Refusing both would break a common layout.
 
-**Cost.** A link such as `day=unknown -> day=0` is not loaded as a partition of its own if its target is loaded.
+**Failed attempt.** Taking a link for an alias if its value has no digit, unlike that of its target, caused
+[partition_links_are_guessed](bug-partition_links_are_guessed.md), which has the present rule and its cost.
 
 **Test.** `tests/bugs/lost_data/test_linked_partitions_depend_on_pattern.py`

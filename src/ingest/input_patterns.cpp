@@ -25,31 +25,67 @@ bool MatchesHiddenName(const std::filesystem::path& pattern, const std::filesyst
     });
 }
 
-/// Returns true if `directory` is a link such as `day=latest -> day=2`, whose value has no digit unlike its target's.
+/// Returns the part of a NAME=VALUE directory's name that precedes VALUE.
+std::string GetPartitionPrefix(const std::string& name) { return name.substr(0, name.find('=') + 1); }
+
+/// Returns true if `name` is `prefix` and a value that starts with a digit, as a number or date does.
+bool HasNumericValue(const std::string& name, const std::string& prefix) {
+    return name.starts_with(prefix) && absl::ascii_isdigit(name[prefix.size()]);
+}
+
+/// Returns true if `directory` is a link such as `day=latest -> day=2`.
 bool IsPartitionAlias(const Path& directory) {
-    if (!std::filesystem::is_symlink(directory)) {
-        return false;
-    }
     const std::string name = directory.filename();
-    const std::string target_name = (std::filesystem::read_symlink(directory) / "").parent_path().filename();
-    const std::string prefix = name.substr(0, name.find('=') + 1);
-    const auto has_digit = [&](std::string_view text) {
-        return std::ranges::any_of(text.substr(prefix.size()), absl::ascii_isdigit);
-    };
-    return target_name.starts_with(prefix) && has_digit(target_name) && !has_digit(name);
+    const std::string prefix = GetPartitionPrefix(name);
+    return (name == prefix + "latest" || name == prefix + "current") && std::filesystem::is_symlink(directory) &&
+           (HasNumericValue((std::filesystem::read_symlink(directory) / "").parent_path().filename(), prefix) ||
+            HasNumericValue(std::filesystem::canonical(directory).filename(), prefix));
 }
 
 /// Returns the NAME=VALUE directories that make `path` another input than the other paths of its file.
-Partitions ListPartitions(const Path& path) {
-    Partitions partitions;
+std::vector<Path> ListPartitionDirectories(const Path& path) {
+    std::vector<Path> directories;
     Path directory;
     for (const Path& name : path.lexically_normal().parent_path()) {
         directory /= name;
         if (!ListHiveDirectories(name / "").empty() && !IsPartitionAlias(directory)) {
-            partitions.insert(name);
+            directories.push_back(directory);
         }
     }
+    return directories;
+}
+
+Partitions ListPartitions(const Path& path) {
+    Partitions partitions;
+    for (const Path& directory : ListPartitionDirectories(path)) {
+        partitions.insert(directory.filename());
+    }
     return partitions;
+}
+
+/// Throws if `paths`, which name one file, reach a directory both through a link such as `zone=UK` and by another name.
+/// The link can be an alias or a partition with equal rows.
+void RejectAmbiguousLinks(const std::vector<std::string>& paths) {
+    std::map<Path, std::map<std::string, Path>> directories_by_target;
+    for (const auto& path : paths) {
+        for (const Path& directory : ListPartitionDirectories(path)) {
+            directories_by_target[std::filesystem::weakly_canonical(directory)].emplace(directory.filename(),
+                                                                                        directory);
+        }
+    }
+    for (const auto& directories : std::views::values(directories_by_target)) {
+        for (const auto& [name, directory] : directories) {
+            if (directories.size() > 1 && !HasNumericValue(name, GetPartitionPrefix(name)) &&
+                std::filesystem::is_symlink(directory)) {
+                const auto other = std::next(directories.begin(), directories.begin()->first == name ? 1 : 0);
+                throw Error(
+                    ErrorCode::kInvalidArgument,
+                    "link '{}' leads to the same directory as '{}'; omit the link if it is an alias, or load it "
+                    "separately if it is a partition",
+                    directory.string(), other->second.string());
+            }
+        }
+    }
 }
 
 /// Returns the type of the file that `path` leads to. Throws for a link without a target, unless `can_ignore_link`.
@@ -144,13 +180,17 @@ std::vector<std::string> RemoveAliases(const std::vector<std::string>& paths) {
     }
     std::map<size_t, std::string> distinct_paths;
     for (const auto& [file, names] : names_by_file) {
+        std::vector<std::string> file_paths;
         for (const auto& name : names) {
             if (std::ranges::none_of(names, [&](const auto& other) {
                     return std::ranges::includes(other.second, name.second) &&
                            (other.second.size() > name.second.size() || other.first < name.first);
                 })) {
-                distinct_paths.emplace(name.first, paths[name.first]);
+                distinct_paths.emplace(name.first, file_paths.emplace_back(paths[name.first]));
             }
+        }
+        if (file_paths.size() > 1) {
+            RejectAmbiguousLinks(file_paths);
         }
     }
     const auto values = std::views::values(distinct_paths);
