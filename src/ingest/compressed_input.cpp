@@ -1,5 +1,6 @@
 #include "ingest/compressed_input.hpp"
 
+#include <absl/strings/match.h>
 #include <zlib.h>
 #include <zstd.h>
 #include <duckdb/common/gzip_file_system.hpp>
@@ -185,6 +186,16 @@ void RegisterDecompressors(duckdb::FileSystem& file_system) {
     using enum FileCompressionType;
     file_system.RegisterSubSystem(GZIP, duckdb::make_uniq<CompressionFormat<duckdb::GZipFileSystem, GZIP>>());
     file_system.RegisterSubSystem(ZSTD, duckdb::make_uniq<CompressionFormat<duckdb::ZStdFileSystem, ZSTD>>());
+}
+
+duckdb::unique_ptr<FileHandle> OpenDecompressedFile(duckdb::FileSystem& file_system, const std::string& path) {
+    auto compression = FileCompressionType::UNCOMPRESSED;
+    if (absl::EndsWithIgnoreCase(path, ".gz")) {
+        compression = FileCompressionType::GZIP;
+    } else if (absl::EndsWithIgnoreCase(path, ".zst")) {
+        compression = FileCompressionType::ZSTD;
+    }
+    return file_system.OpenFile(path, duckdb::FileFlags::FILE_FLAGS_READ | compression);
 }
 
 }  // namespace splitplan

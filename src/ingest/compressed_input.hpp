@@ -10,4 +10,7 @@ namespace splitplan {
 /// throws duckdb::InvalidInputException. Not thread-safe.
 void RegisterDecompressors(duckdb::FileSystem& file_system);
 
+/// Opens a file for reading, and decompresses it if `path` ends with `.gz` or `.zst` in any letter case.
+duckdb::unique_ptr<duckdb::FileHandle> OpenDecompressedFile(duckdb::FileSystem& file_system, const std::string& path);
+
 }  // namespace splitplan

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <span>
 
+#include "ingest/compressed_input.hpp"
 #include "ingest/csv_parser.hpp"
 #include "ingest/input_file.hpp"
 
@@ -43,10 +44,9 @@ public:
         for (; file_index_ < arguments.paths.size(); ++file_index_, reader_.reset()) {
             const bool is_first_block = !reader_;
             if (is_first_block) {
-                reader_.emplace(duckdb::FileSystem::GetFileSystem(context).OpenFile(
-                                    arguments.paths[file_index_],
-                                    duckdb::FileFlags::FILE_FLAGS_READ | duckdb::FileCompressionType::AUTO_DETECT),
-                                dialect.delimiter, dialect.skipped_line_count, dialect.has_header);
+                reader_.emplace(
+                    OpenDecompressedFile(duckdb::FileSystem::GetFileSystem(context), arguments.paths[file_index_]),
+                    dialect.delimiter, dialect.skipped_line_count, dialect.has_header);
             }
             cursor.block = ReadBlock();
             cursor.row_index = is_first_block && dialect.has_header ? 1 : 0;

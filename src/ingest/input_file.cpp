@@ -1,5 +1,6 @@
 #include "ingest/input_file.hpp"
 
+#include <absl/strings/match.h>
 #include <utf8proc_wrapper.hpp>
 
 #include <fstream>
@@ -19,7 +20,8 @@ std::string ReadMagicNumber(const std::string& path) {
 }
 
 bool IsParquetFile(const std::string& path) {
-    return path.ends_with(".parquet") || (ReadMagicNumber(path) == "PAR1" && !path.ends_with(".csv"));
+    return absl::EndsWithIgnoreCase(path, ".parquet") ||
+           (ReadMagicNumber(path) == "PAR1" && !absl::EndsWithIgnoreCase(path, ".csv"));
 }
 
 void RejectOtherFormats(const std::string& path) {
@@ -27,23 +29,34 @@ void RejectOtherFormats(const std::string& path) {
     if (magic_number == "PK\x03\x04" || magic_number == "\xd0\xcf\x11\xe0") {
         throw Error(ErrorCode::kInvalidInput, "it is a workbook or ZIP archive; save or extract its data as CSV");
     }
-    if (path.ends_with(".json") || path.ends_with(".jsonl") || path.ends_with(".ndjson")) {
+    if (absl::EndsWithIgnoreCase(path, ".json") || absl::EndsWithIgnoreCase(path, ".jsonl") ||
+        absl::EndsWithIgnoreCase(path, ".ndjson")) {
         throw Error(ErrorCode::kInvalidInput, "it is JSON; convert it in SQL: COPY (FROM {}) TO 'out.parquet'",
                     QuoteSqlString(path));
     }
 }
 
-/// Returns true if the file is valid UTF-8, which text in another encoding practically never is unless it is ASCII.
-bool IsUtf8File(IngestSession& session, const std::string& path) {
+bool IsContinuationByte(char byte) { return (static_cast<uint8_t>(byte) & 0xc0U) == 0x80; }
+
+/// Returns true if the file is valid UTF-8, and has the lead byte C2, C3 or E2, or two adjacent multi-byte characters.
+/// Validity alone is no evidence: in Windows-1252, an upper-case accented letter before a symbol is valid UTF-8.
+bool IsEvidentUtf8File(IngestSession& session, const std::string& path) {
     constexpr size_t kReadBytes = 256 << 10;
     constexpr size_t kMaxCharacterBytes = 4;
     const auto source = session.OpenDecompressedFile(path);
     std::string text(kReadBytes, '\0');
     size_t byte_count = 0;  // Between reads, the bytes of the last character, which can be incomplete.
+    bool has_evidence = false;
+    char previous_byte = '\0';
     while (const int64_t read_bytes = source->Read(&text[byte_count], text.size() - byte_count)) {
+        for (const char byte : std::string_view(text).substr(byte_count, read_bytes)) {
+            has_evidence |= byte == '\xc2' || byte == '\xc3' || byte == '\xe2' ||
+                            (IsContinuationByte(previous_byte) && static_cast<uint8_t>(byte) >= 0xc0);
+            previous_byte = byte;
+        }
         byte_count += read_bytes;
         size_t end = byte_count - 1;
-        while (end > 0 && byte_count - end < kMaxCharacterBytes && (static_cast<uint8_t>(text[end]) & 0xc0U) == 0x80) {
+        while (end > 0 && byte_count - end < kMaxCharacterBytes && IsContinuationByte(text[end])) {
             --end;
         }
         if (!duckdb::Utf8Proc::IsValid(text.data(), end)) {
@@ -52,20 +65,28 @@ bool IsUtf8File(IngestSession& session, const std::string& path) {
         byte_count -= end;
         std::memmove(text.data(), &text[end], byte_count);
     }
-    return duckdb::Utf8Proc::IsValid(text.data(), byte_count);
+    return has_evidence && duckdb::Utf8Proc::IsValid(text.data(), byte_count);
 }
 
-/// A byte-order mark of UTF-16 overrides the option, and so does valid UTF-8 if the option is a one-byte encoding.
+/// Only a byte-order mark overrides the option.
 std::string ChooseEncoding(IngestSession& session, const std::string& path, const CsvOptions& options) {
-    std::string mark(2, '\0');
+    std::string mark(3, '\0');
     session.OpenDecompressedFile(path)->Read(mark.data(), mark.size());
-    if (mark == "\xfe\xff") {
+    if (mark.starts_with("\xfe\xff")) {
         return "utf-16be";
     }
-    if (mark == "\xff\xfe" || (options.encoding == "utf-16" && mark != "\xef\xbb")) {
+    if (mark.starts_with("\xff\xfe")) {
         return "utf-16le";
     }
-    return options.encoding == "utf-8" || IsUtf8File(session, path) ? "utf-8" : options.encoding;
+    if (mark == "\xef\xbb\xbf" || options.encoding == "utf-8") {
+        return "utf-8";
+    }
+    if (IsEvidentUtf8File(session, path)) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "the text is UTF-8, which --encoding {} would alter; load this file without --encoding",
+                    options.encoding);
+    }
+    return options.encoding == "utf-16" ? "utf-16le" : options.encoding;
 }
 
 /// Replaces `path` with that of a copy if the file is not in UTF-8.
