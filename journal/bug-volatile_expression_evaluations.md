@@ -19,6 +19,10 @@ corrections of `LIKE ... ESCAPE` and `date_part` capture volatile arguments in t
 `volatile_operand_moves_below_guard`, `volatile_operand_makes_cross_product` and `cast_moves_below_volatile_guard`.
 
 **Cost.** Such an `IN` compares with each value, also in a long list. Such a `CASE` builds a list for each row, and is not
-simplified. Any other macro substitutes its argument wherever its body names it, as in DuckDB.
+simplified.
+
+**Open.** Other built-in macros, such as `fmod`, still evaluate a volatile argument wherever their body names it. DuckDB
+2.0.1 is right for `fmod`, and has the fault in `nullif`. Equal locations alone do not identify a copied argument: two
+calls of a macro whose body draws a number have them too, and must stay separate.
 
 **Tests.** `tests/bugs/inherited/test_volatile_expression_evaluations.py`.

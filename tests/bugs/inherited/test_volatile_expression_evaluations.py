@@ -172,3 +172,9 @@ def test_cast_of_two_tables_stays_behind_guard(cluster):
 )
 def test_repeated_subqueries_draw_separately(cluster, sql):
     assert_same_rows(cluster, sql, "SELECT 1")
+
+
+@pytest.mark.xfail(reason="volatile_expression_evaluations", strict=True)
+def test_argument_of_built_in_macro_is_evaluated_once(cluster):
+    sql = "SELECT count(*) FROM wh.shipments, range(100) WHERE fmod(random() * 10, 3) NOT BETWEEN 0 AND 3"
+    assert_same_rows(cluster, sql, "SELECT 0")
