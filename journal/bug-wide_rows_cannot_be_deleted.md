@@ -16,4 +16,7 @@ more than 16,384 ranges.
 compaction's reader needs less memory, but writes other bytes, and all writers of one content file must store the same
 object.
 
+Such a correction also took a worker of 1 GiB to 1,271 MiB in one run (879 MiB in another): a rewrite is not guarded as
+a task is.
+
 **Test.** `tests/bugs/promises/test_wide_rows_cannot_be_deleted.py`
