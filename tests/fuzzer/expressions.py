@@ -93,6 +93,17 @@ FRAME_BOUNDS = [
     "3 FOLLOWING",
     "UNBOUNDED FOLLOWING",
 ]
+BUCKET_WIDTHS = ["15 MINUTE", "5 HOUR", "1 DAY", "2 WEEK", "3 MONTH"]
+PAIR_AGGREGATES = [
+    "corr",
+    "covar_pop",
+    "covar_samp",
+    "regr_slope",
+    "regr_intercept",
+    "regr_r2",
+    "regr_avgx",
+    "regr_sxy",
+]
 DATE_PARTS = ["year", "quarter", "month", "month", "week", "day", "day", "hour"]
 REGEX_ATOMS = ["k", "k", "K", "1", "2", "é", ".", ".*", ".+", r"\d", r"\d+", "[0-3]?", "[^k]", "(k1|e)", "long prefix "]
 # Per collation: a template that maps the strings that it treats as equal to one string.
@@ -150,6 +161,8 @@ class ExpressionGenerator:
             sql = f"timezone('{time_zone}', {sql}::{type_name})"
         if kind == "time" and self.random.random() < 0.3:
             sql = self.generate_date_trunc(sql)
+        if kind == "time" and self.random.random() < 0.08:
+            sql = f"time_bucket(INTERVAL {self.random.choice(BUCKET_WIDTHS)}, {sql})"
         if kind in ("integer", "string") and self.random.random() < 0.02:
             sql, kind = self.generate_union_cast(sql, kind)
         draw = self.random.random()
@@ -284,6 +297,9 @@ class ExpressionGenerator:
                 (f"quantile_disc({sql}, 0.3)", kind),
             ]
             candidates += [(f"{name}({sql} % 100000)", None) for name in ("avg", "avg", "stddev_pop")]
+            pair = f"{sql} % 1000, {self.generate_scalar_of_kind(columns, ('integer',))} % 1000"
+            name = self.random.choice(PAIR_AGGREGATES)
+            candidates += [(f"{name}({pair})", None)] * 2
             # The versions round a decimal midpoint differently, so it gets another digit.
             candidates += [(f"median({sql} % 100000{' * 1.0' if kind == 'decimal' else ''})", None)]
         elif kind == "float":

@@ -3,6 +3,7 @@
 import functools
 import multiprocessing
 import os
+import signal
 import threading
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -17,6 +18,7 @@ from harness.results import assert_results_equal, fetch_result
 
 TIMEOUT_SECONDS = 2
 JUDGEMENT_TIMEOUT_SECONDS = 30
+KILL_DELAY_SECONDS = 20
 # The time zone databases of the two versions differ in this zone before 1976. The client's rules apply.
 REVISED_TIME_ZONE = "America/Tijuana"
 
@@ -45,6 +47,7 @@ def get_process_connection(setup_sql):
 
 
 def fetch_plain_result(setup_sql, sql, is_optimized, timeout_seconds):
+    """Returns False after an error of the query or its data, and None after any other."""
     connection = get_process_connection(setup_sql)
     try:
         connection.execute(f"PRAGMA {'enable' if is_optimized else 'disable'}_optimizer")
@@ -52,7 +55,7 @@ def fetch_plain_result(setup_sql, sql, is_optimized, timeout_seconds):
     except (duckdb.Error, OverflowError) as error:
         if isinstance(error, duckdb.InternalException | duckdb.FatalException):
             get_process_connection.cache_clear()
-        return None
+        return False if isinstance(error, duckdb.DataError | duckdb.ProgrammingError) else None
 
 
 class SameVersionOracle:
@@ -60,19 +63,24 @@ class SameVersionOracle:
 
     def __init__(self, setup_sql):
         self.setup_sql = setup_sql
+        self.has_query_error = False
         self.start_process()
 
     def start_process(self):
         self.executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
 
     def fetch_result(self, sql, is_optimized=True, timeout_seconds=JUDGEMENT_TIMEOUT_SECONDS):
-        """Returns None if `sql` fails, crashes or times out."""
+        """Returns None if `sql` fails, crashes or times out. `has_query_error` tells the first from the others."""
         try:
-            return self.executor.submit(fetch_plain_result, self.setup_sql, sql, is_optimized, timeout_seconds).result()
+            result = self.executor.submit(
+                fetch_plain_result, self.setup_sql, sql, is_optimized, timeout_seconds
+            ).result()
         except BrokenProcessPool:
             self.close()
             self.start_process()
-            return None
+            result = None
+        self.has_query_error = result is False
+        return result or None
 
     def close(self):
         self.executor.shutdown()
@@ -93,6 +101,9 @@ class NewerVersionOracle:
 
     def run_sql(self, sql, timeout_seconds):
         """Raises RuntimeError if `sql` fails or times out, after replacing a process that has become unusable."""
+        # Some queries deadlock it, which its own timeout does not end.
+        timer = threading.Timer(timeout_seconds + KILL_DELAY_SECONDS, os.kill, (self.pid, signal.SIGKILL))
+        timer.start()
         try:
             self.connection.run_sql(f"SET max_execution_time = {timeout_seconds * 1000}; {sql}")
         except (RuntimeError, ValueError, OSError) as error:
@@ -100,6 +111,8 @@ class NewerVersionOracle:
                 self.close()
                 self.start_process()
             raise RuntimeError(str(error)) from error
+        finally:
+            timer.cancel()
 
     def fetch_result(self, sql, columns, reader, is_optimized=True, timeout_seconds=JUDGEMENT_TIMEOUT_SECONDS):
         """Returns None if `sql` fails or times out.
@@ -161,6 +174,18 @@ class Oracles:
         differing_names = [name for name, result in results.items() if result and not equals_actual(result)]
         difference = describe_difference(actual, results[differing_names[-1]], query.is_ordered)
         raise AssertionError(f"differs from {differing_names}: {difference}")
+
+    def judge_unexpected_result(self, query, actual):
+        """Judges the result of a query on which 1.4.3 fails. SQL leaves open whether a dropped row is evaluated."""
+        results = [
+            self.newer_version.fetch_result(sql, actual.columns, self.same_version, is_optimized=is_optimized)
+            for sql, is_optimized in ((query.definition_sql, False), (query.render_standalone_sql(), True))
+        ]
+        differences = [describe_difference(actual, result, query.is_ordered) for result in results if result]
+        if not differences:
+            return "unjudged: succeeded where both versions fail"
+        assert None in differences, f"1.4.3 fails, and 2.0.1 differs: {differences[0]}"
+        return "equal to 2.0.1; 1.4.3 fails"
 
     def close(self):
         self.same_version.close()

@@ -128,6 +128,7 @@ class QueryGenerator:
                 self.generate_window,
                 self.generate_unnest,
                 self.generate_pivot,
+                self.generate_distinct_on,
             ]
             return self.random.choice(unary_operators)(left)
         if self.random.random() < 0.1:
@@ -212,6 +213,12 @@ class QueryGenerator:
     def generate_top_n(self, child, limit=25):
         limit_clause = f" LIMIT {limit} OFFSET {self.random.choice([0, 0, 3])}" if limit else ""
         return Relation(f"FROM ({child.sql}) {self.generate_order(child.columns)}{limit_clause}", child.columns, limit)
+
+    def generate_distinct_on(self, child):
+        key, order = self.expressions.generate_scalar(child.columns)[0], self.generate_order(child.columns)
+        sql = f"SELECT DISTINCT ON ({key}) * FROM ({child.sql}) {order}"
+        definition = f"FROM ({child.sql}) QUALIFY row_number() OVER (PARTITION BY {key} {order}) = 1"
+        return Relation(attach_definition(sql, definition), child.columns, child.row_count)
 
     def generate_window(self, child):
         window = self.expressions.generate_window(child.columns)
@@ -354,6 +361,10 @@ class QueryGenerator:
         equality = f"{left_key} = {key}" if has_equality else "true"
         condition = f"({equality} {further_predicate}) AND {left_time} {operator} {time}"
         join_type = self.random.choice(["INNER", "INNER", "LEFT", "LEFT", "SEMI", "ANTI"])
+        keeps_right_rows = not further_predicate and has_equality and join_type in ("INNER", "LEFT")
+        keeps_right_rows = keeps_right_rows and self.random.random() < 0.5
+        if keeps_right_rows:
+            right.sql = f"SELECT DISTINCT {key}, {time} FROM ({right.sql})"
         columns = dict(left.columns)
         definition = f"({left.sql}) {join_type} JOIN ({right.sql}) ON {condition}"
         if join_type in ("INNER", "LEFT"):
@@ -364,6 +375,12 @@ class QueryGenerator:
                 f"(SELECT *, row_number() OVER () AS row_id FROM ({left.sql})) {join_type} JOIN ({right.sql}) "
                 f"ON {condition} QUALIFY row_number() OVER "
                 f"(PARTITION BY row_id ORDER BY {time} {'DESC' if '>' in operator else 'ASC'}) = 1"
+            )
+        if keeps_right_rows:
+            join_type = {"INNER": "RIGHT", "LEFT": "FULL"}[join_type]
+            definition = (
+                f"(WITH matches AS (FROM {definition}) FROM matches UNION ALL BY NAME "
+                f"FROM ({right.sql}) ANTI JOIN matches USING ({key}, {time}))"
             )
         source = attach_definition(f"({left.sql}) ASOF {join_type} JOIN ({right.sql}) ON {condition}", definition)
         return Relation(f"SELECT {', '.join(columns)} FROM {source}", columns, left.row_count)

@@ -107,12 +107,19 @@ class FuzzDatabase:
         """Returns the outcome's name. Raises AssertionError or duckdb.Error if split execution is at fault."""
         oracle = self.oracles.same_version
         expected = oracle.fetch_result(query.render_standalone_sql(), timeout_seconds=TIMEOUT_SECONDS)
+        if not expected and not oracle.has_query_error:
+            return "skipped: 1.4.3 crashed or timed out"
+        try:
+            if query.view_sql:
+                self.client.execute(f"CREATE OR REPLACE VIEW scored AS {query.view_sql}")
+            self.proxy.reset_counters()
+            actual = fetch_with_timeout(self.client, query.sql, CLUSTER_TIMEOUT_SECONDS)
+        except duckdb.Error as error:
+            if expected or re.search("INTERNAL|FATAL|WORKERS_CRASHED|retryable|INTERRUPT", str(error)):
+                raise
+            return "failed like 1.4.3"
         if not expected:
-            return "skipped: 1.4.3 failed or timed out"
-        if query.view_sql:
-            self.client.execute(f"CREATE OR REPLACE VIEW scored AS {query.view_sql}")
-        self.proxy.reset_counters()
-        actual = fetch_with_timeout(self.client, query.sql, CLUSTER_TIMEOUT_SECONDS)
+            return self.oracles.judge_unexpected_result(query, actual)
         self.check_download_bound(query, actual)
         return self.oracles.judge_result(query, actual, expected)
 
