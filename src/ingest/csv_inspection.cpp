@@ -1,6 +1,7 @@
 #include "ingest/csv_inspection.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <unistd.h>
 
@@ -110,8 +111,7 @@ std::vector<std::string> ReadColumnNames(const std::vector<std::string_view>& fi
         --column_count;
     }
     for (size_t index = 0; index < column_count; ++index) {
-        std::string name(fields[index]);
-        duckdb::StringUtil::Trim(name);
+        std::string name(absl::StripAsciiWhitespace(fields[index]));
         if (!options.has_header.has_value() && std::regex_match(name, kDataPattern)) {
             throw Error(ErrorCode::kInvalidInput,
                         "column {} of the header is '{}', which looks like data; pass --no-header or --header",

@@ -101,7 +101,7 @@ std::filesystem::file_type GetFileType(const Path& path, bool can_ignore_link) {
 
 bool IsDirectory(const Path& path) {
     const bool is_file_name = path.has_extension() && path.filename().string().find('=') == std::string::npos;
-    return path.filename() != "lost+found" && GetFileType(path, is_file_name) == std::filesystem::file_type::directory;
+    return GetFileType(path, is_file_name) == std::filesystem::file_type::directory;
 }
 
 /// Returns the entries of `directory` that match `name_pattern`, a part of `pattern`, in order.
@@ -109,7 +109,8 @@ std::set<Path> ListMatches(const Path& pattern, const Path& directory, const Pat
     std::set<Path> paths;
     for (const auto& entry : std::filesystem::directory_iterator(directory)) {
         const Path name = entry.path().filename();
-        if (fnmatch(name_pattern.c_str(), name.c_str(), 0) == 0 && !MatchesHiddenName(pattern, name)) {
+        if (fnmatch(name_pattern.c_str(), name.c_str(), 0) == 0 && name != "lost+found" &&
+            !MatchesHiddenName(pattern, name)) {
             paths.insert(entry.path());
         }
     }

@@ -1,0 +1,14 @@
+# header_loses_trailing_non_ascii
+
+**Found by.** An independent tester (a model) of the fixes of `load`.
+
+**Symptom.** `load` named the CSV column `città` `citt`, and refused Cyrillic and Chinese headers as empty.
+
+**Cause.** DuckDB's `StringUtil::Trim` also removes trailing bytes above 0x7f. Its two other uses only trim error
+messages.
+
+**Fix.** Only ASCII white space is removed.
+
+**Cost.** A table that was created with such a shortened name no longer matches its files. The changelog has the step.
+
+**Test.** `tests/bugs/lost_data/test_header_loses_trailing_non_ascii.py`
