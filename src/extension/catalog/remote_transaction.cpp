@@ -74,7 +74,7 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
     const auto state = ConnectionState::Get(context);
     auto* table = !current_schema_ && state->CanRebind() ? cached_schema_->FindTable(name) : nullptr;
     if (table != nullptr) {
-        is_cached_schema_used_ = true;
+        unverified_table_names_.insert(name);
     } else {
         table = GetCurrentSchema(context).FindTable(name);
     }
@@ -142,13 +142,16 @@ duckdb::optional_idx RemoteTransaction::GetSchemaVersion(duckdb::ClientContext& 
     if (!snapshot_ids_by_time_.empty()) {
         return {};
     }
-    return (current_schema_ && !is_cached_schema_used_ ? current_schema_ : cached_schema_)->GetVersion();
+    return (current_schema_ && unverified_table_names_.empty() ? current_schema_ : cached_schema_)->GetVersion();
 }
 
 bool RemoteTransaction::VerifyCachedSchema(duckdb::ClientContext& context) {
     const std::scoped_lock lock(mutex_);
-    return !std::exchange(is_cached_schema_used_, false) ||
-           GetCurrentSchema(context).GetVersion() == cached_schema_->GetVersion();
+    return std::ranges::all_of(std::exchange(unverified_table_names_, {}), [&](const std::string& name) {
+        const auto* schema = GetCurrentSchema(context).FindTableSchema(name);
+        return schema != nullptr &&
+               schema->SerializeAsString() == cached_schema_->FindTableSchema(name)->SerializeAsString();
+    });
 }
 
 void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {

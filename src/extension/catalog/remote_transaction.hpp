@@ -6,6 +6,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/catalog/statement_pins.hpp"
@@ -57,7 +58,7 @@ private:
     std::shared_ptr<const PinnedSchema> pin_;
     std::unique_ptr<PinLease> past_pin_lease_;  ///< Of the oldest AT clause. A pin protects all later snapshots.
     std::shared_ptr<const DatabaseSchema> cached_schema_;
-    bool is_cached_schema_used_ = false;
+    std::set<std::string> unverified_table_names_;  ///< FindTable has returned their cached schemas.
     std::shared_ptr<const DatabaseSchema> current_schema_;
     std::map<uint64_t, std::shared_ptr<const DatabaseSchema>> schemas_by_snapshot_id_;
     std::map<int64_t, uint64_t> snapshot_ids_by_time_;

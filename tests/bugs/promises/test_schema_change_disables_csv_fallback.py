@@ -1,0 +1,32 @@
+"""A query on a CSV file with month names must not fail because an unrelated table was created (C9, S9)."""
+
+import duckdb
+import pytest
+
+from bugs.loading_support import generate_table_name
+
+
+def query_plan(cluster, path, creates_table, adds_column=False):
+    path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n")
+    table_name = generate_table_name()
+    cluster.create_table(table_name, "SELECT 1 AS id, 10 AS kg")
+    with cluster.connect() as connection:
+        connection.execute(f"FROM wh.{table_name}").fetchall()
+        if creates_table:
+            cluster.create_table(generate_table_name(), "SELECT 1 AS id")
+        if adds_column:
+            cluster.run_command("table", "add-column", table_name, "note", "VARCHAR")
+        return connection.execute(f"SELECT year(day) FROM '{path}' JOIN wh.{table_name} USING (id)").fetchall()
+
+
+def test_query_after_creation_of_unrelated_table(small_cluster, tmp_path):
+    assert query_plan(small_cluster, tmp_path / "plan.csv", creates_table=True) == [(2024,)]
+
+
+def test_query_without_schema_change_control(small_cluster, tmp_path):
+    assert query_plan(small_cluster, tmp_path / "plan.csv", creates_table=False) == [(2024,)]
+
+
+@pytest.mark.xfail(reason="schema_change_disables_csv_fallback", strict=True, raises=duckdb.BinderException)
+def test_query_after_change_of_its_table(small_cluster, tmp_path):
+    assert query_plan(small_cluster, tmp_path / "plan.csv", creates_table=False, adds_column=True) == [(2024,)]
