@@ -69,7 +69,7 @@ def test_rare_keys_control(warehouse):
 @pytest.mark.parametrize("join_type", ["LEFT", "RIGHT", "FULL", "SEMI", "ANTI"])
 def test_multipass_join_keeps_unmatched_rows(warehouse, join_type):
     # Each key has two rows on each side, which are far apart, so their matches are found in different passes.
-    rows = "(SELECT id, nullif(id % 1500000, 7) AS key, digest FROM {0} WHERE id < 3000000)"
+    rows = "(SELECT id, nullif(id % 3000000, 7) AS key, digest FROM {0})"
     sides = (
         f"{rows} a {{1}} JOIN {rows} b ON a.key = b.key AND a.digest || b.digest LIKE '%a%a%a%a%a%' AND a.id <> b.id"
     )
@@ -77,8 +77,8 @@ def test_multipass_join_keeps_unmatched_rows(warehouse, join_type):
     path = f"'{warehouse.directory}/events.parquet'"
     oracle = connect_plain_duckdb(threads=2)
     oracle.execute(f"CREATE TABLE pairs AS {pairs.format(path, 'INNER')}")
-    unmatched_left = "SELECT range, NULL FROM range(3000000) WHERE range NOT IN (SELECT left_id FROM pairs)"
-    unmatched_right = "SELECT NULL, range FROM range(3000000) WHERE range NOT IN (SELECT right_id FROM pairs)"
+    unmatched_left = "SELECT range, NULL FROM range(6000000) WHERE range NOT IN (SELECT left_id FROM pairs)"
+    unmatched_right = "SELECT NULL, range FROM range(6000000) WHERE range NOT IN (SELECT right_id FROM pairs)"
     expected_rows = {
         "LEFT": f"FROM pairs UNION ALL {unmatched_left}",
         "RIGHT": f"FROM pairs UNION ALL {unmatched_right}",
