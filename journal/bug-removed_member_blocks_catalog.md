@@ -5,9 +5,18 @@
 **Symptom.** If a second catalog member crashes within about 100 ms of another's rejoin, the catalog can stay down until
 `catalog restore`.
 
-**Cause.** The start policy keeps choosing the member whose removal was committed. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** Not confirmed for the tester's trigger, which did not stop the catalog in over 200 attempts on a loaded machine. One
+state has the same symptom: the running voter's member list has two voters, and the other has a longer log with its own
+committed removal. That member refuses its vote and exits, at every start.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** A member that is no voter by its log, and whose etcd has exited by itself, starts from an empty directory when it
+is next chosen beside a running voter, like [one with a lost disk](bug-disk_loss_after_interrupted_rejoin.md).
 
-**Test.** `tests/bugs/crashes/test_removed_member_blocks_catalog.py`
+**Wrong guesses.** That a member which restarts as a learner refuses its vote: etcd 3.4.16 lets learners vote. That the
+state above also blocks with equal logs: the removed member votes in the second before it exits.
+
+**Open.** The tester's test keeps its mark until it has been seen to fail without the fix, or has passed on an idle machine.
+
+**Cost.** None in other states.
+
+**Tests.** `tests/bugs/crashes/test_removed_member_blocks_catalog.py`, `tests/cluster/test_catalog_crashes.py`.

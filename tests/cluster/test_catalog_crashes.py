@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 
+import psutil
 import pytest
 
 from harness.catalog import run_etcdctl_at
@@ -97,3 +98,27 @@ def test_catalog_resumes_after_random_kills(members, seed):
             shutil.rmtree(members.directory / lost_name / "data")
         time.sleep(generator.choice([0, 1]))
         members.check_recovery(value)
+
+
+def test_catalog_resumes_if_it_needs_the_vote_of_a_removed_member(members):
+    """catalog-0 has two voters in its member list. The other's log is longer and has its committed removal."""
+    address = members.addresses["catalog-0"]
+    members.write_value("catalog-0", "acknowledged")
+    entries = json.loads(run_etcdctl_at(address, "-w", "json", "member", "list"))["members"]
+    member_ids = {entry["name"].partition("~")[0]: f"{entry['ID']:x}" for entry in entries}
+    members.kill_members("catalog-1")
+    wait_until(lambda: run_etcdctl_at(address, "put", "other_key", ""))
+    assert run_etcdctl_at(address, "member", "remove", member_ids["catalog-1"])
+    wait_until(lambda: run_etcdctl_at(address, "put", "other_key", ""))  # Stores the commit index of the removal.
+    # The copy stands for entries that a leader had not sent when it applied its own removal.
+    data_directory, copy_directory = members.directory / "catalog-0/data", members.directory / "copy"
+    shutil.copytree(data_directory, copy_directory)
+    supervisor = psutil.Process(members.processes["catalog-2"].pid)
+    (etcd,) = supervisor.children()
+    supervisor.suspend()  # It would rejoin.
+    run_etcdctl_at(address, "member", "remove", member_ids["catalog-2"])
+    wait_until(lambda: etcd.status() == psutil.STATUS_ZOMBIE)
+    members.kill_members(*MEMBER_NAMES)
+    shutil.rmtree(data_directory)
+    copy_directory.rename(data_directory)
+    members.check_recovery("acknowledged")

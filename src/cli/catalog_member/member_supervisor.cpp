@@ -107,6 +107,7 @@ private:
     void RunStep() {
         if (etcd_ && !etcd_->IsRunning()) {
             spdlog::warn("etcd exited");
+            has_etcd_exited_ = true;
             StopEtcd(max_start_order_ + 1);
         }
         if (const uint64_t start_order = requested_start_order_.exchange(0); start_order > 0 && etcd_) {
@@ -200,7 +201,7 @@ private:
 
     /// Takes this member's id from the member list of the running one, which can need its vote for a quorum. etcd
     /// exits unless its arguments match that list, from which a third member can have been removed.
-    void StartWithLostDisk(const std::vector<State>& states) {
+    void StartWithoutLog(const std::vector<State>& states) {
         first_choice_time_ = first_choice_time_.value_or(Clock::now());
         if (Clock::now() - *first_choice_time_ < kLostDiskStartDelay) {
             return;
@@ -255,11 +256,16 @@ private:
             throw Error(ErrorCode::kUnavailable, "the members with more advanced logs have not formed a quorum");
         }
         restart_id_ = GenerateRandomId(kRestartIdBytes);
+        // A removed member exits at each start, but a voter that has not learned of that commit can need its vote.
+        const bool is_removed =
+            has_etcd_exited_ && state_.is_non_voter() && std::ranges::any_of(states, [](const State& state) {
+                return state.phase() == State::VOTER && state.last_index() > 0 && !state.is_non_voter();
+            });
+        if (is_removed || (state_.last_index() == 0 && std::ranges::any_of(states, &State::last_index))) {
+            StartWithoutLog(states);
+            return;
+        }
         if (state_.last_index() == 0) {
-            if (std::ranges::any_of(states, &State::last_index)) {
-                StartWithLostDisk(states);
-                return;
-            }
             MoveDataAside();
         }
         StartEtcd({});
@@ -283,6 +289,7 @@ private:
         proto::CatalogMember member = member_;
         member.set_name(FormatEtcdMemberName(member_.name(), restart_id_));
         requested_start_order_ = 0;
+        has_etcd_exited_ = false;
         if (const auto socket_path = FindClientSocketPath(member)) {
             std::filesystem::remove(*socket_path);  // A killed etcd leaves it.
         }
@@ -340,6 +347,7 @@ private:
     std::optional<Clock::time_point> election_deadline_;
     std::chrono::seconds election_timeout_ = kMinElectionTimeout;
     std::optional<Clock::time_point> first_choice_time_;  ///< Of this member for a start with an empty disk.
+    bool has_etcd_exited_ = false;                        ///< By itself, since its last start.
     bool omits_waiting_members_ = true;
     std::mutex mutex_;
     /// The main thread reads it without `mutex_`. Other threads write only the log's fields, and only while etcd runs.

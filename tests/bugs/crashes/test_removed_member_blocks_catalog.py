@@ -1,5 +1,6 @@
 """The catalog resumes after a second member crashes while the first one starts to rejoin."""
 
+import json
 import os
 import signal
 import subprocess
@@ -8,8 +9,9 @@ import time
 import pytest
 
 from bugs.faults_support import find_member, get_process, get_process_state, start_command
-from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows
-from harness.cluster import wait_until
+from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, kill_role
+from harness.catalog import run_etcdctl_at
+from harness.cluster import BINARY_PATH, wait_until
 
 # A catalog write between the two crashes hides the defect.
 ATTEMPT_COUNT = 24
@@ -66,3 +68,31 @@ def test_catalog_resumes_after_crash_during_rejoin(start_cluster):
 
 def test_control_crash_after_rejoin(start_cluster):
     crash_two_members(start_cluster(*SMALL_CLUSTER), waits_for_rejoin=True)
+
+
+def test_catalog_resumes_if_the_second_voter_restarts_as_a_learner(start_cluster):
+    """catalog-1 has not stored the commit of its promotion when catalog-2, which is being removed, restarts."""
+    cluster = start_cluster(*SMALL_CLUSTER)
+    append_rows(cluster, "shipments", 0, 100)
+    for role in ("coordinator", "worker"):  # Any catalog write would store that commit.
+        kill_role(cluster, role)
+    addresses = [get_process(cluster, f"catalog-{index}")["address"] for index in range(3)]
+
+    def find_member_id(index):
+        members = json.loads(run_etcdctl_at(addresses[0], "-w", "json", "member", "list"))["members"]
+        return next(f"{member['ID']:x}" for member in members if member["name"].startswith(f"catalog-{index}"))
+
+    leader = wait_until(lambda: find_member(cluster, is_leader=True))
+    assert run_etcdctl_at(leader["address"], "move-leader", find_member_id(0))
+    removed_id = find_member_id(2)
+    kill_member(cluster, "catalog-1")
+    command = [BINARY_PATH, "catalog", "run", "--config", "catalog-1/config.json"]
+    with subprocess.Popen(
+        command, cwd=cluster.data_directory, stderr=subprocess.PIPE, text=True, start_new_session=True
+    ) as member:
+        next(line for line in member.stderr if "phase=VOTER" in line)
+        os.killpg(member.pid, signal.SIGKILL)
+    os.killpg(get_process(cluster, "catalog-2")["pid"], signal.SIGKILL)
+    run_etcdctl_at(addresses[0], "--command-timeout=1s", "member", "remove", removed_id)
+    cluster.start()
+    assert fetch_rows(cluster, "SELECT count(*) FROM wh.shipments") == [(100,)]
