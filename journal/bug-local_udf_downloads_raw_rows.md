@@ -19,6 +19,7 @@ the operator, are uploaded as values if the cluster computes on them.
 
 **Still open.** The joined rows are downloaded if the call is in a join condition that mixes both sides, or if the input cannot
 run twice with the same rows, as with `random()`, a floating-point sum or a correlated scalar subquery. The same holds for a
-sorted input, a call inside `TRY` beside remote columns, and a function with side effects.
+sorted input, a call on the outer column of a correlated subquery, one in a recursive term, one inside a `TRY` or a lambda
+function that also reads remote columns, and a function with side effects.
 
 **Tests.** `tests/bugs/security/test_local_udf_downloads_raw_rows.py` and `tests/sql/test_function_tables.py`.

@@ -65,8 +65,10 @@ def test_local_udf_under_keys_only(small_cluster, proxy):
         "AND (normalize_region(p.region) = 'R1' OR s.note < '1') WHERE p.region IS NULL",
         "SELECT normalize_region(p.region), max(s.note) FROM plan p "
         "JOIN (FROM wh.shipments WHERE random() < 0.9) s USING (route_id) GROUP BY ALL",
+        "SELECT (SELECT max(normalize_region(p.region) || s.note) FROM wh.shipments s WHERE s.route_id = p.route_id) "
+        "FROM plan p",
     ],
-    ids=["outer_join_condition", "nondeterministic_input"],
+    ids=["outer_join_condition", "nondeterministic_input", "correlated_subquery"],
 )
 def test_local_udf_whose_arguments_cannot_be_listed(small_cluster, proxy, sql):
     check_download_bound(small_cluster, proxy, sql)
