@@ -170,6 +170,8 @@ class ViewFuzzer:
         sql = template.replace("{facts}", facts)
         # Unlike the extension, DuckDB 1.4.3 ignores the collation of a DISTINCT argument.
         reference_sql = template.replace("DISTINCT f.status COLLATE NOCASE", "DISTINCT lower(f.status)")
+        # Its optimizer also merges this sum with that of 1 MONTH.
+        reference_sql = reference_sql.replace("f.due_on + INTERVAL 30 DAY", "(f.due_on + 30)::TIMESTAMP")
         try:
             names = self.compare_results(sql, reference_sql.replace("{facts}", reference_facts))
         except (AssertionError, duckdb.Error) as error:
