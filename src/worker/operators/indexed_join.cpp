@@ -521,8 +521,10 @@ bool BenefitsFromIndexes(const duckdb::LogicalOperator& join) {
 void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
                  bool replaces_hash_joins) {
     const bool is_required = staging::HasResidualPredicate(*plan);
-    const bool is_multipass = context.config.force_external && (is_required || replaces_hash_joins) &&
-                              plan->type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    const bool is_multipass =
+        context.config.force_external &&
+        (plan->type == duckdb::LogicalOperatorType::LOGICAL_ANY_JOIN ||
+         ((is_required || replaces_hash_joins) && plan->type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN));
     if (!is_required && !is_multipass && (context.config.force_external || !BenefitsFromIndexes(*plan))) {
         return;
     }

@@ -8,7 +8,7 @@ namespace splitplan {
 
 /// Replaces the ASOF joins of `plan` and those with an inequality, a disjunction or a residual predicate. The
 /// replacement holds its right child in memory. If that is too large, it fails so that the task is repeated with
-/// force_external. That keeps DuckDB's operator if it can execute the join, unless `replaces_hash_joins` is set.
+/// force_external. That keeps DuckDB's operator if it can hash or sort the rows, unless `replaces_hash_joins` is set.
 /// Otherwise the replacement buffers both children, and joins all left rows with one part of the right rows at a time.
 /// It runs on one thread.
 void ReplaceJoins(duckdb::ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
