@@ -10,8 +10,8 @@ bound the old labels.
 
 **Fix.** `PivotLabels` keeps the `CREATE TYPE` of each such `ENUM`, and the snapshot that it read. A statement that
 names the `ENUM` pins the head. If that is another snapshot, the labels are computed again under this pin, on a second
-connection. A data frame in the source is the one that the relation holds. If the labels differ, the statement reads the
-snapshot of its labels, provided that the connection has read nothing since. Otherwise it fails with `SCHEMA_CHANGED`.
+connection. A data frame in the source is the one that the relation holds. If the labels differ, a fetch that directly follows
+the relation's creation reads the snapshot of its labels. Any other statement fails with `SCHEMA_CHANGED`.
 
 **Options that we rejected.**
 - Keeping the first pin makes the relation stale for ever, takes the session backward, and blocks collection.

@@ -62,11 +62,6 @@ std::optional<QueryStatistics> ConnectionState::GetLastStatistics() const {
     return last_statistics_;
 }
 
-uint64_t ConnectionState::GetLastQueryNumber() const {
-    const std::scoped_lock lock(mutex_);
-    return last_query_number_;
-}
-
 void ConnectionState::SetOpenContext(const duckdb::weak_ptr<duckdb::ClientContext>& context) {
     const std::scoped_lock lock(mutex_);
     open_context_ = context;

@@ -26,8 +26,6 @@ public:
     /// Adds one remote call of the statement that DuckDB numbers `query_number`.
     void AddStatistics(uint64_t query_number, const QueryStatistics& statistics);
     [[nodiscard]] std::optional<QueryStatistics> GetLastStatistics() const;
-    /// Returns the number of the last statement that made a remote call, or 0.
-    [[nodiscard]] uint64_t GetLastQueryNumber() const;
 
     /// Thread-safe.
     [[nodiscard]] std::chrono::steady_clock::time_point GetStatementStartTime() const { return statement_start_time_; }

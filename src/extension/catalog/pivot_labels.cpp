@@ -70,6 +70,10 @@ bool CanContainPivot(duckdb::LogicalOperator& plan) {
     return has_pivot;
 }
 
+const duckdb::LogicalType& GetEnumType(duckdb::ClientContext& context, const std::string& name) {
+    return duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, name).user_type;
+}
+
 /// Runs the query of the CREATE TYPE `definition` under the pins of `context`, which is planning another statement.
 duckdb::LogicalType ComputeEnumType(duckdb::ClientContext& context, const duckdb::SQLStatement& definition) {
     duckdb::Planner planner(context);
@@ -102,7 +106,7 @@ duckdb::shared_ptr<PivotLabels> PivotLabels::Get(duckdb::ClientContext& context)
 
 void PivotLabels::InspectBoundPlan(duckdb::LogicalOperator& plan) {
     can_contain_pivot_ = !enums_.empty() && CanContainPivot(plan);
-    if (can_contain_pivot_ && plan.type == duckdb::LogicalOperatorType::LOGICAL_PREPARE) {
+    if (*can_contain_pivot_ && plan.type == duckdb::LogicalOperatorType::LOGICAL_PREPARE) {
         plan.Cast<duckdb::LogicalPrepare>().prepared->properties.always_require_rebind = true;
     }
 }
@@ -112,9 +116,10 @@ void PivotLabels::InspectPlan(duckdb::ClientContext& context, const duckdb::Logi
     if (!is_executing || !ConnectionState::Get(context)->CanRebind()) {
         return;
     }
-    // The plan of a PIVOT without labels is a plain grouping.
-    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) || can_contain_pivot_ ||
-        !FindEnums(context, context.GetCurrentQuery() + '\n' + replacement_sql_).empty()) {
+    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) ||
+        can_contain_pivot_.value_or(false) ||
+        std::ranges::any_of(FindEnums(context, context.GetCurrentQuery() + '\n' + replacement_sql_),
+                            [&](size_t index) { return CanUseEnum(context, enums_[index]); })) {
         throw Error(ErrorCode::kSchemaChanged, "the columns of a PIVOT must be checked");
     }
 }
@@ -149,6 +154,13 @@ duckdb::unique_ptr<duckdb::TableRef> PivotLabels::FindReplacement(const std::str
     return table;
 }
 
+void PivotLabels::TransactionBegin(duckdb::MetaTransaction& transaction, duckdb::ClientContext& context) {
+    ++transaction_count_;
+    if (StatementPins::Get(context)->FollowsPivotEnum()) {
+        statement_->last_transaction_number = transaction_count_;
+    }
+}
+
 void PivotLabels::QueryBegin(duckdb::ClientContext& context) {
     if (!StatementPins::Get(context)->FollowsPivotEnum()) {
         statement_ = std::make_shared<PivotStatement>();
@@ -157,7 +169,7 @@ void PivotLabels::QueryBegin(duckdb::ClientContext& context) {
 
 bool PivotLabels::CanRequestRebind() {
     replacement_sql_.clear();
-    can_contain_pivot_ = false;
+    can_contain_pivot_.reset();
     return false;
 }
 
@@ -166,7 +178,7 @@ void PivotLabels::InspectStatement(duckdb::ClientContext& context, const duckdb:
         return;
     }
     if (!enums_.empty()) {
-        CheckEnums(context, FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_));
+        CheckEnums(context, statement);
     }
     if (CreatesPivotEnum(statement)) {
         RecordEnum(context, statement.Cast<duckdb::CreateStatement>());
@@ -197,6 +209,15 @@ std::vector<size_t> PivotLabels::FindEnums(duckdb::ClientContext& context, const
     return indexes;
 }
 
+bool PivotLabels::CanUseEnum(duckdb::ClientContext& context, const PivotEnum& pivot_enum) const {
+    // The type is gone if its transaction was rolled back.
+    const auto entry = duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(
+        context, TEMP_CATALOG, DEFAULT_SCHEMA, pivot_enum.name, duckdb::OnEntryNotFound::RETURN_NULL);
+    // The plan of a PIVOT without labels is a plain grouping.
+    return entry && (can_contain_pivot_.value_or(true) || (ConnectionState::Get(context)->is_bound_to_remote_table &&
+                                                           duckdb::EnumType::GetSize(entry->user_type) == 0));
+}
+
 void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement) {
     PivotEnum pivot_enum{.name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
                          .definition = statement.Copy(),
@@ -207,21 +228,22 @@ void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::Creat
     if (pivot_enum.snapshots.empty()) {
         return;
     }
-    statement_->last_query_number = context.transaction.GetActiveQuery();
     std::erase_if(enums_, [&](const PivotEnum& other) { return other.name == pivot_enum.name; });
     enums_.push_back(std::move(pivot_enum));
 }
 
-void PivotLabels::CheckEnums(duckdb::ClientContext& context, const std::vector<size_t>& indexes) {
+void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
+    auto indexes = FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_);
+    std::erase_if(indexes, [&](size_t index) { return !CanUseEnum(context, enums_[index]); });
     const auto is_valid = [&](size_t index) { return HasSameLabels(context, enums_[index]); };
     const auto outdated = std::ranges::find_if_not(indexes, is_valid);
     if (outdated == indexes.end()) {
         return;
     }
-    // The statement began when its labels were read. It can finish on that snapshot unless the session has moved on.
+    // If the connection has done nothing since it created this relation, the fetch completes the call that did.
     const PivotEnum& pivot_enum = enums_[*outdated];
-    if (context.transaction.IsAutoCommit() &&
-        ConnectionState::Get(context)->GetLastQueryNumber() <= pivot_enum.statement->last_query_number) {
+    if (statement.type == duckdb::StatementType::RELATION_STATEMENT && context.transaction.IsAutoCommit() &&
+        transaction_count_ == pivot_enum.statement->last_transaction_number + 1) {
         StatementPins::Get(context)->ReplacePins(context, pivot_enum.snapshots);
         for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
             RemoteTransaction::Get(context, *catalog).ForgetPin();
@@ -249,9 +271,7 @@ bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot
     }
     active_replacements_ = &pivot_enum.statement->replacements;
     const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
-    if (ComputeEnumType(context, *pivot_enum.definition) !=
-        duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, pivot_enum.name)
-            .user_type) {
+    if (ComputeEnumType(context, *pivot_enum.definition) != GetEnumType(context, pivot_enum.name)) {
         return false;
     }
     pivot_enum.snapshots = std::move(snapshots);

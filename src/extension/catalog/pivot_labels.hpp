@@ -27,6 +27,7 @@ public:
     /// While labels are recomputed, returns the data frame that `name` meant to their PIVOT. Otherwise returns nullptr.
     [[nodiscard]] duckdb::unique_ptr<duckdb::TableRef> FindReplacement(const std::string& name) const;
 
+    void TransactionBegin(duckdb::MetaTransaction& transaction, duckdb::ClientContext& context) override;
     void QueryBegin(duckdb::ClientContext& context) override;
     bool CanRequestRebind() override;
     duckdb::RebindQueryInfo OnExecutePrepared(duckdb::ClientContext& context,
@@ -43,7 +44,7 @@ private:
     /// Shared by the ENUMs of one statement.
     struct PivotStatement {
         Replacements replacements;
-        uint64_t last_query_number = 0;  ///< Of the creation of its last ENUM.
+        uint64_t last_transaction_number = 0;  ///< For a relation, that of the transaction that created it.
     };
 
     struct PivotEnum {
@@ -55,16 +56,19 @@ private:
 
     /// Returns the indexes of the ENUMs that `sql` names, directly or through views and macros.
     [[nodiscard]] std::vector<size_t> FindEnums(duckdb::ClientContext& context, const std::string& sql) const;
+    /// Returns false if the plan shows that a statement which seems to name `pivot_enum` does not use it.
+    [[nodiscard]] bool CanUseEnum(duckdb::ClientContext& context, const PivotEnum& pivot_enum) const;
     void RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement);
-    /// Pins snapshots on which the ENUMs have their labels, or throws SCHEMA_CHANGED.
-    void CheckEnums(duckdb::ClientContext& context, const std::vector<size_t>& indexes);
+    /// Pins snapshots on which the ENUMs of `statement` have their labels, or throws SCHEMA_CHANGED.
+    void CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
     bool HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum);
 
     std::vector<PivotEnum> enums_;  ///< A definition can refer to earlier ones only.
     std::shared_ptr<PivotStatement> statement_ = std::make_shared<PivotStatement>();
     const Replacements* active_replacements_ = nullptr;
-    std::string replacement_sql_;     ///< Of the relations that the statement being planned reads by their variables.
-    bool can_contain_pivot_ = false;  ///< Of the statement being planned.
+    std::string replacement_sql_;  ///< Of the relations that the statement being planned reads by their variables.
+    std::optional<bool> can_contain_pivot_;  ///< Of the statement being planned, once it is bound.
+    uint64_t transaction_count_ = 0;
 };
 
 }  // namespace splitplan
