@@ -12,4 +12,8 @@ even without them is refused by the limit on partitions, before any is stored. T
 **Cost.** Such segments give no estimate of distinct values. A column without bounds prunes nothing, and its `min` and
 `max` read the segments.
 
+**Time.** The test takes minutes because each of its 8,200 segments is decoded by a query with 483 aggregates, which is
+linear. `RowGroupReader` also copied the rest of a chunk for each partition, which was quadratic within a chunk and took 30%
+of the CPU time. It now copies only the partition's rows.
+
 **Test.** `tests/bugs/promises/test_wide_partitioned_load.py`

@@ -62,9 +62,9 @@ void MeasureVector(duckdb::Vector& vector, uint64_t value_count, RowGroupRows& r
     }
 }
 
-/// Returns the number of leading rows of the sorted `chunk` that belong to the partition.
-uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, const duckdb::Value& partition_value) {
-    const auto row_indexes = std::views::iota(uint32_t{0}, static_cast<uint32_t>(chunk.size()));
+/// Returns the number of rows of the sorted `chunk`, from `offset` on, that belong to the partition.
+uint64_t CountPartitionRows(const duckdb::DataChunk& chunk, uint32_t offset, const duckdb::Value& partition_value) {
+    const auto row_indexes = std::views::iota(offset, static_cast<uint32_t>(chunk.size()));
     const auto partition_end = std::ranges::partition_point(row_indexes, [&](uint32_t row_index) {
         return duckdb::Value::NotDistinctFrom(chunk.data.back().GetValue(row_index), partition_value);
     });
@@ -112,9 +112,9 @@ std::optional<RowGroupRows> RowGroupReader::ReadRowGroup(uint64_t max_row_count,
     if (!FetchChunk()) {
         return std::nullopt;
     }
-    RowGroupRows rows{.partition_value = chunk_->data.back().GetValue(0)};
+    RowGroupRows rows{.partition_value = chunk_->data.back().GetValue(chunk_offset_)};
     while (rows.row_count < max_row_count && rows.byte_count < max_byte_count && FetchChunk()) {
-        const uint64_t row_count = CountPartitionRows(*chunk_, rows.partition_value);
+        const uint64_t row_count = CountPartitionRows(*chunk_, chunk_offset_, rows.partition_value);
         if (row_count == 0) {
             break;
         }
@@ -138,12 +138,22 @@ bool RowGroupReader::FetchChunk() {
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> RowGroupReader::TakeRows(uint64_t row_count) {
-    auto rows = std::move(chunk_);
-    if (row_count < rows->size()) {
-        chunk_ = duckdb::make_uniq<duckdb::DataChunk>();
-        chunk_->Initialize(duckdb::Allocator::DefaultAllocator(), rows->GetTypes());
-        rows->Copy(*chunk_, row_count);
+    duckdb::unique_ptr<duckdb::DataChunk> rows;
+    if (row_count == chunk_->size()) {
+        rows = std::move(chunk_);
+    } else {
+        rows = duckdb::make_uniq<duckdb::DataChunk>();
+        rows->Initialize(duckdb::Allocator::DefaultAllocator(), chunk_->GetTypes(), row_count);
+        for (size_t index = 0; index < rows->ColumnCount(); ++index) {
+            duckdb::VectorOperations::Copy(chunk_->data[index], rows->data[index], chunk_offset_ + row_count,
+                                           chunk_offset_, 0);
+        }
         rows->SetCardinality(row_count);
+        chunk_offset_ += row_count;
+        if (chunk_offset_ == chunk_->size()) {
+            chunk_.reset();
+            chunk_offset_ = 0;
+        }
     }
     rows->data.pop_back();
     return rows;

@@ -46,7 +46,8 @@ private:
     duckdb::Connection connection_;
     std::stop_callback<std::function<void()>> stop_callback_;
     duckdb::unique_ptr<duckdb::QueryResult> result_;
-    duckdb::unique_ptr<duckdb::DataChunk> chunk_;  ///< Unread rows. The last column is the partition value.
+    duckdb::unique_ptr<duckdb::DataChunk> chunk_;  ///< The last column is the partition value.
+    uint32_t chunk_offset_ = 0;                    ///< Of the first row of `chunk_` that is in no row group yet.
 };
 
 }  // namespace splitplan
