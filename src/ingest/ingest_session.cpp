@@ -101,8 +101,7 @@ duckdb::unique_ptr<duckdb::MaterializedQueryResult> IngestSession::RunQuery(cons
 }
 
 duckdb::unique_ptr<duckdb::FileHandle> IngestSession::OpenDecompressedFile(const std::string& path) {
-    return database_.GetFileSystem().OpenFile(
-        path, duckdb::FileFlags::FILE_FLAGS_READ | duckdb::FileCompressionType::AUTO_DETECT);
+    return splitplan::OpenDecompressedFile(database_.GetFileSystem(), path);
 }
 
 void IngestSession::SetThreadCount(uint32_t thread_count) {
