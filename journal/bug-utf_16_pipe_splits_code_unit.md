@@ -7,8 +7,11 @@ a parse error, as in plain DuckDB. Files are not affected.
 
 **Cause.** DuckDB's decoder assumes that each read ends with a whole code unit.
 
-**Fix.** None. The decoder and its file handle are private to the reader, and the sniffer uses them before the
-extension can. A replacement of the decoding function could carry the odd byte over, but DuckDB takes a read of one
-byte, which decodes to nothing, for the end of the file. A file system for pipes that fills each read has not been tried.
+**Fix.** The file system of `pipe_replay.cpp` continues a read of a pipe until it has whole code units.
+
+**Rejected attempt.** A replacement of the decoding function could carry the odd byte over, but DuckDB takes a read of one
+byte, which decodes to nothing, for the end of the file.
+
+**Cost.** A read of any pipe can wait for one more byte.
 
 **Test.** `tests/bugs/inherited/test_utf_16_pipe_splits_code_unit.py`

@@ -58,6 +58,8 @@ class PipeGuard final : public duckdb::LocalFileSystem {
 public:
     [[nodiscard]] std::string GetName() const override { return kExtensionName; }
 
+    bool IsManuallySet() override { return true; }  // Precedes the extension's file system for pipes.
+
     bool CanHandleFile(const std::string& path) override {
         std::error_code ignored_error;
         return is_planning_locally && std::filesystem::is_other(ExpandPath(path), ignored_error);

@@ -13,6 +13,7 @@
 #include "extension/csv_fallback/csv_fallback.hpp"
 #include "extension/csv_fallback/date_casts.hpp"
 #include "extension/file_cache/csv_binding.hpp"
+#include "extension/file_cache/pipe_replay.hpp"
 #include "extension/file_cache/sequential_reader.hpp"
 #include "ingest/compressed_input.hpp"
 #include "planner/pruning/predicate_ranges.hpp"
@@ -147,6 +148,7 @@ void RegisterFileCache(duckdb::DatabaseInstance& database) {
     RegisterFileCacheSettings(database.config);
     RegisterDateCastInspection(database);
     RegisterDecompressors(database.GetFileSystem());
+    RegisterPipeReplay(database);
     const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
     auto& schema = duckdb::Catalog::GetSystemCatalog(database).GetSchema(transaction, DEFAULT_SCHEMA);
     MakeCopySequential(schema.GetEntry(transaction, duckdb::CatalogType::COPY_FUNCTION_ENTRY, "csv")

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <format>
 
+#include "extension/file_cache/pipe_replay.hpp"
 #include "extension/file_cache/row_aligned_scanner.hpp"
 
 namespace splitplan {
@@ -85,6 +86,7 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> StartScan(duckdb::ClientCon
             std::format("pipe '{}' cannot be read twice; save it to a file or a table", buffers->GetFilePath()));
     }
     ReleaseScannedBuffers(buffers);
+    StopPipeRecording(context);
     return GetScanCallbacks().start_scan.load()(context, input);
 }
 

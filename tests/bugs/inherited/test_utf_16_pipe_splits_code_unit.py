@@ -28,9 +28,9 @@ def check_rows(cluster, path, first_byte_count):
     assert cluster.connect().execute(sql).fetchall() == [("Lyon",), ("Porto",)]
 
 
-@pytest.mark.xfail(reason="utf_16_pipe_splits_code_unit", strict=True)
-def test_write_of_odd_size(small_cluster, tmp_path):
-    check_rows(small_cluster, tmp_path / "input.csv", 13)
+@pytest.mark.parametrize("first_byte_count", [1, 13])
+def test_write_of_odd_size(small_cluster, tmp_path, first_byte_count):
+    check_rows(small_cluster, tmp_path / "input.csv", first_byte_count)
 
 
 def test_write_of_even_size_control(small_cluster, tmp_path):
