@@ -22,4 +22,12 @@ std::shared_ptr<void> LoadMemory::ReserveBytes(uint64_t byte_count) {
             }};
 }
 
+std::shared_ptr<void> LoadMemory::ReserveAndFetch(uint64_t byte_count, const std::function<void()>& fetch) {
+    const auto arrival_time = SharedOutage::Clock::now();
+    auto reservation = ReserveBytes(byte_count);
+    outage_.ThrowFailureSince(arrival_time);
+    outage_.RunOperation(fetch);
+    return reservation;
+}
+
 }  // namespace splitplan

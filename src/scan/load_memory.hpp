@@ -7,6 +7,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/shared_outage.hpp"
+
 namespace splitplan {
 
 /// The number of loader threads bounds the total memory of smaller loads.
@@ -24,6 +26,8 @@ public:
     /// Waits, in arrival order, until `byte_count` fits beside the other reservations, or until there are none.
     /// Returns the reservation, or nullptr at once below kMinLargeLoadBytes.
     [[nodiscard]] std::shared_ptr<void> ReserveBytes(uint64_t byte_count);
+    /// Calls ReserveBytes and then `fetch`, unless another fetch has met an outage during the wait.
+    [[nodiscard]] std::shared_ptr<void> ReserveAndFetch(uint64_t byte_count, const std::function<void()>& fetch);
 
     /// Returns the result of `decode`. With `is_limited`, it runs through `run_decoder`.
     template <typename Function>
@@ -39,6 +43,7 @@ public:
 private:
     uint64_t capacity_bytes_;
     DecoderRunner run_decoder_;
+    SharedOutage outage_;
     std::mutex mutex_;
     std::condition_variable state_changed_;
     uint64_t reserved_bytes_ = 0;

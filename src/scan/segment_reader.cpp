@@ -193,8 +193,9 @@ ColumnImage SegmentReader::ReadColumn(SegmentFile& file, const ColumnChunkId& ch
         reader->column_indexes.emplace_back(column_index);
         const uint64_t page_bytes = CountChunkPageBytes(*reader, chunk_id.row_group_index, column_index);
         const bool is_large = page_bytes >= kMinLargeLoadBytes;
-        const auto reservation = memory.ReserveBytes(is_large ? kLoadBytesPerPageByte * page_bytes : 0);
-        FetchColumnChunks(*reader, chunk_id.row_group_index, file);
+        const auto reservation = memory.ReserveAndFetch(is_large ? kLoadBytesPerPageByte * page_bytes : 0, [&] {
+            FetchColumnChunks(*reader, chunk_id.row_group_index, file);
+        });
         AcquireDecoder();
         const absl::Cleanup release_decoder = [&] { ReleaseDecoder(); };
         // The pages of a nested column do not bound the size of its vectors.

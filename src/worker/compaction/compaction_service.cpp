@@ -17,10 +17,6 @@
 namespace splitplan {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-/// Less than the time for which a request to the object store is retried.
-constexpr std::chrono::seconds kMinOutageTime(14);
 constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 /// Gives a third of a query thread's CPU share.
 constexpr int kNiceValue = 5;
@@ -95,13 +91,11 @@ void CompactionService::RunJob(const grpc::ServerContext& context, Priority prio
         std::unique_lock lock(queue.mutex, std::defer_lock);
         std::optional<OperatorMemory::Reservation> reservation;
         const auto enter_queue = [&] {
-            const auto arrival_time = Clock::now();
+            const auto arrival_time = SharedOutage::Clock::now();
             ++queue.waiting_counts[priority];
             lock.lock();
             --queue.waiting_counts[priority];
-            if (queue.outage_error_time > arrival_time) {
-                std::rethrow_exception(queue.outage_error);
-            }
+            queue.outage.ThrowFailureSince(arrival_time);
             if (!reservation.emplace(memory_).UpdateUsage(
                     std::min(input_byte_count * kMemoryExpansionFactor, memory_.GetTaskLimitBytes()))) {
                 reservation->WaitForMemory(signals.stop_source.get_token());
@@ -118,18 +112,11 @@ void CompactionService::RunJob(const grpc::ServerContext& context, Priority prio
         };
         enter_queue();
         const TemporaryDirectory directory(directory_);
-        const auto start_time = Clock::now();
-        try {
+        queue.outage.RunOperation([&] {
             job({.directory = directory.GetPath(),
                  .memory_limit_bytes = std::max(memory_.GetTaskLimitBytes(), kMinSortMemoryBytes)},
                 signals, run_predicate);
-        } catch (const Error& error) {
-            if (lock && error.GetCode() == ErrorCode::kUnavailable && Clock::now() - start_time >= kMinOutageTime) {
-                queue.outage_error = std::current_exception();
-                queue.outage_error_time = Clock::now();
-            }
-            throw;
-        }
+        });
     });
     std::chrono::milliseconds delay{0};
     while (result.wait_for(kCancellationPollInterval) != std::future_status::ready) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/shared_outage.hpp"
 #include "ingest/ingest_session.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/compaction.grpc.pb.h"
@@ -36,10 +37,7 @@ private:
     struct JobQueue {
         std::mutex mutex;
         std::array<std::atomic<int>, kForeground + 1> waiting_counts{};  ///< By priority.
-        /// The last slow UNAVAILABLE failure. The jobs that were waiting then share it, instead of repeating it in
-        /// turn.
-        std::exception_ptr outage_error;
-        std::chrono::steady_clock::time_point outage_error_time;
+        SharedOutage outage;
     };
     struct JobSignals {
         std::stop_source stop_source;
