@@ -179,7 +179,7 @@ private:
         if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node)) {
             for (auto& condition : join->conditions) {
                 const std::vector operands{TraceOperand(*condition.left, false), TraceOperand(*condition.right, false)};
-                MarkComparison(operands, IsEquality(condition.comparison));
+                MarkComparison(operands, IsEquality(condition.comparison), !IsEquality(condition.comparison));
                 std::ranges::for_each(operands, MarkEvaluated, &Operand::lineage);
             }
             if (join->predicate) {
@@ -220,7 +220,7 @@ private:
             return lineage;
         }
         if (IsComparison(expression)) {
-            MarkComparison(operands, IsEquality(expression.type));
+            MarkComparison(operands, IsEquality(expression.type), true);
         } else if (!IsIndependentOfOperandType(expression)) {
             const bool is_aggregate = expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||
                                       expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW;
@@ -277,7 +277,7 @@ private:
 
     /// The date type fits a comparison of a column with itself or with date literals. An equality with itself does not
     /// depend on the type.
-    void MarkComparison(const std::vector<Operand>& operands, bool is_equality) {
+    void MarkComparison(const std::vector<Operand>& operands, bool is_equality, bool counts_as_compared) {
         for (const Operand& operand : operands) {
             const auto is_same_column = [&](const Operand& other) {
                 return operand.lineage.column && other.lineage.column &&
@@ -291,7 +291,9 @@ private:
                 })) {
                 MarkUsedAsText(operand.lineage);
             }
-            MarkCompared(operand.lineage);
+            if (counts_as_compared) {
+                MarkCompared(operand.lineage);
+            }
         }
     }
 

@@ -6,7 +6,6 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
 #include <algorithm>
-#include <map>
 
 #include "planner/corrections/input_projection.hpp"
 #include "planner/corrections/single_evaluation.hpp"
@@ -78,54 +77,6 @@ OperandCopies ListPossibleCopies(duckdb::Expression& expression) {
     }
     copies.push_back(&SkipConversions(case_expression->else_expr));
     return copies;
-}
-
-/// Returns the locations in the subquery below `node` that yields `result`, or none unless it is volatile or samples.
-std::vector<duckdb::idx_t> ListSubqueryLocations(duckdb::LogicalOperator& node, duckdb::ColumnBinding result) {
-    std::vector<duckdb::idx_t> locations;
-    // The binder joins each subquery to the right of the operator's input.
-    for (auto* join = &node; !join->children.empty(); join = join->children[0].get()) {
-        const auto* logical_join = dynamic_cast<duckdb::LogicalJoin*>(join);
-        const bool yields_mark = logical_join != nullptr && logical_join->join_type == duckdb::JoinType::MARK &&
-                                 logical_join->mark_index == result.table_index;
-        if (join->children.size() != 2 ||
-            (!yields_mark && !FindBinding(join->children[1]->GetColumnBindings(), result))) {
-            continue;
-        }
-        bool is_volatile = false;
-        VisitOperators(*join->children[1], [&](duckdb::LogicalOperator& child) {
-            is_volatile |=
-                child.type == duckdb::LogicalOperatorType::LOGICAL_SAMPLE || HasExpression(child, IsVolatile);
-            duckdb::LogicalOperatorVisitor::EnumerateExpressions(child, [&](ExpressionPointer* root) {
-                std::ranges::copy(ListLocations(**root), std::back_inserter(locations));
-            });
-        });
-        return is_volatile ? locations : std::vector<duckdb::idx_t>();
-    }
-    return {};
-}
-
-/// DuckDB plans each copy of a subquery. Makes the copies of the operand of `expression` read the first one's result.
-void ShareSubqueries(duckdb::LogicalOperator& node, duckdb::Expression& expression) {
-    std::map<std::vector<duckdb::idx_t>, std::vector<duckdb::ColumnBinding>> results_by_locations;
-    const auto copies = ListPossibleCopies(expression);
-    for (ExpressionPointer* copy : copies) {
-        ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
-            *copy, [&](duckdb::BoundColumnRefExpression& column, ExpressionPointer&) {
-                // The reference to a subquery's result has no location.
-                if (column.GetQueryLocation().IsValid()) {
-                    return;
-                }
-                if (auto locations = ListSubqueryLocations(node, column.binding); !locations.empty()) {
-                    auto& results = results_by_locations[std::move(locations)];
-                    if (copy == copies[0]) {
-                        results.push_back(column.binding);
-                    } else if (results.size() == 1) {
-                        column.binding = results[0];
-                    }
-                }
-            });
-    }
 }
 
 /// Returns the copies of a volatile `x` in the expansion of `nullif(x, y)` or `CASE x WHEN`.
@@ -239,9 +190,6 @@ void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan) 
 }
 
 void ShareCaseOperands(const PassContext& context, OperatorPointer& plan) {
-    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
-        VisitExpressions(node, std::bind_front(ShareSubqueries, std::ref(node)));
-    });
     RewriteSubexpressions(*plan, std::bind_front(ShareCaseOperand, std::ref(context.client)));
 }
 

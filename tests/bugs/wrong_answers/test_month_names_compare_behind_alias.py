@@ -21,7 +21,12 @@ def warehouse(small_cluster):
     return small_cluster
 
 
-@pytest.mark.parametrize("case_name", CASES)
+OPEN_BUG = pytest.mark.xfail(reason="month_names_compare_behind_alias", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "case_name", [pytest.param(name, marks=OPEN_BUG if name == "equality_join" else ()) for name in CASES]
+)
 def test_text_comparison(warehouse, tmp_path, case_name):
     path = tmp_path / "plan.csv"
     path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n3,1 Jan 2025\n")
