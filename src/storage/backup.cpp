@@ -112,15 +112,17 @@ proto::BackupRecord MakeBackupRecord(Database& database, const PinnedSnapshot& s
         }
         return is_earlier;
     });
+    // A collection stores a fingerprint before it deletes the record, so this order misses no batch.
+    for (std::string& fingerprint : ListExpiredBatches(database.GetObjectStore())) {
+        backup.add_expired_batch_fingerprints(std::move(fingerprint));
+    }
     database.PinHead();  // Fails while the catalog is empty, outdated or being restored.
     if (!is_history_complete) {
         throw Error(ErrorCode::kUnavailable, "the catalog no longer lists snapshot_id={}; repeat the backup",
                     snapshot.GetId());
     }
-    // A collection stores a fingerprint before it deletes the record, so this order misses no batch.
-    for (std::string& fingerprint : ListExpiredBatches(database.GetObjectStore())) {
-        backup.add_expired_batch_fingerprints(std::move(fingerprint));
-    }
+    // Only batches below the horizon have fingerprints, so this excludes those of commits after `snapshot`.
+    database.CheckRetained(snapshot.GetId());
     return backup;
 }
 
