@@ -14,13 +14,14 @@ namespace splitplan {
 namespace {
 
 constexpr const char* kRecordPrefix = "commits/";
+constexpr const char* kEpochStartPrefix = "epoch_starts/";
 constexpr const char* kHorizonPrefix = "horizons/";
 /// More successors than concurrent commits explain are cheaper to list.
 constexpr size_t kMaxProbedRecordCount = 8;
 
 /// The result sorts immediately before the position's key.
-std::string MakeKeyStem(const LogPosition& position) {
-    return std::format("{}{:010}/{:020}", kRecordPrefix, position.catalog_epoch, position.snapshot_id);
+std::string MakeKeyStem(const LogPosition& position, std::string_view prefix = kRecordPrefix) {
+    return std::format("{}{:010}/{:020}", prefix, position.catalog_epoch, position.snapshot_id);
 }
 
 std::string MakeRecordKey(const LogPosition& position) { return MakeKeyStem(position) + ".commit"; }
@@ -138,6 +139,12 @@ std::optional<bool> CommitLog::CompareWithRecord(const proto::CommitRecord& reco
 }
 
 std::vector<proto::CommitRecord> CommitLog::DeleteRecords(std::vector<proto::CommitRecord> records) {
+    // A restore's record is the only evidence that a fenced catalog's later records were discarded.
+    for (const proto::CommitRecord& record : records) {
+        if (record.operation() == "restore") {
+            object_store_.PutObject(MakeKeyStem(GetLogPosition(record), kEpochStartPrefix), "");
+        }
+    }
     const auto get_key = [](const proto::CommitRecord& record) { return MakeRecordKey(GetLogPosition(record)); };
     std::vector<std::string> keys;
     std::ranges::transform(records, std::back_inserter(keys), get_key);
@@ -158,7 +165,14 @@ std::vector<LogPosition> CommitLog::ListPositions(const LogPosition& first) {
 }
 
 std::vector<LogPosition> CommitLog::ListPositions() {
-    return ParsePositions(object_store_.ListObjectsAtAllEndpoints(kRecordPrefix));
+    std::vector<LogPosition> positions = ParsePositions(object_store_.ListObjectsAtAllEndpoints(kRecordPrefix));
+    // DeleteRecords stores an epoch's start before it deletes that record, so this order misses none.
+    for (const LogPosition& start : ParsePositions(object_store_.ListObjectsAtAllEndpoints(kEpochStartPrefix))) {
+        std::erase_if(positions, [&](const LogPosition& position) {
+            return position.catalog_epoch < start.catalog_epoch && position.snapshot_id >= start.snapshot_id;
+        });
+    }
+    return positions;
 }
 
 std::vector<LogPosition> CommitLog::ListPositionsAtAllEndpoints(const LogPosition& first) {

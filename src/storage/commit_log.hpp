@@ -48,7 +48,7 @@ public:
     void WriteFence(uint64_t catalog_epoch);
     /// Returns the records and fences at or after `first`, in ascending order.
     std::vector<LogPosition> ListPositions(const LogPosition& first);
-    /// Lists all positions, at every endpoint of the object store.
+    /// Lists the positions at every endpoint of the object store, except those that an expired restore discarded.
     std::vector<LogPosition> ListPositions();
     std::vector<LogPosition> ListPositionsAtAllEndpoints(const LogPosition& first);
 

@@ -107,6 +107,19 @@ TEST_F(CatalogRestoreTest, FencedCatalogDoesNotAcknowledge) {
     EXPECT_EQ(new_node.CountRows(), 15);
 }
 
+TEST_F(CatalogRestoreTest, FencedRecordStaysDiscardedAfterRestoreRecordExpires) {
+    InjectAction("commit.before_swap", [&] { RestoreNewCatalog(); });
+    EXPECT_THAT([&] { node.AppendRows("c", 4); }, ThrowsErrorCode(ErrorCode::kCommitResultUnknown));
+    EXPECT_EQ(new_node.AppendRows("d", 8), 4);
+    CollectGarbage(new_node.database, {.retention = {}, .batch_id_retention = {}, .min_batch_id_count = 0});
+    ASSERT_FALSE(new_node.database.GetCatalog().FindRecord(3));
+
+    new_node.database.GetCatalog().ClearDatabase();
+    EXPECT_EQ(RestoreNewCatalog().commit_count, 1);
+    EXPECT_EQ(new_node.AppendRows("c", 4), 6);
+    EXPECT_EQ(new_node.CountRows(), 15);
+}
+
 TEST_F(CatalogRestoreTest, FencedCollectorDeletesNothing) {
     InjectAction("collection.before_listing", [&] {
         RestoreNewCatalog();
