@@ -106,12 +106,18 @@ void TableLayout::SummarizeEntries(const proto::TreeNode& node, const NodeSummar
     for (const proto::Segment& segment : node.segments()) {
         AppendPart(SummarizeSegment(segment, summary.reference), summary.parts);
     }
+    // A later manifest can store an identical node, and the collection then deletes the earlier copy.
+    const auto is_known = [&](const proto::NodeReference* reference) {
+        const auto known_node = known_nodes.find(reference->digest());
+        return known_node != known_nodes.end() &&
+               known_node->second->reference.manifest_key() == reference->manifest_key();
+    };
     std::vector<const proto::NodeReference*> references(node.children().pointer_begin(), node.children().pointer_end());
-    std::erase_if(references, [&](const auto* reference) { return known_nodes.contains(reference->digest()); });
+    std::erase_if(references, is_known);
     const std::vector<NodePointer> new_nodes = manifests_.ReadNodes(references, CachePolicy::kBypass);
     for (auto new_node = new_nodes.begin(); const proto::NodeReference& reference : node.children()) {
-        if (const auto known_node = known_nodes.find(reference.digest()); known_node != known_nodes.end()) {
-            summary.children.push_back(known_node->second);
+        if (is_known(&reference)) {
+            summary.children.push_back(known_nodes.at(reference.digest()));
             continue;
         }
         const auto child = std::make_shared<NodeSummary>();

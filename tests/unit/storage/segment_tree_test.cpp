@@ -194,6 +194,19 @@ TEST_F(SegmentTreeTest, LayoutReadsOnlyChangedNodes) {
     EXPECT_EQ(CollectSegmentIds(layout.ListSegments({runs[1]})), (std::set<uint64_t>{3001, 3002}));
 }
 
+TEST_F(SegmentTreeTest, LayoutReadsIdenticalLeafFromCurrentManifest) {
+    AddBatches(2);
+    const proto::NodeReference collected_leaf = root;
+    const TableLayout previous = ReadLayout();
+    const SegmentGroup deleted_segments{MakeSegment(0, 1)};
+    ApplyEdits(deleted_segments);
+    ApplyEdits({}, deleted_segments);
+    ASSERT_EQ(root.digest(), collected_leaf.digest());
+    store.DeleteObjects({collected_leaf.manifest_key()});
+    const TableLayout layout = ReadLayout(&previous);
+    EXPECT_EQ(layout.ListSegments(layout.GetPartitions().at(0).runs).size(), 2);
+}
+
 TEST_F(SegmentTreeTest, CommitsWithDisjointKeyRangesFormOneRun) {
     for (const uint64_t range_index : {7, 2, 11, 0, 5, 1, 9, 3, 10, 4, 8, 6}) {
         AddRun(range_index * 7, 2);  // Neighbors overlap by one row group.
