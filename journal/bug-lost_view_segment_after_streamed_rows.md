@@ -2,11 +2,17 @@
 
 **Found by.** An independent tester (a model) of writes.
 
-**Symptom.** A lost view segment fails a query that has already returned rows.
+**Symptom.** A lost view segment failed a query that had already returned rows.
 
-**Cause.** The plan without views resumes at the chunks of the plan with them. This is the tester's reading, not
-confirmed by a fix.
+**Cause.** The plan without views resumed at the chunks of the plan with them, and does not reproduce those chunks.
 
-**Fix.** None. The bug is open, and no fix has been tried yet.
+**Fix.** The coordinator withholds the result of a plan that reads a view until it is complete, as it does for a
+nondeterministic plan. If the withheld result exceeds the download limit, the query runs again and streams, so that a
+client can still read its first rows.
+
+**Rejected.** Checking that the view's segments exist before the first chunk, which misses a corrupt one.
+
+**Cost.** A large result from a view starts only when it is complete, and uses the coordinator's spill directory up to
+the download limit. A result above that limit is computed twice, and a lost segment can still interrupt its first rows.
 
 **Test.** `tests/bugs/promises/test_lost_view_segment_after_streamed_rows.py`

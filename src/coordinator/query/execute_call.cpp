@@ -36,6 +36,12 @@ TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans)
     return size;
 }
 
+/// Returns true if `plan` reads a view and has several result tasks, of which one can fail after another has finished.
+bool CanStreamView(const proto::StagePlan& plan) {
+    return plan.stages().rbegin()->parallelism() != proto::Stage::SINGLE &&
+           std::ranges::any_of(plan.stages(), [](const proto::Stage& stage) { return stage.scan().has_view_id(); });
+}
+
 /// Ends the execution of a plan, so that the query restarts with `planned`.
 struct PlanRevision : std::exception {
     explicit PlanRevision(PlannedQuery planned) : planned(std::make_shared<PlannedQuery>(std::move(planned))) {}
@@ -188,15 +194,19 @@ private:
 
     proto::QuerySummary ExecuteWithViewFallback(PlannedQuery planned, const QueryUploads& uploads, ScanResolver& scans,
                                                 SelectedSnapshot& selected) {
-        try {
-            return ExecutePlan(std::move(planned), scans, selected);
-        } catch (const Error& error) {
-            if (!scans.DisableViewsAfterDamage(error)) {
-                throw;
+        while (true) {
+            try {
+                return ExecutePlan(std::move(planned), scans, selected);
+            } catch (const Error& error) {
+                if (error.GetCode() == ErrorCode::kDownloadLimitExceeded && is_withholding_view_result_) {
+                    streams_view_result_ = true;  // The client can stop reading before the limit.
+                } else if (!scans.DisableViewsAfterDamage(error)) {
+                    throw;
+                }
             }
+            profiler_.StartPhase(Phase::kPlanning);
+            planned = PlanQuery(uploads, scans);
         }
-        profiler_.StartPhase(Phase::kPlanning);
-        return ExecutePlan(PlanQuery(uploads, scans), scans, selected);
     }
 
     proto::QuerySummary ExecutePlan(PlannedQuery planned, ScanResolver& scans, SelectedSnapshot& selected) {
@@ -269,12 +279,15 @@ private:
     }
 
     void OpenResult(const PlannedQuery& planned, ScanResolver& scans, SelectedSnapshot& selected) {
+        const bool is_restartable = IsResultRestartable(planned.plan);
+        // The plan that replaces one with a damaged view does not reproduce the chunks that the client already holds.
+        is_withholding_view_result_ = !is_restartable && !streams_view_result_ && CanStreamView(planned.plan);
         ResultStreamOptions options{
             .types = planned.result_types,
             .max_download_bytes = GetMaxDownloadBytes(),
             .local_consumer = start_.local_consumer(),
             .resume_position = result_ ? result_->GetClientPosition() : start_.resume_position(),
-            .is_restartable = IsResultRestartable(planned.plan),
+            .is_restartable = is_restartable || is_withholding_view_result_,
             .table_size = MeasureReturnedTable(planned, scans)};
         result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
                                                  [this, &selected](proto::ResultChunk chunk) {
@@ -376,6 +389,8 @@ private:
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;
     bool has_created_pin_ = false;  ///< In RetainPin.
+    bool is_withholding_view_result_ = false;
+    bool streams_view_result_ = false;  ///< Set once a withheld result has exceeded the download limit.
     uint32_t progress_percent_ = 0;
     SchedulerTime progress_time_ = SchedulerClock::now();
     std::function<PlannedQuery()> plan_query_;        ///< Valid during RunQuery.

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 
+import duckdb
 import pytest
 
 from bugs.write_races_support import start_small_cluster
@@ -20,7 +21,7 @@ def delete_object(cluster, key):
     subprocess.run([*command, f"{config['endpoints'][0]}/{config['bucket']}/{key}"], check=True)
 
 
-def check_query(start_cluster, tmp_path, deleted_key_index):
+def start_cluster_with_view(start_cluster, tmp_path):
     # The scrub would find the missing segment first. row_cost_factor gives each view segment a task, as in a large
     # view.
     settings_path = tmp_path / "settings.json"
@@ -32,6 +33,11 @@ def check_query(start_cluster, tmp_path, deleted_key_index):
         "events", f"SELECT i AS id, hash(i) % 1000 AS checksum FROM range({ROW_COUNT}) t(i)", "--threads", 1
     )
     cluster.run_command("materialized-view", "create", "most_events", "--query", QUERY.format("events"))
+    return cluster
+
+
+def check_query(start_cluster, tmp_path, deleted_key_index):
+    cluster = start_cluster_with_view(start_cluster, tmp_path)
     (view,) = json.loads(cluster.run_command("materialized-view", "list", "--files").stdout)
     delete_object(cluster, view["object_keys"][deleted_key_index])
     cluster.stop()
@@ -45,10 +51,19 @@ def check_query(start_cluster, tmp_path, deleted_key_index):
     assert (len(columns["id"]), columns["id"].sum()) == expected_row
 
 
-@pytest.mark.xfail(reason="lost_view_segment_after_streamed_rows", strict=True)
 def test_query_reruns_without_last_segment(start_cluster, tmp_path):
     check_query(start_cluster, tmp_path, deleted_key_index=-1)
 
 
 def test_query_reruns_without_first_segment_control(start_cluster, tmp_path):
     check_query(start_cluster, tmp_path, deleted_key_index=0)
+
+
+def test_prefix_of_view_above_download_limit_is_readable(start_cluster, tmp_path):
+    connection = start_cluster_with_view(start_cluster, tmp_path).connect()
+    query = QUERY.format("wh.events")
+    assert "most_events" in connection.execute(f"EXPLAIN ANALYZE {query}").fetchone()[1]
+    connection.execute("SET splitplan_max_download_bytes = 16_000_000")
+    assert len(connection.execute(query).fetchmany(10)) == 10
+    with pytest.raises(duckdb.Error, match="DOWNLOAD_LIMIT_EXCEEDED"):
+        connection.execute(query).fetchnumpy()
