@@ -11,6 +11,7 @@ cancellations of all users together.
 **Fix.** While a result is incomplete, a thread of the connection checks for an interrupt and cancels the call. A
 coordinator remembers the last 1,024 cancellations of each user.
 
-**Cost.** One more thread for each unfinished result. The result's pin lasts until the next call on the connection.
+**Cost.** One more thread for each unfinished result. That thread also releases the pin of the result, but not
+[that of the statement](bug-interrupt_keeps_statement_pin.md).
 
 **Tests.** `tests/bugs/promises/test_cancel_of_unread_result.py`.

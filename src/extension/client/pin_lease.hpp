@@ -19,6 +19,8 @@ public:
     ~PinLease();
 
     [[nodiscard]] const proto::Pin& GetPin() const { return pin_; }
+    /// A stop request releases the pin early. It is valid on any thread, also after the destruction of the lease.
+    std::stop_source GetReleaseSource() { return thread_.get_stop_source(); }
 
 private:
     void RenewUntilStopped(const std::stop_token& stop_token);

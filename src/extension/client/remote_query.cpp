@@ -107,13 +107,15 @@ void RemoteQuery::WatchStream() {
     }
     watched_stream_ = stream_;
     threads_->StartReceiver([&threads = *threads_, is_interrupted = is_interrupted_, weak_stream = watched_stream_,
-                             weak_connection = std::weak_ptr(connection_)] {
+                             weak_connection = std::weak_ptr(connection_),
+                             pin_release = pin_lease_ ? pin_lease_->GetReleaseSource() : std::stop_source()]() mutable {
         while (!threads.WaitForStop(kInterruptPollInterval) && !weak_stream.expired()) {
             if (is_interrupted()) {
                 const auto connection = weak_connection.lock();  // It must outlive the stream.
                 if (const auto stream = weak_stream.lock()) {
                     stream->CancelCall();
                 }
+                pin_release.request_stop();
                 return;
             }
         }
@@ -159,6 +161,9 @@ void RemoteQuery::ReceiveWithFailover() {
     if (result_row_count_) {  // DuckDB keeps the query until the caller has fetched past its last row.
         stream_.reset();
         connection_.reset();
+        if (pin_lease_) {
+            pin_lease_->GetReleaseSource().request_stop();
+        }
     }
 }
 

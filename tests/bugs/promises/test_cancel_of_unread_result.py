@@ -1,5 +1,6 @@
 """I2, C7: a query is cancelled although its client is between two fetches."""
 
+import json
 import time
 
 import duckdb
@@ -47,6 +48,27 @@ def test_interrupt_cancels_unread_result(small_cluster):
 
 def test_close_cancels_unread_result_control(small_cluster):
     check_query_ends(small_cluster, "closing", lambda connection: connection.close())
+
+
+def check_interrupt_releases_pin(cluster, user, query):
+    def has_pin():
+        return any(pin["holder"] == f"user:{user}" for pin in json.loads(cluster.run_command("pins").stdout))
+
+    connection = cluster.connect(create_token(cluster, user, "reader", "scans"))
+    connection.execute(query).fetchmany(10)
+    assert has_pin()
+    connection.interrupt()
+    assert wait_until(lambda: not has_pin(), timeout_seconds=10), "the pin still exists after 10 s"
+    assert connection.execute("SELECT count(*) FROM wh.scans").fetchall() == [(ROW_COUNT,)]
+
+
+def test_interrupt_releases_pin_of_unread_result(small_cluster):
+    check_interrupt_releases_pin(small_cluster, "pinning", "FROM wh.scans")
+
+
+@pytest.mark.xfail(reason="interrupt_keeps_statement_pin", strict=True)
+def test_interrupt_releases_pin_of_at_clause(small_cluster):
+    check_interrupt_releases_pin(small_cluster, "pinning_past", "FROM wh.scans AT (VERSION => 1)")
 
 
 def check_cancellation_is_kept(cluster, user, other_cancel_count):
