@@ -271,6 +271,9 @@ int64_t ChunkEvaluator::SumIntegers(Slot slot, const RowMask& mask, uint32_t row
         return frame.DecodeValue(SumMaskedCodes(GetCodes(slot), column.packed_codes.bit_width, mask));
     }
     slot = batch_.GetUncastSlot(slot);
+    if (!batch_.GetOperation(slot)) {  // A stored column with wide codes.
+        return SumMaskedIntegers(GetValues(slot), mask);
+    }
     const Operation& operation = *batch_.GetOperation(slot);
     const auto& operands = batch_.GetOperandSlots(slot);
     if (operation.opcode == Opcode::kScale) {
