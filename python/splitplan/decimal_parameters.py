@@ -3,7 +3,7 @@
 import functools
 import sys
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, ValuesView
 from decimal import Decimal
 from types import CodeType, FrameType
 from typing import Any
@@ -25,7 +25,10 @@ def expand_exponents(value: Any) -> Any:
         return map(expand_exponents, value)
     if isinstance(value, duckdb.Value):
         return duckdb.Value(expand_exponents(value.object), value.type)
-    if isinstance(value, list | deque):
+    # The dtype of a NumPy array that can hold a Decimal is `object`.
+    if isinstance(value, list | deque | ValuesView) or (
+        hasattr(value, "flat") and value.ndim and value.dtype == object
+    ):
         return [expand_exponents(item) for item in value]
     if isinstance(value, tuple):
         return tuple(expand_exponents(item) for item in value)

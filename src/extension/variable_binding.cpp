@@ -24,7 +24,8 @@ std::atomic<duckdb::function_bind_expression_t>& GetOriginalCallback() {
 std::optional<std::string> FindDistinguishingText(const duckdb::Value& value) {
     const duckdb::LogicalType& type = value.type();
     const bool has_interval = duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::INTERVAL);
-    if (value.IsNull() ||
+    // Text does not name the member of a UNION.
+    if (value.IsNull() || duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::UNION) ||
         (!has_interval && !duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating)))) {
         return std::nullopt;
     }

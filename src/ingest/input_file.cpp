@@ -68,6 +68,21 @@ bool IsEvidentUtf8File(IngestSession& session, const std::string& path) {
     return has_evidence && duckdb::Utf8Proc::IsValid(text.data(), byte_count);
 }
 
+/// Takes the order from the first line feed.
+std::string DetectUtf16ByteOrder(IngestSession& session, const std::string& path) {
+    std::string text(size_t{64} << 10, '\0');
+    text.resize(session.OpenDecompressedFile(path)->Read(text.data(), text.size()));
+    for (size_t offset = 0; offset + 1 < text.size(); offset += 2) {
+        if ((text[offset] == '\n' && text[offset + 1] == 0) || (text[offset] == 0 && text[offset + 1] == '\n')) {
+            return text[offset] == 0 ? "utf-16be" : "utf-16le";
+        }
+    }
+    if (!text.empty() && text.find('\0') == std::string::npos) {
+        throw Error(ErrorCode::kInvalidInput, "the text is not UTF-16; pass another --encoding");
+    }
+    return "utf-16le";
+}
+
 /// Only a byte-order mark overrides the option.
 std::string ChooseEncoding(IngestSession& session, const std::string& path, const CsvOptions& options) {
     std::string mark(3, '\0');
@@ -86,7 +101,7 @@ std::string ChooseEncoding(IngestSession& session, const std::string& path, cons
                     "the text is UTF-8, which --encoding {} would alter; load this file without --encoding",
                     options.encoding);
     }
-    return options.encoding == "utf-16" ? "utf-16le" : options.encoding;
+    return options.encoding == "utf-16" ? DetectUtf16ByteOrder(session, path) : options.encoding;
 }
 
 /// Replaces `path` with that of a copy if the file is not in UTF-8.

@@ -113,6 +113,9 @@ def test_pivot_keeps_its_data_frame_while_the_relation_exists(small_cluster):
         regions = pandas.DataFrame({"status": ["status0"], "region": ["other"]}, dtype=object)  # noqa: F841
         small_cluster.load_query("joined", ROWS.format(status_count=2))
         assert relation.fetchall() == [(12, 12)]
+        small_cluster.load_query("joined", ROWS.format(status_count=3))
+        with pytest.raises(duckdb.Error, match="a PIVOT has other columns"):
+            relation.execute()
         del relation
         connection.execute("SELECT 1")
         gc.collect()
@@ -127,3 +130,6 @@ def test_pivot_relation_of_csv_file(small_cluster, tmp_path):
         relation = connection.sql(f"PIVOT ({source}) ON region USING count(*)")
         small_cluster.load_query("with_file", ROWS.format(status_count=2))
         assert relation.fetchall() == [(12, 12)]
+        small_cluster.load_query("with_file", ROWS.format(status_count=3))
+        with pytest.raises(duckdb.Error, match="a PIVOT has other columns"):
+            relation.execute()
