@@ -20,3 +20,7 @@ state above also blocks with equal logs: the removed member votes in the second 
 **Cost.** None in other states.
 
 **Tests.** `tests/bugs/crashes/test_removed_member_blocks_catalog.py`, `tests/cluster/test_catalog_crashes.py`.
+
+**Narrowed.** A tester (a model) read that a member whose promotion is above its stored commit index also counted as
+removed, and could give up entries that it had acknowledged. The log must now hold the removal itself. Requiring instead
+that a voter has all of its entries failed the test, because the voter lacks the removal.

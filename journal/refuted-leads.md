@@ -15,3 +15,10 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 
 Two leads remain unchecked. [Garage's parent directories](power-loss.md) need a file system that loses them at a power
 failure. A replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
+
+## Not yet tried
+
+- `HeadVerifier::VerifyHead` writes a missing record without listing the fences again. A coordinator that is paused across
+  a restore might serve an unacknowledged commit that the restore discarded.
+- `fill` of decreasing integers can differ from DuckDB by 1 where it interpolates.
+- A pin that a killed process of this release leaves has a 30-day lease, which a coordinator of 0.1.0 does not shorten.

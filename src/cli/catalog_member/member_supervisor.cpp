@@ -258,7 +258,8 @@ private:
         restart_id_ = GenerateRandomId(kRestartIdBytes);
         // A removed member exits at each start, but a voter that has not learned of that commit can need its vote.
         const bool is_removed =
-            has_etcd_exited_ && state_.is_non_voter() && std::ranges::any_of(states, [](const State& state) {
+            has_etcd_exited_ && ReadLogSummary(etcd_directory_).role == LoggedRole::kRemoved &&
+            std::ranges::any_of(states, [](const State& state) {
                 return state.phase() == State::VOTER && state.last_index() > 0 && !state.is_non_voter();
             });
         if (is_removed || (state_.last_index() == 0 && std::ranges::any_of(states, &State::last_index))) {
@@ -328,7 +329,7 @@ private:
         state_.set_last_index(log.last_position.index);
         // A crash can leave the marker after the promotion, or lose the promotion's commit after the marker's removal.
         state_.set_is_non_voter(log.role == LoggedRole::kUnknown ? std::filesystem::exists(learner_marker_path_)
-                                                                 : log.role == LoggedRole::kNonVoter);
+                                                                 : log.role != LoggedRole::kVoter);
         log_read_time_ = Clock::now();
     }
 

@@ -56,7 +56,7 @@ LoggedRole GetRole(const FileSummary& summary) {
     LoggedRole role = LoggedRole::kUnknown;
     for (const auto& [index, type] : summary.own_change_by_index) {
         if (type == ConfigurationChange::REMOVE_MEMBER) {
-            return LoggedRole::kNonVoter;
+            return LoggedRole::kRemoved;
         }
         if (type == ConfigurationChange::ADD_VOTER && role == LoggedRole::kUnknown) {
             role = index <= summary.commit_index ? LoggedRole::kVoter : LoggedRole::kNonVoter;

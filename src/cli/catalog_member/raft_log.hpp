@@ -18,9 +18,9 @@ struct LogPosition {
 enum class LoggedRole : uint8_t {
     kUnknown,  ///< The entries that were read do not change the member's role.
     kVoter,
-    /// The member's promotion is above the stored commit index, which etcd syncs only with a later entry, or the log
-    /// has its removal.
+    /// The member's promotion is above the stored commit index, which etcd syncs only with a later entry.
     kNonVoter,
+    kRemoved,
 };
 
 struct LogSummary {

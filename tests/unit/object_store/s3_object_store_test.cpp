@@ -83,7 +83,8 @@ private:
 
 TEST(S3ObjectStoreTest, RetriesServerErrorsAndTruncatedReads) {
     const ScriptedServer server({MakeErrorResponse(503, "SlowDown"), MakeResponse(200, "con", 4),
-                                 MakeResponse(200, "con", 4), MakeListing(""), MakeResponse(200, "content")});
+                                 MakeResponse(200, "con", 4), MakeListing(""), MakeListing(""),
+                                 MakeResponse(200, "content")});
     EXPECT_EQ(server.CreateClient()->GetObject("key"), "content");
 }
 
