@@ -10,6 +10,7 @@ LONGEST_MODULE_NAMES = (
     "test_wide_partitioned_load",
     "test_abandoned_upload_destroys_segment",
     "test_object_store_outage_timeout",
+    "test_large_loads_repeat_outage_in_turn",
     "test_old_catalog_with_stale_replicas",
     "test_outage_behind_one_endpoint_is_corrupt_object",
     "test_replaced_disk_held_last_replica",
