@@ -14,6 +14,8 @@ cluster removes the repeated labels, and keeps the first row of each in a sorted
 **Cost.** Those predicates are evaluated twice.
 
 **Still open.** A nondeterministic CTE is downloaded whole if a client operator separates its readers. Its copies could differ, and the
-cluster keeps no rows between two calls.
+cluster keeps no rows between two calls. Fixes of regressions also restored three downloads: an `ENUM` definition whose order can come from
+a `UNION`, an `unnest` or a CTE, or whose deduplication would reveal a local column; a predicate or join key on a local column above a
+lateral function; and a UDF in the sort key or offset of a `RANGE` frame.
 
 **Test.** `tests/bugs/security/test_client_operators_download_raw_rows.py`

@@ -276,6 +276,19 @@ def test_enum_operator_sends_only_the_labels_of_uploaded_rows(find_sent_labels, 
 
 
 @pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT order_id, TRY_CAST(lag(tier) OVER (ORDER BY order_id) AS medal), "
+        f"lag(tier) OVER (ORDER BY order_id) = medal FROM {TIER_ORDERS}",
+        f"SELECT order_id, union_tag(lag(tier_union) OVER (ORDER BY order_id)) FROM {TIER_ORDERS}",
+        f"SELECT arg_max(tier, order_id) FROM {TIER_ORDERS} UNION SELECT arg_min(medal, order_id) FROM {TIER_ORDERS}",
+    ],
+)
+def test_selecting_call_sends_no_label(find_sent_labels, sql):
+    assert find_sent_labels(sql) == set()
+
+
+@pytest.mark.parametrize(
     "expression",
     [
         "if(channel = 'web', 'private-last'::tier, NULL) || sku",
@@ -351,13 +364,14 @@ def test_prepared_statement_sends_the_labels_of_its_current_rows(find_sent_label
     assert find_sent_labels(f"{update}; EXECUTE statement") == UPLOADED_LABELS | {"private-last"}
 
 
-def test_categorical_column_sends_no_unused_category(client, plain_duckdb, find_sent_labels):
+@pytest.mark.parametrize(("key", "expected_labels"), [("order_id", set()), ("[order_id]", UPLOADED_LABELS)])
+def test_categorical_column_sends_no_unused_category(client, plain_duckdb, find_sent_labels, key, expected_labels):
     categories = [f"private-unused-{index}" for index in range(70_000)] + sorted(UPLOADED_LABELS)
     frame = pd.DataFrame({"quantity": [1, 2], "tier": pd.Categorical(categories[-2:], categories)})
     for connection in (client, plain_duckdb):
         connection.register("frame", frame)
-    sql = "SELECT arg_max(tier, [order_id]) FROM orders JOIN frame USING (quantity)"
-    assert find_sent_labels(sql) == UPLOADED_LABELS
+    sql = f"SELECT arg_max(tier, {key}) FROM orders JOIN frame USING (quantity)"
+    assert find_sent_labels(sql) == expected_labels
 
 
 def test_large_input_that_is_joined_locally_sends_no_label(client, find_sent_labels):

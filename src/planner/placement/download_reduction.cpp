@@ -14,6 +14,7 @@
 #include "planner/determinism.hpp"
 #include "planner/expression_identity.hpp"
 #include "planner/joins/join_terms.hpp"
+#include "planner/placement/column_origins.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/opaque_ids.hpp"
@@ -153,7 +154,13 @@ void RepeatPredicates(duckdb::ClientContext& context, LogicalOperator& plan, Log
         }
     }
     const SiteAssignment sites(context, plan);
+    const ColumnOrigins origins(plan);
     for (auto& [rows, keys] : FindDownloads(context, sites, filter.children[0], std::move(predicates))) {
+        // A copy could upload the values of a column for which ids suffice otherwise.
+        std::erase_if(keys, [&](const auto& key) { return origins.GetOrigin(*key.second).is_local; });
+        if (keys.empty()) {
+            continue;
+        }
         auto copy = duckdb::make_uniq<duckdb::LogicalFilter>();
         for (auto& [index, predicate] : keys) {
             // It can fail on a row for which the lateral function yields nothing.

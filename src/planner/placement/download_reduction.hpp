@@ -11,7 +11,7 @@ namespace splitplan {
 bool IsLateralCall(const duckdb::LogicalOperator& node);
 
 /// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
-/// side below that download. Repeats the predicates that follow a lateral call there too.
+/// side below that download. Repeats there the predicates on remote columns that follow a lateral call.
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan);
 
 }  // namespace splitplan

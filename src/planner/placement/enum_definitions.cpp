@@ -6,9 +6,11 @@
 #include <algorithm>
 
 #include "planner/determinism.hpp"
+#include "planner/placement/column_origins.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/remote_table.hpp"
+#include "planner/placement/site_assignment.hpp"
 
 namespace splitplan {
 namespace {
@@ -16,14 +18,16 @@ namespace {
 using duckdb::LogicalOperator;
 using enum duckdb::LogicalOperatorType;
 
-/// Returns true if `node` can pass on the order of a sort.
-bool CanBeSorted(const LogicalOperator& node) {
-    if (node.type == LOGICAL_ORDER_BY || node.type == LOGICAL_TOP_N) {
+/// Returns true if `node` can pass on the order of a sort, of the branches of a UNION, or of the elements of a list.
+bool CanBeOrdered(const LogicalOperator& node) {
+    if (node.type == LOGICAL_ORDER_BY || node.type == LOGICAL_TOP_N || node.type == LOGICAL_UNION ||
+        node.type == LOGICAL_UNNEST || node.type == LOGICAL_CTE_REF || node.type == LOGICAL_RECURSIVE_CTE ||
+        (node.type == LOGICAL_GET && !node.children.empty())) {
         return true;
     }
     return node.type != LOGICAL_AGGREGATE_AND_GROUP_BY && node.type != LOGICAL_DISTINCT &&
            node.type != LOGICAL_COMPARISON_JOIN &&
-           std::ranges::any_of(node.children, [](const auto& child) { return CanBeSorted(*child); });
+           std::ranges::any_of(node.children, [](const auto& child) { return CanBeOrdered(*child); });
 }
 
 bool HasDistinctRows(LogicalOperator& node) {
@@ -33,25 +37,46 @@ bool HasDistinctRows(LogicalOperator& node) {
                      node.GetColumnBindings().size() == 1;
 }
 
-/// `label` reads the output of `rows`.
-void DeduplicateRows(duckdb::ClientContext& context, OperatorPointer& rows, ExpressionPointer label) {
+/// Returns true if a DISTINCT ON `label` that follows `sort`, which can be null, would reveal more about a local
+/// column.
+bool CanRevealLocalColumn(const ColumnOrigins& origins, const duckdb::Expression& label,
+                          const duckdb::LogicalOrder* sort) {
+    const auto needs_values = [&](const duckdb::Expression& key) {
+        return origins.GetOrigin(key).is_local && !GetReferencedBinding(key);
+    };
+    if (needs_values(label) || sort == nullptr) {
+        return needs_values(label);
+    }
+    // A sorted DISTINCT ON uploads the ranks of its target too.
+    return std::ranges::any_of(sort->orders, [&](const auto& order) { return needs_values(*order.expression); }) ||
+           (origins.GetOrigin(label).is_local &&
+            std::ranges::none_of(sort->orders, [&](const auto& order) { return order.expression->Equals(label); }));
+}
+
+/// `label` reads the output of `rows`, a subtree of `plan`.
+void DeduplicateRows(duckdb::ClientContext& context, LogicalOperator& plan, OperatorPointer& rows,
+                     ExpressionPointer label) {
     if (rows->type == LOGICAL_MATERIALIZED_CTE) {
-        DeduplicateRows(context, rows->children[1], std::move(label));
+        DeduplicateRows(context, plan, rows->children[1], std::move(label));
         return;
     }
-    if (rows->type == LOGICAL_PROJECTION && CanBeSorted(*rows)) {
+    if (rows->type == LOGICAL_PROJECTION && CanBeOrdered(*rows)) {
         if (!HasVolatileExpression(*rows) && !FindLocalReason(context, *rows)) {
-            DeduplicateRows(context, rows->children[0], InlineDefinitions(*label, rows->expressions));
+            DeduplicateRows(context, plan, rows->children[0], InlineDefinitions(*label, rows->expressions));
         }
         return;
     }
     const auto* sort = dynamic_cast<duckdb::LogicalOrder*>(rows.get());
     auto& input = sort != nullptr ? rows->children[0] : rows;
-    if (sort != nullptr ? HasVolatileExpression(*rows) : CanBeSorted(*rows)) {
+    if (sort != nullptr ? HasVolatileExpression(*rows) : CanBeOrdered(*rows)) {
         return;
     }
     // A query that selects DISTINCT already needs no second operator.
     if (HasDistinctRows(*input)) {
+        return;
+    }
+    if (SiteAssignment(context, plan).AppendsLocalRows(*input) ||
+        CanRevealLocalColumn(ColumnOrigins(plan), *label, sort)) {
         return;
     }
     auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(MakeExpressionList(std::move(label)),
@@ -71,7 +96,7 @@ void DeduplicateRows(duckdb::ClientContext& context, OperatorPointer& rows, Expr
 void DeduplicateEnumDefinitions(duckdb::ClientContext& context, LogicalOperator& plan) {
     VisitOperators(plan, [&](LogicalOperator& node) {
         if (node.type == LOGICAL_CREATE_TYPE && ContainsRemoteTable(node)) {
-            DeduplicateRows(context, node.children[0], std::move(MakeOutputReferences(*node.children[0])[0]));
+            DeduplicateRows(context, plan, node.children[0], std::move(MakeOutputReferences(*node.children[0])[0]));
         }
     });
 }

@@ -6,7 +6,7 @@
 namespace splitplan {
 
 /// Makes the cluster remove the repeated values from the query of such a statement. If that query is sorted, each value
-/// keeps the position of its first row.
+/// keeps the position of its first row. Leaves a query unchanged if that could reorder its values or upload more.
 void DeduplicateEnumDefinitions(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 
 }  // namespace splitplan

@@ -18,6 +18,7 @@
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/site_assignment.hpp"
 #include "planner/placement/subtree_copies.hpp"
+#include "planner/placement/value_domains.hpp"
 #include "planner/staging/join_properties.hpp"
 #include "planner/validation/allow_list.hpp"
 
@@ -117,6 +118,9 @@ public:
                                                       [&](ExpressionPointer& child) { operands.push_back(&child); });
         for (size_t index = 0; index < operands.size(); ++index) {
             auto& operand = *operands[index];
+            if (IsRangeOperand(*expression, *operand)) {
+                continue;
+            }
             if (auto call = FindCall(operand, IsCondition(*operand, *expression, is_condition))) {
                 for (const auto* earlier : operands | std::views::take(index) | std::views::reverse) {
                     if (auto guard = MakeGuard(*expression, is_condition, **earlier, *operand)) {

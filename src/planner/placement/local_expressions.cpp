@@ -3,7 +3,6 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
@@ -111,11 +110,6 @@ bool MovesOnlyForPrivacy(LogicalOperator& node, const Expression& expression) {
            node.type == LOGICAL_DELIM_GET || node.type == LOGICAL_MATERIALIZED_CTE || node.type == LOGICAL_SAMPLE;
 }
 
-bool IsRangeOffset(duckdb::WindowBoundary boundary) {
-    return boundary == duckdb::WindowBoundary::EXPR_PRECEDING_RANGE ||
-           boundary == duckdb::WindowBoundary::EXPR_FOLLOWING_RANGE;
-}
-
 /// Returns the operands of `node`, which is no projection, aggregate or filter, that a column can replace.
 std::vector<ExpressionPointer*> ListMovableOperands(LogicalOperator& node) {
     std::vector<ExpressionPointer*> operands;
@@ -124,15 +118,8 @@ std::vector<ExpressionPointer*> ListMovableOperands(LogicalOperator& node) {
             node, [&](ExpressionPointer* operand) { operands.push_back(operand); });
     } else if (node.type == LOGICAL_UNNEST || node.type == LOGICAL_WINDOW) {
         for (auto& call : node.expressions) {
-            // The boundaries of a RANGE frame repeat its sort key, and later steps recognize their form.
-            auto* window = dynamic_cast<duckdb::BoundWindowExpression*>(call.get());
-            const auto is_range_operand = [&](const ExpressionPointer& operand) {
-                return window != nullptr && (IsRangeOffset(window->start) || IsRangeOffset(window->end)) &&
-                       (operand == window->start_expr || operand == window->end_expr ||
-                        operand == window->orders[0].expression);
-            };
             duckdb::ExpressionIterator::EnumerateChildren(*call, [&](ExpressionPointer& operand) {
-                if (!is_range_operand(operand)) {
+                if (!IsRangeOperand(*call, *operand)) {
                     operands.push_back(&operand);
                 }
             });
@@ -161,7 +148,11 @@ ExpressionPointer RebindByPosition(const Expression& expression, const BindingLi
 class ExpressionMover {
 public:
     ExpressionMover(duckdb::Binder& binder, RemoteFragment& fragment, duckdb::vector<OperatorPointer>& local_inputs)
-        : binder_(binder), fragment_(fragment), local_inputs_(local_inputs), selections_(fragment.plan) {}
+        : binder_(binder),
+          fragment_(fragment),
+          local_inputs_(local_inputs),
+          join_keys_(ListUploadedJoinKeys(fragment)),
+          selections_(fragment.plan) {}
 
     void RewritePlan() {
         FindOwners(*fragment_.plan, nullptr);
@@ -219,6 +210,7 @@ private:
         if (child != node.children.end() && !expression->IsAggregate() && IsMovable(*expression) &&
             (HasDefinitions(node) || CanRevealOperands(*expression))) {
             const auto wrapped_condition = is_condition ? WrapFallibleConjunction(*expression) : nullptr;
+            is_privacy_move_ = !HasDefinitions(node);
             auto reference = TryMoveExpression(**child, wrapped_condition ? *wrapped_condition : *expression);
             if (reference) {
                 reference->alias = expression->GetName();
@@ -296,13 +288,19 @@ private:
     /// Gives `node` an output column that equals `expression`, which reads its other output columns. Returns nullopt if
     /// no local input can compute it.
     std::optional<ColumnBinding> AddColumn(LogicalOperator& node, const Expression& expression) {
-        if (MovesOnlyForPrivacy(node, expression) && !CanRevealOperands(expression)) {
-            return std::nullopt;
+        if (MovesOnlyForPrivacy(node, expression)) {
+            if (!CanRevealOperands(expression)) {
+                return std::nullopt;
+            }
+            is_privacy_move_ = true;
         }
         switch (node.type) {
             case LOGICAL_EXTENSION_OPERATOR: {
                 auto* input = dynamic_cast<LogicalInput*>(&node);
-                return input != nullptr ? std::optional(AddInputColumn(*input, expression)) : std::nullopt;
+                if (input == nullptr || (is_privacy_move_ && !CanRevealOperands(expression, join_keys_))) {
+                    return std::nullopt;
+                }
+                return AddInputColumn(*input, expression);
             }
             case LOGICAL_PROJECTION:
                 return AddDefinition(node, node.expressions, expression);
@@ -575,6 +573,8 @@ private:
     duckdb::Binder& binder_;
     RemoteFragment& fragment_;
     duckdb::vector<OperatorPointer>& local_inputs_;
+    BindingList join_keys_;         ///< Precedes `selections_`, whose constructor removes the projection maps.
+    bool is_privacy_move_ = false;  ///< The current move serves only to keep an operand private.
     ColumnSelections selections_;
     std::map<duckdb::idx_t, LogicalOperator*> ctes_;       ///< The materialized ones, by index.
     std::map<LogicalOperator*, LogicalOperator*> owners_;  ///< The CTE or delim join of each reader.

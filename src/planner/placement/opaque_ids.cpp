@@ -262,6 +262,26 @@ void RetypeOperator(ValueDomains& domains, LogicalOperator& node) {
 
 }  // namespace
 
+BindingList ListUploadedJoinKeys(const RemoteFragment& fragment) {
+    ValueDomains domains;
+    ExposureAnalysis(domains, fragment.possible_labels).VisitOperator(*fragment.plan);
+    std::map<size_t, BindingList> bindings_by_input;
+    VisitOperators(*fragment.plan, [&](LogicalOperator& node) {
+        if (const auto* input = dynamic_cast<LogicalInput*>(&node)) {
+            bindings_by_input[input->input_id] = input->bindings;
+        }
+    });
+    BindingList join_keys;
+    for (const auto& domain : domains.GetDomains()) {
+        if (domain.exposure == kJoinKey && !domain.mixes_columns) {
+            for (const auto& index : domain.columns) {
+                join_keys.push_back(bindings_by_input.at(index.input_id).at(index.column_index));
+            }
+        }
+    }
+    return join_keys;
+}
+
 void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
     ValueDomains domains;
     ExposureAnalysis(domains, fragment.possible_labels).VisitOperator(*fragment.plan);

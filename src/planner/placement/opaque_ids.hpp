@@ -2,6 +2,7 @@
 #pragma once
 
 #include "planner/placement/remote_fragment.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 
@@ -14,5 +15,8 @@ bool IsNullTest(const duckdb::Expression& expression);
 
 /// Returns true if two values of `type` compare equal only when their bytes are equal.
 bool HasBinaryEquality(const duckdb::LogicalType& type);
+
+/// Returns the columns of the local inputs that `fragment`, as it is now, would upload as join keys.
+BindingList ListUploadedJoinKeys(const RemoteFragment& fragment);
 
 }  // namespace splitplan

@@ -2,6 +2,7 @@
 
 #include <duckdb/common/enum_util.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/operator/logical_pivot.hpp>
 
 #include <format>
 
@@ -34,11 +35,18 @@ std::optional<std::string> FindLocalReason(duckdb::ClientContext& context, duckd
         return node.GetName() + " runs only on the client";
     }
     std::optional<std::string> reason;
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](duckdb::unique_ptr<duckdb::Expression>* expression) {
+    const auto check_expression = [&](ExpressionPointer* expression) {
         if (const auto name = FindClientOnlyFunction(context, **expression)) {
             reason = node.GetName() + " calls the client-only function " + *name;
         }
-    });
+    };
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, check_expression);
+    // A PIVOT keeps copies of the aggregates below it, which DuckDB does not enumerate.
+    if (auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
+        for (auto& aggregate : pivot->bound_pivot.aggregates) {
+            check_expression(&aggregate);
+        }
+    }
     return reason;
 }
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "planner/placement/column_references.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/selecting_calls.hpp"
 
@@ -17,6 +18,11 @@ namespace {
 using duckdb::Expression;
 using duckdb::ExpressionType;
 using enum ColumnExposure;
+
+bool IsRangeOffset(duckdb::WindowBoundary boundary) {
+    return boundary == duckdb::WindowBoundary::EXPR_PRECEDING_RANGE ||
+           boundary == duckdb::WindowBoundary::EXPR_FOLLOWING_RANGE;
+}
 
 bool IsSelectedArgument(Expression& parent, const Expression& child) {
     return ClassifySelection(parent) != ValueSelection::kNone && GetArguments(parent)[0].get() == &child;
@@ -38,9 +44,9 @@ ColumnExposure GetOperandExposure(Expression& parent, const Expression& child) {
         if (std::ranges::any_of(window.partitions, [&](const auto& key) { return key.get() == &child; })) {
             return kGrouped;
         }
-        // The boundary expressions of a RANGE frame read the sort key themselves, but fill interpolates along it.
+        // fill interpolates along the sort key.
         if (std::ranges::any_of(window.orders, [&](const auto& order) { return order.expression.get() == &child; })) {
-            return window.type == ExpressionType::WINDOW_FILL ? kComputed : kRanked;
+            return window.type == ExpressionType::WINDOW_FILL || IsRangeOperand(parent, child) ? kComputed : kRanked;
         }
     }
     return kComputed;
@@ -224,10 +230,20 @@ ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
     }
 }
 
-bool CanRevealOperands(const Expression& expression) {
+bool IsRangeOperand(const Expression& parent, const Expression& operand) {
+    const auto* window = dynamic_cast<const duckdb::BoundWindowExpression*>(&parent);
+    return window != nullptr && (IsRangeOffset(window->start) || IsRangeOffset(window->end)) &&
+           (&operand == window->start_expr.get() || &operand == window->end_expr.get() ||
+            &operand == window->orders[0].expression.get());
+}
+
+bool CanRevealOperands(const Expression& expression, const BindingList& join_keys) {
     ValueDomains domains;
-    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
-        expression, [&](const auto& column) { domains.AddUploadedColumn(column.binding, {}, column.return_type); });
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(expression, [&](const auto& column) {
+        if (!FindBinding(join_keys, column.binding)) {
+            domains.AddUploadedColumn(column.binding, {}, column.return_type);
+        }
+    });
     const auto copy = expression.Copy();
     domains.Expose(domains.VisitExpression(*copy), kComputed);
     domains.ResolveNeededValues();

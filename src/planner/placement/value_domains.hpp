@@ -69,7 +69,12 @@ private:
     duckdb::column_binding_map_t<ValueDomain*> domains_by_binding_;
 };
 
-/// Returns true if the cluster cannot evaluate `expression` on opaque ids and ranks, or if it yields such an id.
-bool CanRevealOperands(const duckdb::Expression& expression);
+/// Returns true if the cluster cannot evaluate `expression` on opaque ids and ranks, or if it yields such an id. The
+/// cluster has the values of `join_keys` in any case.
+bool CanRevealOperands(const duckdb::Expression& expression, const BindingList& join_keys = {});
+
+/// Returns true if `operand` is the sort key or a boundary of `parent`, a window call whose RANGE frame has an offset.
+/// Such a boundary repeats the sort key and is compared with it, so neither can be replaced or encoded on its own.
+bool IsRangeOperand(const duckdb::Expression& parent, const duckdb::Expression& operand);
 
 }  // namespace splitplan

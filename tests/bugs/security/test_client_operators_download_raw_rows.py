@@ -71,3 +71,31 @@ def test_nondeterministic_cte_with_separated_readers(small_cluster, proxy):
         WITH sampled AS (FROM wh.shipments WHERE random() < 2)
         SELECT (SELECT max(note) FROM sampled), count(*) FROM sampled s, json_each(s.document) WHERE s.id < 5"""
     check_download_bound(small_cluster, proxy, sql)
+
+
+@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
+def test_enum_definition_with_union(small_cluster, proxy):
+    sql = """
+        CREATE TYPE label AS ENUM (SELECT 'unknown' UNION ALL SELECT mode FROM wh.shipments);
+        SELECT list_sort(enum_range(NULL::label))"""
+    check_download_bound(small_cluster, proxy, sql)
+
+
+@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
+def test_local_predicate_above_lateral_function(small_cluster, proxy):
+    sql = """
+        SELECT s.id, e.value FROM tracked t JOIN wh.shipments s ON t.id = s.id % 5 * 1000, json_each(s.document) e
+        WHERE s.id + t.id < 5 ORDER BY 1"""
+    check_download_bound(small_cluster, proxy, sql)
+
+
+@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
+def test_udf_as_range_frame_key(small_cluster, proxy):
+    connection = connect_endpoint(small_cluster, proxy.endpoint).execute(SETUP_SQL)
+    connection.create_function("scale", lambda value: value * 10, ["BIGINT"], "BIGINT")
+    proxy.reset_counters()
+    rows = connection.execute("""
+        SELECT DISTINCT max(note) OVER (ORDER BY scale(t.id) RANGE BETWEEN 10 PRECEDING AND UNBOUNDED FOLLOWING)
+        FROM tracked t JOIN wh.shipments s ON t.id = s.id % 5 * 1000""").fetchall()
+    assert len(rows) <= 5
+    assert proxy.bytes_downloaded <= 64 << 10
