@@ -64,12 +64,15 @@ private:
 class RowAlignedScanner::RowEnds : public duckdb::ScannerResult {
 public:
     explicit RowEnds(RowAlignedScanner& scanner)
-        : ScannerResult(scanner.states, *scanner.state_machine, 0), final_states(scanner.states) {}
+        : ScannerResult(scanner.states, *scanner.state_machine, 0),
+          final_states(scanner.states),
+          text_(scanner.text_) {}
 
     static bool AddRow(RowEnds& ends, uint64_t position) {
         ends.last_end = position + 1;
         ends.first_end = ends.first_end == 0 ? ends.last_end : ends.first_end;
         ends.quoted = false;
+        ends.value_start_ = 0;
         return false;
     }
     static bool EmptyLine(RowEnds& ends, uint64_t position) { return AddRow(ends, position); }
@@ -77,7 +80,19 @@ public:
         ends.comment = false;
         return AddRow(ends, position);
     }
-    static void AddValue(RowEnds& ends, uint64_t /*position*/) { ends.quoted = false; }
+    /// DuckDB's scanner drops a row whose last value consists of spaces before a comment. This starts the comment
+    /// there.
+    static void SetComment(RowEnds& ends, uint64_t position) {
+        if (!ends.comment && ends.value_start_ > 0 &&
+            ends.text_.find_first_not_of(' ', ends.value_start_) == position) {
+            ends.text_[ends.value_start_] = ends.text_[position];
+        }
+        ends.comment = true;
+    }
+    static void AddValue(RowEnds& ends, uint64_t position) {
+        ends.quoted = false;
+        ends.value_start_ = position + 1;
+    }
     static void QuotedNewLine(RowEnds& /*ends*/) {}
     static void InvalidState(RowEnds& ends) { ends.has_fatal_error |= !ends.quoted; }
 
@@ -85,6 +100,10 @@ public:
     uint64_t first_end = 0;  ///< 0 if no row ends.
     uint64_t last_end = 0;
     bool has_fatal_error = false;  ///< The scanner throws within the text, even if errors are ignored.
+
+private:
+    std::string& text_;
+    uint64_t value_start_ = 0;  ///< 0 in a row's first value.
 };
 
 RowAlignedScanner::RowAlignedScanner(duckdb::StringValueScanner& original)
@@ -182,6 +201,10 @@ uint64_t RowAlignedScanner::ReadBlock() {
         if (text_.size() > std::max(buffer_bytes, options.maximum_line_size.GetValue()) + 1) {
             RejectLongRow(row_ends);
         }
+    }
+    if (state_machine->state_machine_options.comment.GetValue() != '\0') {
+        RowEnds row_ends(*this);
+        FindRowEnds(row_ends);
     }
     is_last_block_ = true;
     return text_.size();

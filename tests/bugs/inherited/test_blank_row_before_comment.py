@@ -1,18 +1,16 @@
-"""A CSV row of empty fields before a comment must be returned, and must not alter the next row (C9)."""
+"""A CSV row whose last field is blank before a comment must be returned, and must not alter the next row (C9)."""
 
 import pytest
 
-
-def read_rows(cluster, path, comment):
-    path.write_text(f"id,name\n1,a\n, {comment}\n2,b\n")
-    options = "comment = '#', header = true, columns = {'id': 'INTEGER', 'name': 'VARCHAR'}, auto_detect = false"
-    return [row[0] for row in cluster.connect().execute(f"FROM read_csv('{path}', {options})").fetchall()]
+OPTIONS = "comment = '#', header = true, columns = {'id': 'INTEGER', 'name': 'VARCHAR'}, auto_detect = false"
 
 
-@pytest.mark.xfail(reason="blank_row_before_comment", strict=True, raises=AssertionError)
-def test_row_with_comment(small_cluster, tmp_path):
-    assert read_rows(small_cluster, tmp_path / "rows.csv", "#note") == [1, None, 2]
-
-
-def test_row_without_comment_control(small_cluster, tmp_path):
-    assert read_rows(small_cluster, tmp_path / "rows.csv", "") == [1, None, 2]
+@pytest.mark.parametrize("repeat_count", [1, 100_000])
+@pytest.mark.parametrize(("delimiter", "line_end"), [(",", "\n"), (",", "\r\n"), ("||", "\n")])
+def test_blank_field_before_comment(small_cluster, tmp_path, delimiter, line_end, repeat_count):
+    rows = '1,"a, #b"\n, #note\n2,   #note, #more\n  #whole line\n3,#note\n4, \n5,c\n'
+    text = ("id,name\n" + rows * repeat_count).replace(",", delimiter).replace("\n", line_end)
+    (tmp_path / "rows.csv").write_bytes(text.encode())
+    sql = f"FROM read_csv('{tmp_path}/rows.csv', delim = '{delimiter}', quote = '\"', {OPTIONS})"
+    expected_rows = [(1, f"a{delimiter} #b"), (None, None), (2, None), (3, None), (4, " "), (5, "c")]
+    assert small_cluster.connect().execute(sql).fetchall() == expected_rows * repeat_count
