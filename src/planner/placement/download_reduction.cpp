@@ -197,8 +197,15 @@ private:
     [[nodiscard]] Keys ListKeys() const {
         const auto key_conditions = staging::GetKeyConditions(join_);
         Keys keys;
+        const auto origins = ContainsOperator(*join_.children[side_], IsLateralCall)
+                                 ? std::optional(ColumnOrigins(plan_))
+                                 : std::nullopt;
         for (size_t index = 0; index < join_.conditions.size(); ++index) {
             auto& condition = join_.conditions[index];
+            // As in RepeatPredicates, a copy could upload the values of a local column.
+            if (origins && origins->GetOrigin(*staging::GetOperand(condition, side_)).is_local) {
+                continue;
+            }
             if ((staging::IsMembershipTest(join_) || std::ranges::count(key_conditions, &condition) > 0) &&
                 IsPortable(binder_.context, *staging::GetOperand(condition, 1 - side_))) {
                 keys[index] = staging::GetOperand(condition, side_)->Copy();

@@ -31,3 +31,12 @@ def test_predicate_on_local_column(warehouse, predicate):
 
 def test_predicate_on_remote_column_control(warehouse):
     assert_equal_to_duckdb(warehouse, "weight > 2")
+
+
+def test_join_on_expression_over_local_column(warehouse):
+    sql = """
+        SELECT id, key FROM (SELECT trips.id, e.key, quota + weight AS total
+                             FROM routes JOIN wh.trips USING (route_id), json_each(document) e)
+        JOIN routes ON total = route_id ORDER BY ALL"""
+    expected = warehouse.connect_oracle().execute(SETUP_SQL.split(";")[1]).execute(sql).fetchall()
+    assert warehouse.connect().execute(SETUP_SQL).execute(sql).fetchall() == expected
