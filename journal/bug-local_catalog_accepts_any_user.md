@@ -17,3 +17,6 @@ only after it has served without them.
 keeps its ports, with a warning, until `cluster down` and `cluster up`.
 
 **Test.** `tests/bugs/security/test_local_catalog_accepts_any_user.py`
+
+**Ported tests.** Two earlier reproductions of a full catalog raised etcd's alarm over TCP. They now use the socket, with
+the same assertions, in `tests/cluster/test_catalog_alarm.py`.

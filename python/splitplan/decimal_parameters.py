@@ -16,6 +16,12 @@ CALL_NAME = "_splitplan_call"
 CALL_CODE = compile(f"{CALL_NAME}()", "<splitplan>", "eval")
 
 
+def is_object_array(value: Any) -> bool:
+    """Returns True for a NumPy array that can hold a Decimal. NumPy is optional."""
+    numpy = sys.modules.get("numpy")
+    return numpy is not None and isinstance(value, numpy.ndarray) and value.ndim > 0 and value.dtype == object
+
+
 def expand_exponents(value: Any) -> Any:
     """Returns `value` with Decimal('5E+2') as Decimal('500'), also within containers and iterators."""
     if isinstance(value, Decimal):
@@ -25,10 +31,7 @@ def expand_exponents(value: Any) -> Any:
         return map(expand_exponents, value)
     if isinstance(value, duckdb.Value):
         return duckdb.Value(expand_exponents(value.object), value.type)
-    # The dtype of a NumPy array that can hold a Decimal is `object`.
-    if isinstance(value, list | deque | ValuesView) or (
-        hasattr(value, "flat") and value.ndim and value.dtype == object
-    ):
+    if isinstance(value, list | deque | ValuesView) or is_object_array(value):
         return [expand_exponents(item) for item in value]
     if isinstance(value, tuple):
         return tuple(expand_exponents(item) for item in value)
