@@ -23,7 +23,7 @@ def run_etcdctl_at(address: str, *arguments: str) -> str | None:
     if address.startswith("unix://"):  # The whole path can exceed the limit of a socket address.
         directory, _, name = address.removeprefix("unix://").rpartition("/")
         address = f"unix://{name}"
-    command = [BUILD_DIRECTORY / "libexec" / "etcdctl", "--endpoints", address, *arguments]
+    command = [str(BUILD_DIRECTORY / "libexec" / "etcdctl"), "--endpoints", address, *arguments]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
     return result.stdout.strip() if result.returncode == 0 else None
 
