@@ -9,6 +9,10 @@ messages.
 
 **Fix.** Only ASCII white space is removed.
 
+**A test that depended on it.** `DialectHintChangesNoResultOrError` expected DuckDB's error for a file with mixed line ends
+and the header `é`. The documented fallback reader had refused it only for that name. The test now requires the result
+of the file with uniform line ends there, and DuckDB's result or error everywhere else.
+
 **Cost.** A table that was created with such a shortened name no longer matches its files. The changelog has the step.
 
 **Test.** `tests/bugs/lost_data/test_header_loses_trailing_non_ascii.py`

@@ -68,12 +68,13 @@ bool IsEvidentUtf8File(IngestSession& session, const std::string& path) {
     return has_evidence && duckdb::Utf8Proc::IsValid(text.data(), byte_count);
 }
 
-/// Takes the order from the first line feed.
+/// Takes the order from the first line end.
 std::string DetectUtf16ByteOrder(IngestSession& session, const std::string& path) {
     std::string text(size_t{64} << 10, '\0');
     text.resize(session.OpenDecompressedFile(path)->Read(text.data(), text.size()));
     for (size_t offset = 0; offset + 1 < text.size(); offset += 2) {
-        if ((text[offset] == '\n' && text[offset + 1] == 0) || (text[offset] == 0 && text[offset + 1] == '\n')) {
+        const char character = text[offset] == 0 ? text[offset + 1] : text[offset];
+        if ((text[offset] == 0 || text[offset + 1] == 0) && (character == '\n' || character == '\r')) {
             return text[offset] == 0 ? "utf-16be" : "utf-16le";
         }
     }

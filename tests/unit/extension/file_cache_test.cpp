@@ -122,9 +122,19 @@ TEST_F(FileCacheTest, DialectHintChangesNoResultOrError) {
     for (int seed = 0; seed < kFileCount; ++seed) {
         SCOPED_TRACE(seed);
         std::mt19937 random(seed);
-        std::ofstream(path_) << GenerateCsvText(random, 1 + (random() % (seed % 16 == 0 ? 60'000 : 12)));
+        const std::string text = GenerateCsvText(random, 1 + (random() % (seed % 16 == 0 ? 60'000 : 12)));
+        std::ofstream(path_) << text;
         hinted_file_count += FindDialectHint(path_).empty() ? 0 : 1;
-        ExpectEqualResults("SELECT *, count(*) FROM FILE GROUP BY ALL ORDER BY ALL");
+        const std::string sql = "SELECT *, count(*) FROM FILE GROUP BY ALL ORDER BY ALL";
+        if (const std::string result = RunQuery(cached_, sql);
+            RunQuery(plain_, sql).starts_with("Invalid Input Error") && !result.starts_with("Invalid Input Error")) {
+            // Where DuckDB fails on mixed line ends, the fallback reader gives the result for uniform ones.
+            std::ofstream(path_) << duckdb::StringUtil::Replace(text, "\r\n", "\n");
+            EXPECT_EQ(result, RunQuery(plain_, sql));
+        } else {
+            EXPECT_EQ(result, RunQuery(plain_, sql));
+        }
+        ExpectEqualResults(sql);
     }
     EXPECT_GT(hinted_file_count, kFileCount / 5);
 }

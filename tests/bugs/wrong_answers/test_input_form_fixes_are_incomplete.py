@@ -1,0 +1,48 @@
+"""Unmarked UTF-16BE must not lose its rows (D2, C9), and UNION variables must stay distinct (A4)."""
+
+import datetime
+
+import duckdb
+import pytest
+
+from bugs.loading_support import generate_table_name
+
+LIMITS = "SET memory_limit = '3GB'; SET max_temp_directory_size = '1GB'"
+OPEN_BUG = pytest.mark.xfail(reason="input_form_fixes_are_incomplete", strict=True, raises=AssertionError)
+
+
+def write_file(tmp_path, encoding, line_end):
+    path = tmp_path / "cities.csv"
+    path.write_bytes(f"id,city{line_end}1,Lyon{line_end}".encode(encoding))
+    return path
+
+
+@pytest.mark.parametrize("line_end", ["\r", pytest.param("\n", id="control")])
+def test_load_of_big_endian_file(small_cluster, tmp_path, line_end):
+    table_name, path = generate_table_name(), write_file(tmp_path, "utf-16be", line_end)
+    if small_cluster.run_command("load", table_name, path, "--create", "--encoding", "utf-16", check=False).returncode:
+        return  # A refusal loses nothing.
+    assert small_cluster.connect().execute(LIMITS).execute(f"FROM wh.{table_name}").fetchall() == [(1, "Lyon")]
+
+
+@pytest.mark.parametrize("encoding", [pytest.param("utf-16be", marks=OPEN_BUG), pytest.param("utf-16le", id="control")])
+def test_query_of_unmarked_file(small_cluster, tmp_path, encoding):
+    sql = f"FROM read_csv('{write_file(tmp_path, encoding, chr(10))}', encoding = 'utf-16')"
+    try:
+        rows = small_cluster.connect().execute(LIMITS).execute(sql).fetchall()
+    except duckdb.InvalidInputException:
+        return  # A refusal loses nothing.
+    assert rows == [(1, "Lyon")]
+
+
+@pytest.mark.parametrize(
+    "constructor", [pytest.param("union_value", marks=OPEN_BUG), pytest.param("struct_pack", id="control")]
+)
+def test_equal_intervals_in_variables(small_cluster, constructor):
+    table_name = generate_table_name()
+    small_cluster.create_table(table_name, "SELECT DATE '2024-01-01' + range::INTEGER AS day FROM range(5)")
+    connection = small_cluster.connect().execute(LIMITS)
+    connection.execute(f"SET VARIABLE a = {constructor}(i := INTERVAL 1 MONTH)")
+    connection.execute(f"SET VARIABLE b = {constructor}(i := INTERVAL 30 DAY)")
+    sql = f"SELECT min(day + (getvariable('a')).i), min(day + (getvariable('b')).i) FROM wh.{table_name}"
+    assert connection.execute(sql).fetchone() == (datetime.datetime(2024, 2, 1), datetime.datetime(2024, 1, 31))
