@@ -14,3 +14,8 @@ abandoned call. Those of other libraries are only counted, because their caches 
 **Cost.** A few instructions for each call.
 
 **Test.** `tests/bugs/crashes/test_malloc_bypasses_memory_limit.py`
+
+**A regression of the fix.** With `malloc` counted, the median of 70 million distinct values crossed a task's guarantee of
+128 MiB and was refused in 3 of 6 runs, because the process had no room for a second copy of all that state. An allocation
+is now checked before it is made, so a task needs room only for it, and for as much as it borrows beyond the guarantee.
+We did not find out why the resident memory differs between runs.

@@ -79,12 +79,13 @@ void TaskLimits::ChargeCpuTime() {
 
 void TaskLimits::ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, uint64_t added_bytes) {
     // A task can hold a grant's worth of state that cannot spill. Beyond that it borrows memory that the process is
-    // not using. That state is counted twice, because a growing array needs room for its own copy.
+    // not using. It must leave as much free as it borrows, for the grants of other tasks.
     const uint64_t unspillable_bytes = heap_bytes - std::min(heap_bytes, spillable_bytes);
     const uint64_t limit_bytes = stage_.worker.config.worker().memory_limit_bytes();
     const uint64_t guaranteed_bytes = stage_.worker.operator_memory.GetTaskLimitBytes() + kVectorBytes;
     ResidentMemory& resident_memory = stage_.worker.resident_memory;
-    if (unspillable_bytes > guaranteed_bytes && !resident_memory.TryMakeRoom(unspillable_bytes)) {
+    if (unspillable_bytes > guaranteed_bytes &&
+        !resident_memory.TryMakeRoom(std::max(added_bytes, unspillable_bytes - guaranteed_bytes))) {
         throw Error(ErrorCode::kLimitExceeded,
                     "a task needs byte_count={} that cannot spill (as for large strings or lists, mode, quantile or "
                     "windows) and cannot grow within the worker's memory_limit_bytes={}; use smaller values or groups, "
