@@ -11,6 +11,7 @@
 #include "bridge/unit_reader.hpp"
 #include "catalog/membership.hpp"
 #include "dispatch/task_calls.hpp"
+#include "ingest/temporary_directory.hpp"
 #include "planner/plan_leaves.hpp"
 #include "rpc/server.hpp"
 #include "rpc/status.hpp"
@@ -26,9 +27,9 @@ using Results = std::vector<proto::TaskResult>;
 
 const duckdb::vector<duckdb::LogicalType> kTypes = {duckdb::LogicalType::UBIGINT};
 
-proto::NodeConfig MakeConfig(const std::string& address) {
+proto::NodeConfig MakeConfig(const std::string& address, const std::filesystem::path& data_directory) {
     proto::NodeConfig config;
-    config.set_data_directory((std::filesystem::temp_directory_path() / GenerateRandomId()).string());
+    config.set_data_directory(data_directory.string());
     config.set_internal_address(address);
     config.mutable_security()->set_cluster_secret("secret");
     config.mutable_worker()->set_thread_count(1);
@@ -37,10 +38,7 @@ proto::NodeConfig MakeConfig(const std::string& address) {
 }
 
 struct TestWorker {
-    ~TestWorker() {
-        server->Shutdown();
-        std::filesystem::remove_all(resources.config.data_directory());
-    }
+    ~TestWorker() { server->Shutdown(); }
 
     std::unique_ptr<proto::WorkerService::Stub> CreateStub() {
         return proto::WorkerService::NewStub(resources.channels.GetChannel(resources.config.internal_address()));
@@ -57,9 +55,11 @@ struct TestWorker {
         return results;
     }
 
+    /// Removed after `resources` has stopped, because a running worker creates its directories again.
+    TemporaryDirectory directory{std::filesystem::temp_directory_path()};
     MemoryObjectStore object_store;
     ReservedPort port;
-    WorkerResources resources{MakeConfig(port.GetAddress()), object_store};
+    WorkerResources resources{MakeConfig(port.GetAddress(), directory.GetPath()), object_store};
     WorkerService worker_service{resources};
     WorkerExchangeService exchange_service{resources};
     std::unique_ptr<grpc::Server> server = StartInternalServer(
