@@ -3,7 +3,7 @@
 import functools
 import sys
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, ValuesView
+from collections.abc import Callable, Iterator, Mapping, Sized, ValuesView
 from decimal import Decimal
 from types import CodeType, FrameType
 from typing import Any
@@ -27,11 +27,13 @@ def expand_exponents(value: Any) -> Any:
     if isinstance(value, Decimal):
         # DuckDB converts a wider value correctly, to DOUBLE.
         return Decimal(format(value, "f")) if 0 < value.adjusted() < MAX_DECIMAL_WIDTH else value
-    if isinstance(value, Iterator):
+    if isinstance(value, Iterator) and not isinstance(value, Sized):
         return map(expand_exponents, value)
     if isinstance(value, duckdb.Value):
         return duckdb.Value(expand_exponents(value.object), value.type)
-    if isinstance(value, list | deque | ValuesView) or is_object_array(value):
+    if is_object_array(value):
+        return expand_exponents(value.tolist())
+    if isinstance(value, list | deque | ValuesView | Iterator):
         return [expand_exponents(item) for item in value]
     if isinstance(value, tuple):
         return tuple(expand_exponents(item) for item in value)

@@ -2,6 +2,7 @@
 
 from collections import namedtuple
 
+import numpy
 import pytest
 
 
@@ -23,3 +24,10 @@ def test_named_tuple(small_cluster, field_name):
 @pytest.mark.parametrize("dict_type", [AttributeDict, pytest.param(dict, id="control")])
 def test_dict_with_attribute_access(small_cluster, dict_type):
     assert bind_parameters(small_cluster, "SELECT $kg", dict_type(kg=42)) == [(42,)]
+
+
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_matrix_and_flat_iterator(small_cluster):
+    array = numpy.array([[40, 2]], dtype=object)
+    assert bind_parameters(small_cluster, "SELECT ? + ?", array.flat) == [(42,)]
+    assert bind_parameters(small_cluster, "SELECT ?", [numpy.matrix(array)]) == [([[40, 2]],)]
