@@ -20,6 +20,8 @@ their values. Two aggregates that differ only in 0.0 and -0.0, or in two `duckdb
 sees neither `FILTER` nor `ORDER BY`; the optimizer callback cannot tell a merged call from a repeated one, so it cannot
 refuse it; and a second bind with a changed statement would read a pipe twice.
 
+Two `UNION` variables that hold 1 month and 30 days get one value: their text does not name the member.
+
 **Cost.** In such a statement, DuckDB treats those constants as volatile, and moves fewer predicates.
 
 **Tests.** `tests/bugs/inherited/test_equal_constants_are_merged.py`.

@@ -1,5 +1,7 @@
 """Expressions that differ only in constants that compare equal, such as 1 month and 30 days, must stay separate."""
 
+import datetime
+
 import pytest
 
 from bugs.loading_support import SHIPMENTS_SQL
@@ -75,6 +77,20 @@ def test_aggregates_of_nested_variables(connection):
     connection.execute("SET VARIABLE days = {'step': [INTERVAL 30 DAY]}")
     month_end, days_end = (f"min({DAY} + getvariable('{name}').step[1])" for name in ("months", "days"))
     assert connection.execute(f"SELECT day({month_end}), day({days_end}) FROM wh.shipments").fetchall() == [(20, 19)]
+
+
+@pytest.mark.parametrize(
+    "constructor",
+    [
+        pytest.param("union_value", marks=pytest.mark.xfail(reason="equal_constants_are_merged", strict=True)),
+        pytest.param("struct_pack", id="control"),
+    ],
+)
+def test_equal_intervals_in_variables(connection, constructor):
+    connection.execute(f"SET VARIABLE a = {constructor}(i := INTERVAL 1 MONTH)")
+    connection.execute(f"SET VARIABLE b = {constructor}(i := INTERVAL 30 DAY)")
+    sql = f"SELECT min({DAY} + (getvariable('a')).i), min({DAY} + (getvariable('b')).i) FROM wh.shipments"
+    assert connection.execute(sql).fetchone() == (datetime.datetime(2026, 2, 20), datetime.datetime(2026, 2, 19))
 
 
 ZERO_QUERY = "SELECT min((id + 1) / ?), min((id + 1) / ?) FROM wh.shipments"

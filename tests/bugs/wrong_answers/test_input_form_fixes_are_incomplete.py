@@ -1,6 +1,4 @@
-"""Unmarked UTF-16BE must not lose its rows (D2, C9), and UNION variables must stay distinct (A4)."""
-
-import datetime
+"""Unmarked UTF-16BE must not lose its rows (D2, C9)."""
 
 import duckdb
 import pytest
@@ -33,16 +31,3 @@ def test_query_of_unmarked_file(small_cluster, tmp_path, encoding):
     except duckdb.InvalidInputException:
         return  # A refusal loses nothing.
     assert rows == [(1, "Lyon")]
-
-
-@pytest.mark.parametrize(
-    "constructor", [pytest.param("union_value", marks=OPEN_BUG), pytest.param("struct_pack", id="control")]
-)
-def test_equal_intervals_in_variables(small_cluster, constructor):
-    table_name = generate_table_name()
-    small_cluster.create_table(table_name, "SELECT DATE '2024-01-01' + range::INTEGER AS day FROM range(5)")
-    connection = small_cluster.connect().execute(LIMITS)
-    connection.execute(f"SET VARIABLE a = {constructor}(i := INTERVAL 1 MONTH)")
-    connection.execute(f"SET VARIABLE b = {constructor}(i := INTERVAL 30 DAY)")
-    sql = f"SELECT min(day + (getvariable('a')).i), min(day + (getvariable('b')).i) FROM wh.{table_name}"
-    assert connection.execute(sql).fetchone() == (datetime.datetime(2024, 2, 1), datetime.datetime(2024, 1, 31))
