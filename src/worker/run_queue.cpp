@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 namespace splitplan {
 namespace {
@@ -12,9 +13,12 @@ namespace {
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
 constexpr std::chrono::milliseconds kUpdateInterval{250};
-/// The threshold is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
-/// while large queries wait, which delays them further.
-constexpr double kAveragedQueryCount = 512;
+/// The threshold is a moving average over the queries of about this duration. If it lags behind a heavier workload,
+/// ordinary queries count as large, and wait for as long as it lags.
+constexpr std::chrono::duration<double> kAveragedDuration = std::chrono::seconds(5);
+/// Over few queries the average oscillates, because it falls while large queries wait, which delays them further.
+constexpr double kMinAveragedQueryCount = 32;
+constexpr double kMaxAveragedQueryCount = 512;
 /// The threshold is this multiple of the mean service, in which a query counts at most the threshold. So fewer than one
 /// query in this many exceeds it, and how far they exceed it has no effect.
 constexpr double kThresholdPerMean = 4;
@@ -45,7 +49,8 @@ RunQueue::SizeClass ClassifyService(double relative_service) {
 
 }  // namespace
 
-RunQueue::RunQueue(const SchedulerOptions& options) : options_(options), threshold_(kMinThreshold) {}
+RunQueue::RunQueue(const SchedulerOptions& options)
+    : options_(options), threshold_(kMinThreshold), averaged_query_count_(kMinAveragedQueryCount) {}
 
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
@@ -54,7 +59,10 @@ RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& g
     Group& group = position->second;
     if (is_new) {
         group.start_time = now - profile.age;
-        threshold_ = std::max(threshold_ * (1 - (1 / kAveragedQueryCount)), kMinThreshold);
+        const double decay = std::exp((std::exchange(last_arrival_time_, now) - now) / kAveragedDuration);
+        averaged_query_count_ =
+            std::clamp((averaged_query_count_ * decay) + 1, kMinAveragedQueryCount, kMaxAveragedQueryCount);
+        threshold_ = std::max(threshold_ * (1 - (1 / averaged_query_count_)), kMinThreshold);
     }
     RaiseService(group, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
@@ -267,7 +275,7 @@ RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const
 void RunQueue::RaiseService(Group& group, std::chrono::nanoseconds service) {
     const auto counted_service = std::min<std::chrono::duration<double>>(service, threshold_);
     if (counted_service > group.attained_service) {
-        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / kAveragedQueryCount;
+        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / averaged_query_count_;
     }
     group.attained_service = std::max(group.attained_service, service);
 }

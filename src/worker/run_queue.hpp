@@ -133,6 +133,8 @@ private:
     /// The part of `large_share` that has accrued while large groups waited, and that they have not used.
     std::chrono::duration<double> large_credit_{0};
     std::chrono::duration<double> threshold_;  ///< The service above which a query is large.
+    double averaged_query_count_;              ///< The number of queries that the threshold averages.
+    TimePoint last_arrival_time_;
     TimePoint next_update_time_;
 };
 

@@ -126,6 +126,16 @@ TEST_P(RunQueueTest, FrequentLargeQueriesDoNotMakeSmallerOnesTypical) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
 }
 
+TEST_P(RunQueueTest, FollowsHeavierWorkloadWithinFewQueriesIfTheyArriveSlowly) {
+    for (int index = 0; index < 40; ++index) {
+        queue_.FinishTask(StartTasks("heavy " + std::to_string(index), 1, /*service=*/10), now_);
+        now_ += 200ms;
+    }
+    AddQuery("older", /*age=*/20, /*service=*/10);
+    AddQuery("newer", /*age=*/10, /*service=*/2);
+    EXPECT_THAT(PopAllQueries(), ElementsAre("older", "newer"));
+}
+
 TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
     AddQuery("very large", /*age=*/300, /*service=*/48);
     AddQuery("large", /*age=*/250, /*service=*/12);

@@ -1,0 +1,20 @@
+# threshold_lags_behind_workload
+
+**Found by.** CI, in the control of [short_query_waits_for_memory](bug-short_query_waits_for_memory.md). It had failed once
+before, and that was wrongly attributed to the machine's load.
+
+**Symptom.** Beside 29 sessions on a saturated worker, a query of 0.26 CPU seconds took 12 to 15 s, while the median was 0.3 s.
+
+**Cause.** A log of the run queue showed it. The threshold for large queries starts at 10 ms and averaged 512 queries. At 8
+queries per second it needed more than a minute to reach the workload's level. Until then, queries that were smaller than the
+mean counted as large, with a delay factor of up to 300. The same lag follows any change from light to heavy queries.
+
+**Fix.** The average spans the queries of the last 5 s, at least 32 and at most 512. Above 100 queries per second nothing changes.
+
+A higher minimum threshold was rejected without a run: it would also delay the moment at which a runaway query becomes background.
+
+**Cost.** The smallest of those queries no longer overtake the misclassified ones. In the test, on a machine with a load average of 60, the
+slowest short query took 7 s, and the median rose to 3 s. The benchmarks were not repeated.
+
+**Test.** `FollowsHeavierWorkloadWithinFewQueriesIfTheyArriveSlowly` in `tests/unit/worker/run_queue_test.cpp`, and the unchanged
+control in `tests/bugs/promises/test_short_query_waits_for_memory.py`.
