@@ -32,6 +32,7 @@ void* FindOriginalAddress(const char* symbol) {
 void LinkDuckDbHooks() {
     LinkMemoryFaultHooks();
     LinkAggregateStateHooks();
+    LinkAggregateFinalizerHooks();
 }
 
 }  // namespace splitplan

@@ -10,6 +10,8 @@ void LinkDuckDbHooks();
 void LinkMemoryFaultHooks();
 /// The same for aggregate_state_hooks.cpp.
 void LinkAggregateStateHooks();
+/// The same for aggregate_finalizers.cpp.
+void LinkAggregateFinalizerHooks();
 
 /// Returns the definition of `symbol` in libduckdb. Throws INTERNAL.
 void* FindOriginalAddress(const char* symbol);

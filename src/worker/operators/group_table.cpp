@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "containment/aggregate_finalizers.hpp"
 #include "containment/allocation_hooks.hpp"
 #include "planner/value_summaries.hpp"
 #include "worker/operators/compact_sum.hpp"
@@ -155,7 +156,7 @@ void GroupTable::ConvertRows(duckdb::DataChunk& input, duckdb::DataChunk& output
         };
         UpdateStates(call, input, /*groups=*/nullptr, rows.data());
         select_states();
-        function.finalize(states_, data, output.data[column_index++], row_count, 0);
+        RunFinalizer(function, [&] { function.finalize(states_, data, output.data[column_index++], row_count, 0); });
     }
     output.SetCardinality(row_count);
 }
@@ -307,8 +308,9 @@ bool GroupTable::ReadGroups(duckdb::DataChunk& output) {
     }
     for (const Call& call : calls_) {
         duckdb::AggregateInputData data(call.expression->bind_info.get(), state_memory_);
-        call.expression->function.finalize(states_, data, output.data[column_index++],
-                                           SelectStates(call, read_group_count_), 0);
+        const duckdb::AggregateFunction& function = call.expression->function;
+        const auto state_count = SelectStates(call, read_group_count_);
+        RunFinalizer(function, [&] { function.finalize(states_, data, output.data[column_index++], state_count, 0); });
     }
     output.SetCardinality(count);
     if (HasGroupingSets(aggregate_)) {
