@@ -8,8 +8,9 @@ a join and had no location in the statement, or were subqueries of similar views
 **Cause.** To evaluate a volatile subquery in `nullif` once, columns whose plans had equal locations were taken for
 copies. Locations of different statements collide, and many references have none.
 
-**Fix.** That rewrite is removed. The bound plan has no proof that two subqueries are copies.
+**Fix.** That rewrite is removed. Its [replacement](bug-volatile_expression_evaluations.md) first proves that the
+`CASE` is an expansion, so it does not change a searched `CASE`.
 
-**Cost.** A volatile subquery as such an operand is evaluated twice again (volatile_expression_evaluations).
+**Cost.** None.
 
 **Test.** `tests/bugs/wrong_answers/test_case_else_reads_another_column.py`

@@ -10,12 +10,9 @@ the frame, frames that may start after their end, an overflow that selects the p
 extrapolation that swaps its points with the wrong sign.
 
 **Fix.** `CorrectWindowFrames` selects the general algorithm for `mad` and `mode`, turns that `first_value` into
-`nth_value`, and clamps offsets so that an empty frame ends where it starts. `fill` of integers and decimals also runs
-in 128 bits, whose code is right, and that result replaces one that differs. Using it alone lost digits above 2^53.
-`fill` of dates and times also runs on the negated count of units, which is exact where the values decrease, and on a
-`DOUBLE`, which selects between the two results.
+`nth_value`, and clamps offsets so that an empty frame ends where it starts. The correction of `fill` is in
+[fill_changes_interpolated_values](bug-fill_changes_interpolated_values.md).
 
-**Cost.** Those `mad` and `mode` calls take time proportional to the frame for each row. `fill` runs twice, or three
-times for dates and times.
+**Cost.** Those `mad` and `mode` calls take time proportional to the frame for each row.
 
 **Tests.** `tests/bugs/inherited/test_window_frame_edge_cases.py` and `tests/sql/test_window_frames.py`.

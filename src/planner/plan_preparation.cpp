@@ -19,6 +19,7 @@
 #include "planner/corrections/sort_keys.hpp"
 #include "planner/corrections/struct_updates.hpp"
 #include "planner/corrections/subqueries.hpp"
+#include "planner/corrections/subquery_operands.hpp"
 #include "planner/corrections/volatile_operands.hpp"
 #include "planner/corrections/window_frames.hpp"
 #include "planner/joins/one_sided_predicates.hpp"
@@ -33,6 +34,7 @@ struct Pass {
 };
 
 constexpr auto kPasses = std::to_array<Pass>({
+    {.phase = PlanPhase::kBound, .run = ShareSubqueryOperands},
     {.phase = PlanPhase::kBound, .run = RebindTimeZoneCasts},
     {.phase = PlanPhase::kBound, .run = CheckFloatCasts},
     {.phase = PlanPhase::kBound, .run = RejoinCorrelatedCtes},
@@ -50,8 +52,8 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = ProjectVolatileOperands},
     {.phase = PlanPhase::kBound, .run = EmptyInvertedRangeFrames},
     {.phase = PlanPhase::kBound, .run = CompleteNthValues},
-    {.phase = PlanPhase::kBound, .run = WidenFillArguments},
-    {.phase = PlanPhase::kBound, .run = ShareCaseOperands},
+    {.phase = PlanPhase::kBound, .run = CorrectFillCalls},
+    {.phase = PlanPhase::kBound, .run = ShareVolatileOperands},
     {.phase = PlanPhase::kBound, .run = KeepLossyCasts},
     {.phase = PlanPhase::kBound, .run = KeepNegatingProducts},
     {.phase = PlanPhase::kBound, .run = RestrictEqualOrNullRule},

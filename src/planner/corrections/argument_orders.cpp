@@ -112,7 +112,15 @@ void CorrectArgumentOrder(duckdb::ClientContext& context, BoundWindowExpression&
             AdjustLeadOffset(context, call, std::move(is_outside_frame));
         }
     }
-    if (is_prefix && call.type != WINDOW_AGGREGATE) {
+    if (is_prefix && call.type == WINDOW_FILL) {
+        // `fill` computes on its first key, and ignores the window's order if it has its own.
+        call.orders.clear();
+        call.start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+        call.end = duckdb::WindowBoundary::UNBOUNDED_FOLLOWING;
+        call.start_expr.reset();
+        call.end_expr.reset();
+        call.expr_stats.clear();
+    } else if (is_prefix && call.type != WINDOW_AGGREGATE) {
         call.arg_orders.emplace(call.arg_orders.begin(), duckdb::OrderType::ASCENDING,
                                 duckdb::OrderByNullType::NULLS_LAST, MakeConstant(Value::UTINYINT(0)));
     }

@@ -6,8 +6,10 @@
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
 #include <algorithm>
+#include <set>
 
 #include "planner/corrections/input_projection.hpp"
+#include "planner/corrections/operand_copies.hpp"
 #include "planner/corrections/single_evaluation.hpp"
 #include "planner/determinism.hpp"
 #include "planner/placement/column_references.hpp"
@@ -18,49 +20,6 @@ namespace {
 
 using duckdb::ExpressionIterator;
 using duckdb::ExpressionType;
-
-/// The copies of one expression of the statement.
-using OperandCopies = std::vector<ExpressionPointer*>;
-
-/// Skips the casts and collation calls that the binder has added, which have no location of their own in the statement.
-ExpressionPointer& SkipConversions(ExpressionPointer& expression) {
-    ExpressionPointer* operand = nullptr;
-    if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(expression.get())) {
-        operand = &cast->child;
-    } else if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(expression.get());
-               call != nullptr && call->children.size() == 1 && !call->GetQueryLocation().IsValid()) {
-        operand = call->children.data();
-    }
-    const auto location = expression->GetQueryLocation();
-    return operand != nullptr && (!location.IsValid() || location == (*operand)->GetQueryLocation())
-               ? SkipConversions(*operand)
-               : expression;
-}
-
-/// In a lambda function, each occurrence of a captured column has its own index.
-ExpressionPointer CopyWithoutReferenceIndexes(const duckdb::Expression& expression) {
-    auto copy = expression.Copy();
-    ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
-        copy, [](duckdb::BoundReferenceExpression& reference, ExpressionPointer&) { reference.index = 0; });
-    return copy;
-}
-
-std::vector<duckdb::idx_t> ListLocations(duckdb::Expression& expression) {
-    std::vector<duckdb::idx_t> locations;
-    ForEachSubexpression(expression, [&](const duckdb::Expression& node) {
-        if (node.GetQueryLocation().IsValid()) {
-            locations.push_back(node.GetQueryLocation().GetIndex());
-        }
-    });
-    return locations;
-}
-
-/// Unlike an expression that the statement repeats, a copy has the locations of its original.
-bool IsCopyOf(duckdb::Expression& expression, duckdb::Expression& original) {
-    const auto locations = ListLocations(original);
-    return !locations.empty() && ListLocations(expression) == locations &&
-           CopyWithoutReferenceIndexes(expression)->Equals(*CopyWithoutReferenceIndexes(original));
-}
 
 /// Returns the parts of `expression` that are copies of `x` if it is the expansion of `nullif(x, y)` or `CASE x WHEN`.
 OperandCopies ListPossibleCopies(duckdb::Expression& expression) {
@@ -79,44 +38,68 @@ OperandCopies ListPossibleCopies(duckdb::Expression& expression) {
     return copies;
 }
 
-/// Returns the copies of a volatile `x` in the expansion of `nullif(x, y)` or `CASE x WHEN`.
-OperandCopies FindCaseOperandCopies(duckdb::Expression& expression) {
-    OperandCopies copies = ListPossibleCopies(expression);
-    if (copies.empty()) {
-        return {};
+/// Keeps the copies of the first operand of each group, and the groups in which it is volatile and repeated.
+void KeepVolatileCopies(std::vector<OperandCopies>& groups) {
+    std::erase_if(groups, [](const OperandCopies& copies) { return copies.size() < 2 || !IsVolatile(**copies[0]); });
+    for (OperandCopies& copies : groups) {
+        duckdb::Expression& operand = **copies[0];
+        std::erase_if(copies, [&](const ExpressionPointer* copy) { return !IsCopyOf(**copy, operand); });
     }
-    duckdb::Expression& operand = **copies[0];
-    if (!IsVolatile(operand)) {
-        return {};
-    }
-    std::erase_if(copies, [&](const ExpressionPointer* copy) { return !IsCopyOf(**copy, operand); });
-    return copies;
+    std::erase_if(groups, [](const OperandCopies& copies) { return copies.size() < 2; });
 }
 
-void ShareCaseOperand(duckdb::ClientContext& context, ExpressionPointer& expression) {
-    const auto copies = FindCaseOperandCopies(*expression);
-    if (copies.size() < 2) {
+void ShareOperands(duckdb::ClientContext& context, const BuiltInMacros& macros, ExpressionPointer& expression) {
+    std::vector<OperandCopies> groups{ListPossibleCopies(*expression)};
+    KeepVolatileCopies(groups);
+    if (groups.empty()) {
+        groups = macros.FindArgumentCopies(*expression);
+        KeepVolatileCopies(groups);
+    }
+    if (groups.empty()) {
         return;
     }
     ExpressionList arguments;
-    const auto operand = AddArgument(arguments, std::move(*copies[0]));
+    std::set<const ExpressionPointer*> shared_operands;
+    for (const OperandCopies& copies : groups) {
+        const auto operand = AddArgument(arguments, std::move(*copies[0]));
+        for (ExpressionPointer* copy : copies) {
+            *copy = operand->Copy();
+            shared_operands.insert(copy);
+        }
+    }
     const std::function<void(ExpressionPointer&)> capture_inputs = [&](ExpressionPointer& node) {
-        if (std::ranges::count(copies, &node) > 0) {
-            node = operand->Copy();
-        } else if (node->type == ExpressionType::BOUND_COLUMN_REF || node->type == ExpressionType::BOUND_REF ||
-                   node->type == ExpressionType::VALUE_PARAMETER) {
+        if (shared_operands.contains(&node)) {
+            return;
+        }
+        if (node->type == ExpressionType::BOUND_COLUMN_REF || node->type == ExpressionType::BOUND_REF ||
+            node->type == ExpressionType::VALUE_PARAMETER) {
             node = AddArgument(arguments, std::move(node));
         } else {
             ExpressionIterator::EnumerateChildren(*node, capture_inputs);
         }
     };
-    *copies[0] = operand->Copy();
     capture_inputs(expression);
     const auto location = expression->GetQueryLocation();
     auto alias = expression->alias;
     expression = EvaluateOnce(context, std::move(arguments), std::move(expression));
     expression->SetQueryLocation(location);
     expression->alias = std::move(alias);
+}
+
+/// `list_intersect` has its second list in a lambda function, which runs for each element. Makes it a captured value.
+void CaptureIntersectedList(const BuiltInMacros& macros, duckdb::Expression& expression) {
+    ExpressionPointer* list = macros.FindIntersectedList(expression);
+    if (list == nullptr || !IsVolatile(**list)) {
+        return;
+    }
+    // Index 0 is the element in the body, and the first list among the arguments.
+    auto& arguments = expression.Cast<duckdb::BoundFunctionExpression>().children;
+    ExpressionIterator::VisitExpressionMutable<duckdb::BoundReferenceExpression>(
+        *list, [&](const duckdb::BoundReferenceExpression& reference, ExpressionPointer& node) {
+            node = arguments.at(reference.index)->Copy();
+        });
+    arguments.push_back(std::move(*list));
+    *list = duckdb::make_uniq<duckdb::BoundReferenceExpression>(arguments.back()->return_type, arguments.size() - 1);
 }
 
 void CollectCopies(ExpressionPointer& root, duckdb::Expression& original, OperandCopies& copies) {
@@ -143,7 +126,7 @@ OperandCopies FindRangeKeyCopies(duckdb::BoundWindowExpression& call) {
 }
 
 /// Finds one volatile expression over the first child of `node` that would be evaluated several times for a row.
-OperandCopies FindRepeatedOperand(duckdb::LogicalOperator& node) {
+OperandCopies FindRepeatedOperand(const BuiltInMacros& macros, duckdb::LogicalOperator& node) {
     std::vector<ExpressionPointer*> operands;
     if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node);
         join != nullptr && join->join_type == duckdb::JoinType::MARK && join->conditions.size() > 1) {
@@ -151,6 +134,11 @@ OperandCopies FindRepeatedOperand(duckdb::LogicalOperator& node) {
             operands.push_back(&condition.left);
         }
     } else if (auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node)) {
+        auto argument_groups = macros.FindArgumentCopies(*aggregate);
+        KeepVolatileCopies(argument_groups);
+        if (!argument_groups.empty()) {
+            return argument_groups[0];
+        }
         for (auto& group : aggregate->groups) {
             operands.push_back(&group);
         }
@@ -175,9 +163,11 @@ OperandCopies FindRepeatedOperand(duckdb::LogicalOperator& node) {
 }  // namespace
 
 void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan) {
+    const BuiltInMacros macros(context.client);
     VisitPaths(*plan, [&](const AncestorPath& path) {
         duckdb::LogicalOperator& node = *path.back();
-        for (auto copies = FindRepeatedOperand(node); !copies.empty(); copies = FindRepeatedOperand(node)) {
+        for (auto copies = FindRepeatedOperand(macros, node); !copies.empty();
+             copies = FindRepeatedOperand(macros, node)) {
             auto operand = (*copies[0])->Copy();
             auto& projection = ProjectInput(context.optimizer->binder, path, /*child_index=*/0);
             const duckdb::ColumnBinding column(projection.GetTableIndex()[0], projection.expressions.size());
@@ -189,8 +179,12 @@ void ProjectVolatileOperands(const PassContext& context, OperatorPointer& plan) 
     });
 }
 
-void ShareCaseOperands(const PassContext& context, OperatorPointer& plan) {
-    RewriteSubexpressions(*plan, std::bind_front(ShareCaseOperand, std::ref(context.client)));
+void ShareVolatileOperands(const PassContext& context, OperatorPointer& plan) {
+    const BuiltInMacros macros(context.client);
+    RewriteSubexpressions(*plan, [&](ExpressionPointer& expression) {
+        CaptureIntersectedList(macros, *expression);
+        ShareOperands(context.client, macros, expression);
+    });
 }
 
 }  // namespace splitplan

@@ -1,6 +1,5 @@
 #include "planner/corrections/window_frames.hpp"
 
-#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
@@ -9,8 +8,8 @@
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 
 #include <duckdb/execution/expression_executor.hpp>
+#include "planner/corrections/fill_results.hpp"
 #include "planner/placement/subexpressions.hpp"
-#include "planner/pruning/monotonic_calls.hpp"
 
 namespace splitplan {
 namespace {
@@ -165,144 +164,6 @@ void CorrectCall(duckdb::ClientContext& context, BoundWindowExpression& call) {
     }
 }
 
-/// Adds a copy of the `fill` call `column` of `window` in 128 bits, which has the precision of a DOUBLE. Returns the
-/// expression that selects its result where the original differs by more than that precision.
-ExpressionPointer BuildWideFillCase(duckdb::ClientContext& context, duckdb::LogicalOperator& window,
-                                    duckdb::ColumnBinding column) {
-    constexpr double kRelativeError = 0x1p-48;
-    const duckdb::LogicalType type = window.expressions[column.column_index]->return_type;
-    const auto wide_type = type.IsIntegral() ? LogicalTypeId::HUGEINT
-                                             : duckdb::LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_DECIMAL,
-                                                                            duckdb::DecimalType::GetScale(type));
-    const auto narrow_result = MakeColumnReference(type, column);
-    const auto wide_result = MakeColumnReference(wide_type, {column.table_index, window.expressions.size()});
-    window.expressions.push_back(window.expressions[column.column_index]->Copy());
-    auto& copy = window.expressions.back()->Cast<BoundWindowExpression>();
-    copy.return_type = wide_type;
-    copy.children[0] = BoundCastExpression::AddCastToType(context, std::move(copy.children[0]), wide_type);
-
-    const auto cast_to_double = [&](const ExpressionPointer& number) {
-        return BoundCastExpression::AddCastToType(context, number->Copy(), LogicalTypeId::DOUBLE);
-    };
-    const auto make_magnitude = [&](const std::string& name, ExpressionPointer operand) {
-        auto result =
-            BindScalarCall(context, name, MakeExpressionList(cast_to_double(wide_result), std::move(operand)));
-        return BindScalarCall(context, "abs", MakeExpressionList(std::move(result)));
-    };
-    auto agrees =
-        MakeComparison(ExpressionType::COMPARE_LESSTHANOREQUALTO, make_magnitude("-", cast_to_double(narrow_result)),
-                       make_magnitude("*", MakeConstant(Value::DOUBLE(kRelativeError))));
-    // `fill` returns NULL for a value that its type cannot hold.
-    return duckdb::make_uniq<duckdb::BoundCaseExpression>(
-        std::move(agrees), narrow_result->Copy(),
-        BoundCastExpression::AddCastToType(context, wide_result->Copy(), type, /*try_cast=*/true));
-}
-
-/// Converts between a date or time type and a BIGINT that counts its smallest unit.
-class TemporalUnits {
-public:
-    TemporalUnits(duckdb::ClientContext& context, duckdb::LogicalType type)
-        : context_(context), type_(std::move(type)) {}
-
-    static bool SupportsType(const duckdb::LogicalType& type) {
-        return pruning::GetUnitsPerDay(type) > 0 || type.id() == LogicalTypeId::TIME;
-    }
-
-    /// The count of an infinite value is NULL, so `fill` ignores it as it ignores the value.
-    [[nodiscard]] ExpressionPointer ConvertToCount(ExpressionPointer value) const {
-        if (type_.id() == LogicalTypeId::DATE || type_.id() == LogicalTypeId::TIMESTAMP_NS) {
-            auto is_finite = BindCall("isfinite", value->Copy());
-            value = MakeValueOrNull(std::move(is_finite), std::move(value));
-        }
-        switch (type_.id()) {
-            case LogicalTypeId::DATE:
-                return BindCall("-", std::move(value), MakeConstant(Value::DATE(duckdb::date_t::epoch())));
-            case LogicalTypeId::TIMESTAMP_NS:
-                return BindCall("epoch_ns", std::move(value));
-            case LogicalTypeId::TIMESTAMP_SEC:
-            case LogicalTypeId::TIMESTAMP_MS:
-                return BindCall("//", BindCall("epoch_us", AddCast(std::move(value), LogicalTypeId::TIMESTAMP)),
-                                MakeMicrosecondsPerUnit());
-            default:
-                return BindCall("epoch_us", std::move(value));
-        }
-    }
-
-    [[nodiscard]] ExpressionPointer ConvertFromCount(ExpressionPointer count) const {
-        switch (type_.id()) {
-            case LogicalTypeId::DATE:
-                return BindCall("+", MakeConstant(Value::DATE(duckdb::date_t::epoch())),
-                                AddCast(std::move(count), LogicalTypeId::INTEGER));
-            case LogicalTypeId::TIME:
-                return BindCall("+", MakeConstant(Value::TIME(duckdb::dtime_t(0))),
-                                BindCall("to_microseconds", std::move(count)));
-            case LogicalTypeId::TIMESTAMP_NS:
-                return BindCall("make_timestamp_ns", std::move(count));
-            case LogicalTypeId::TIMESTAMP_TZ:
-                return BindCall("make_timestamptz", std::move(count));
-            default:
-                return AddCast(BindCall("make_timestamp", BindCall("*", std::move(count), MakeMicrosecondsPerUnit())),
-                               type_);
-        }
-    }
-
-private:
-    template <typename... Arguments>
-    [[nodiscard]] ExpressionPointer BindCall(const std::string& name, Arguments... arguments) const {
-        return BindScalarCall(context_, name, MakeExpressionList(std::move(arguments)...));
-    }
-
-    [[nodiscard]] ExpressionPointer AddCast(ExpressionPointer value, const duckdb::LogicalType& type) const {
-        return BoundCastExpression::AddCastToType(context_, std::move(value), type);
-    }
-
-    [[nodiscard]] ExpressionPointer MakeMicrosecondsPerUnit() const {
-        return MakeConstant(Value::BIGINT(duckdb::Interval::MICROS_PER_DAY / pruning::GetUnitsPerDay(type_)));
-    }
-
-    duckdb::ClientContext& context_;
-    duckdb::LogicalType type_;
-};
-
-/// Adds two copies of the temporal `fill` call `column` of `window`. One fills the negated values, and so is exact
-/// where they decrease. The other estimates the result as a DOUBLE. Returns the expression that selects the original
-/// or the negated result, whichever is closer to the estimate.
-ExpressionPointer BuildTemporalFillCase(duckdb::ClientContext& context, duckdb::LogicalOperator& window,
-                                        duckdb::ColumnBinding column) {
-    const auto& call = window.expressions[column.column_index]->Cast<BoundWindowExpression>();
-    const TemporalUnits units(context, call.return_type);
-    const auto add_fill_call = [&](ExpressionPointer argument) {
-        auto result = MakeColumnReference(argument->return_type, {column.table_index, window.expressions.size()});
-        window.expressions.push_back(call.Copy());
-        auto& copy = window.expressions.back()->Cast<BoundWindowExpression>();
-        copy.return_type = argument->return_type;
-        copy.children[0] = std::move(argument);
-        return result;
-    };
-    const auto negate = [&](ExpressionPointer number) {
-        return BindScalarCall(context, "-", MakeExpressionList(std::move(number)));
-    };
-    const auto cast_to_double = [&](ExpressionPointer number) {
-        return BoundCastExpression::AddCastToType(context, std::move(number), LogicalTypeId::DOUBLE);
-    };
-    const auto count = units.ConvertToCount(call.children[0]->Copy());
-    const auto estimate = add_fill_call(cast_to_double(count->Copy()));
-    const auto mirrored_count = negate(add_fill_call(negate(count->Copy())));
-    const auto make_distance = [&](ExpressionPointer candidate) {
-        auto difference =
-            BindScalarCall(context, "-", MakeExpressionList(cast_to_double(std::move(candidate)), estimate->Copy()));
-        return BindScalarCall(context, "abs", MakeExpressionList(std::move(difference)));
-    };
-    auto original = MakeColumnReference(call.return_type, column);
-    auto is_closer = MakeComparison(ExpressionType::COMPARE_LESSTHAN, make_distance(mirrored_count->Copy()),
-                                    make_distance(units.ConvertToCount(original->Copy())));
-    // `fill` returns NULL for a value that its type cannot hold.
-    auto mirrored = MakeUnaryOperator(ExpressionType::OPERATOR_TRY, call.return_type,
-                                      units.ConvertFromCount(mirrored_count->Copy()));
-    return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(is_closer), std::move(mirrored),
-                                                          std::move(original));
-}
-
 using CallVisitor =
     std::function<void(duckdb::LogicalOperator& window, duckdb::ColumnBinding column, BoundWindowExpression& call)>;
 
@@ -347,16 +208,12 @@ void EmptyInvertedRangeFrames(const PassContext& context, OperatorPointer& plan)
     ReplaceResults(*plan, results);
 }
 
-void WidenFillArguments(const PassContext& context, OperatorPointer& plan) {
+void CorrectFillCalls(const PassContext& context, OperatorPointer& plan) {
     duckdb::column_binding_map_t<ExpressionPointer> results;
     VisitWindowCalls(
         *plan, [&](duckdb::LogicalOperator& window, duckdb::ColumnBinding column, const BoundWindowExpression& call) {
-            const duckdb::LogicalType& type = call.return_type;
-            if (call.type == ExpressionType::WINDOW_FILL && type.IsNumeric() && !type.IsFloating() &&
-                duckdb::GetTypeIdSize(type.InternalType()) <= sizeof(int64_t)) {
-                results[column] = BuildWideFillCase(context.client, window, column);
-            } else if (call.type == ExpressionType::WINDOW_FILL && TemporalUnits::SupportsType(type)) {
-                results[column] = BuildTemporalFillCase(context.client, window, column);
+            if (IsIntegerFillCall(call)) {
+                results[column] = BuildFillResult(context.client, window, column);
             }
         });
     ReplaceResults(*plan, results);

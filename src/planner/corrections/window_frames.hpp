@@ -16,8 +16,7 @@ void CorrectWindowFrames(const PassContext& context, OperatorPointer& plan);
 /// result of a second call with an empty ROWS frame.
 void EmptyInvertedRangeFrames(const PassContext& context, OperatorPointer& plan);
 
-/// `fill` extrapolates a decreasing sequence wrongly in integers of up to 64 bits. This takes those values from a call
-/// in 128 bits, or for dates and times from a call on the negated values.
-void WidenFillArguments(const PassContext& context, OperatorPointer& plan);
+/// Applies BuildFillResult.
+void CorrectFillCalls(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

@@ -112,7 +112,6 @@ def test_predicate_holds_for_every_draw(cluster, predicate):
     assert_same_rows(cluster, f"SELECT count(*) FROM wh.shipments, range(100) WHERE {predicate}", "SELECT 3000")
 
 
-@pytest.mark.xfail(reason="volatile_expression_evaluations", strict=False, raises=AssertionError)
 @pytest.mark.parametrize(
     "predicate",
     [
@@ -184,7 +183,63 @@ def test_repeated_subqueries_draw_separately(cluster, sql):
     assert_same_rows(cluster, sql, "SELECT 1")
 
 
-@pytest.mark.xfail(reason="volatile_expression_evaluations", strict=True)
 def test_argument_of_built_in_macro_is_evaluated_once(cluster):
     sql = "SELECT count(*) FROM wh.shipments, range(100) WHERE fmod(random() * 10, 3) NOT BETWEEN 0 AND 3"
     assert_same_rows(cluster, sql, "SELECT 0")
+
+
+DRAW = "floor(random() * 2)::INTEGER"
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        f"fmod(10, 3 + {DRAW}) IN (1, 2)",
+        f"fmod(10 + id * 12 + 12 * {DRAW}, 3 + {DRAW}) IN (1, 2)",
+        "fmod(fmod(random() * 100, 7), 3) BETWEEN 0 AND 3",
+        "list_max(list_transform(range(9), x -> abs(fmod(random() * 10 + x + id, 3) - 1.5))) <= 1.5",
+        f"round_even(2.5 + {DRAW} * 0.3, 0) IN (2, 3) AND round_even([2.5, 1.0][1 + {DRAW}], 0) IN (1, 2)",
+        f"roundbankers([2.5, 1.0][1 + {DRAW}]::DOUBLE, route * 0) IN (1, 2)",
+        f"split_part('a,b', ',', [1, NULL][1 + {DRAW}]) IS DISTINCT FROM ''",
+        f"split_part(['a,b', NULL][1 + {DRAW}], ',', 1) IS DISTINCT FROM ''",
+        f"array_pop_back([[1, 2], [3, 4, 5]][1 + {DRAW}]) IN ([1], [3, 4])",
+        f"len(list_intersect([id, id + 1], [id + {DRAW}, route - 5])) = 1",
+        f"list_transform(range(5), x -> len(array_intersect([x, x + 1], [x + {DRAW}, -1 - id]))) = [1, 1, 1, 1, 1]",
+        "fmod((SELECT random() * 10 + id + range), 3) BETWEEN 0 AND 3",
+        "fmod((SELECT random() * 1000) + random(), 3) BETWEEN 0 AND 3",
+        "fmod((SELECT range FROM range(1000) USING SAMPLE 1), 3) BETWEEN 0 AND 2",
+        f"coalesce(nullif(nullif((SELECT {DRAW} + {DRAW} + range * 0), 1), 2), 0) = 0",
+        f"nullif({DRAW} + id * 0 IN (SELECT route FROM plan WHERE route > 0), true) IS NOT TRUE",
+    ],
+)
+def test_macro_argument_is_drawn_once(cluster, predicate):
+    test_predicate_holds_for_every_draw(cluster, predicate)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT round(weighted_avg(1, random()) * wavg(id * 0 + 1, 1 + random()), 9) FROM wh.shipments",
+        f"SELECT DISTINCT weighted_avg([1, NULL][1 + {DRAW}], id + 1) FROM wh.shipments, range(100) GROUP BY route",
+        "SELECT (count(*) = 1500)::INTEGER FROM (SELECT nullif(nullif(ntile(2) OVER (ORDER BY random()), 1), 3) "
+        "AS tile FROM wh.shipments, range(100)) WHERE tile = 2",
+    ],
+)
+def test_aggregate_and_window_arguments_are_drawn_once(cluster, sql):
+    assert_same_rows(cluster, sql, "SELECT 1")
+
+
+@pytest.mark.parametrize(
+    ("definition", "expression"),
+    [
+        (f"draw() AS {DRAW}", "draw() - 1 * floor(draw() / 1)"),
+        (f"draw() AS {DRAW}", "CASE WHEN draw() = 1 THEN NULL ELSE draw() END"),
+        (f"draw(x) AS (SELECT {DRAW} + x * 0)", "CASE WHEN draw(range) = 1 THEN NULL ELSE draw(range) END"),
+        (f"draw(x) AS (SELECT {DRAW} + x * 0)", "CASE WHEN draw(range) = 1 THEN 0 WHEN draw(range) = 1 THEN 1 END"),
+        (f"draw(x) AS {DRAW} - x", "draw(draw(0))"),
+    ],
+)
+def test_calls_of_user_macro_draw_separately(cluster, definition, expression):
+    assert_same_rows(cluster, "SELECT count(*) FROM wh.shipments", "SELECT 30")
+    connection = cluster.connect().execute(f"CREATE MACRO {definition}")
+    assert connection.execute(f"SELECT max({expression}) FROM wh.shipments, range(200)").fetchall() == [(1,)]
