@@ -171,14 +171,22 @@ void DetectMissedTypes(IngestSession& session, const InputFile& file, const CsvO
     }
 }
 
-/// The sniffer takes a column whose only value is a code such as "F" or "NO" for Booleans.
-void DetectConstantCodes(IngestSession& session, const InputFile& file, std::vector<duckdb::LogicalType>& types) {
+/// The sniffer takes a column whose only value is a code such as "F" or "NO" for Booleans, and codes of three numbers,
+/// such as "100234-1-2", "4711 10 12" or "4711/1/2", for dates.
+void DetectCodes(IngestSession& session, const InputFile& file, const CsvOptions& options,
+                 std::vector<duckdb::LogicalType>& types) {
+    constexpr std::string_view kCodePattern =
+        R"(\s*(\d{5,}\D\d+\D\d+|\d+[ \\]\d+[ \\]\d+|(0\d|1[0-7]|2[2-9]|[3-9]\d)\d\d\D(\d\D\d+|\d+\D\d))\s*)";
     std::vector<std::string> indexes;
     for (size_t index = 0; index < types.size(); ++index) {
         if (types[index].id() == duckdb::LogicalTypeId::BOOLEAN) {
             indexes.push_back(
                 std::format("if(min({0}) = max({0}) AND lower(min({0})) NOT IN ('true', 'false'), {1}, NULL)",
                             GetInputColumnAlias(index), index));
+        } else if (types[index].IsTemporal() && !file.date_formats.contains(index) &&
+                   !options.date_format.starts_with("%Y") && !options.timestamp_format.starts_with("%Y")) {
+            indexes.push_back(std::format("if(bool_or(regexp_full_match({}, '{}')), {}, NULL)",
+                                          GetInputColumnAlias(index), kCodePattern, index));
         }
     }
     if (indexes.empty()) {
@@ -285,7 +293,7 @@ std::vector<duckdb::LogicalType> DetectCsvTypes(IngestSession& session, const In
         types[index] =
             format.find(':') == std::string::npos ? duckdb::LogicalTypeId::DATE : duckdb::LogicalTypeId::TIMESTAMP;
     }
-    DetectConstantCodes(session, file, types);
+    DetectCodes(session, file, options, types);
     DetectMissedTypes(session, file, options, types);
     return types;
 }

@@ -119,6 +119,23 @@ bool IsRepeatedStruct(const duckdb::vector<SchemaElement>& elements, size_t inde
            elements[index + 1].repetition_type == duckdb_parquet::FieldRepetitionType::REPEATED;
 }
 
+/// DuckDB renames the later of two fields whose names differ only in case, so their values would be matched by
+/// position. Checks the element at `index` and its descendants, and returns the index of the next element.
+size_t RejectDuplicateNames(const duckdb::vector<SchemaElement>& elements, size_t index, const std::string& prefix) {
+    duckdb::case_insensitive_set_t names;
+    for (int32_t child_count = elements[index++].num_children; child_count > 0; --child_count) {
+        if (const auto [position, is_new] = names.insert(elements[index].name); !is_new) {
+            throw Error(
+                ErrorCode::kUnsupported,
+                "the names of column '{0}{1}' and column '{0}{2}' are equal or differ only in case; rename one, or "
+                "write a VARIANT without shredding",
+                prefix, *position, elements[index].name);
+        }
+        index = RejectDuplicateNames(elements, index, prefix + elements[index].name + ".");
+    }
+    return index;
+}
+
 /// DuckDB narrows values by a file's bounds and folds tests for NULL by its counts, but those can be wrong, or in the
 /// signed order of the deprecated fields.
 void RemoveStatistics(duckdb_parquet::FileMetaData& metadata) {
@@ -162,6 +179,7 @@ private:
         auto& metadata = *const_cast<duckdb_parquet::FileMetaData*>(reader->GetFileMetadata());
         RemoveStatistics(metadata);
         bool has_changed = false;
+        RejectDuplicateNames(metadata.schema, 0, "");
         const auto lossy_types = ClassifyElements(metadata);
         for (size_t index = 0; auto& element : metadata.schema) {
             if (lossy_types[index++] == LossyType::kNone) {
@@ -298,25 +316,10 @@ struct ColumnDecoder {
         schema.type = LogicalType::STRUCT(std::move(field_types));
         schema.schema_type = duckdb::ParquetColumnSchemaType::COLUMN;
         RequireSupportedDepth(column_name, schema.type);
-        RejectRenamedKeys(schema);
         const std::string group = DecodeValue(value, schema).decoding_sql;
         return {.type = LogicalType::JSON(),
                 .default_type = LogicalType::JSON(),
                 .decoding_sql = std::format("decode_variant({}, {})", group.empty() ? value : group, BuildMessage(""))};
-    }
-
-    /// DuckDB renames a field that differs from another only in case. In a shredded VARIANT, that would alter a key.
-    void RejectRenamedKeys(const duckdb::ParquetColumnSchema& schema) const {
-        for (const auto& child : schema.children) {
-            if (schema.type.id() == LogicalTypeId::STRUCT && child.type.id() == LogicalTypeId::STRUCT &&
-                child.name != elements[child.schema_index].name) {
-                throw Error(ErrorCode::kUnsupported,
-                            "column '{}' is a shredded VARIANT whose key '{}' differs from another only in case; write "
-                            "it without shredding",
-                            column_name, elements[child.schema_index].name);
-            }
-            RejectRenamedKeys(child);
-        }
     }
 
     /// Makes `leaf` convert its dates or timestamps if the file has them in Spark's legacy calendar.
@@ -430,6 +433,7 @@ InputFile InspectParquetFile(IngestSession& session, const std::string& path) {
         for (const auto& entry : metadata.key_value_metadata) {
             entries.emplace(entry.key, entry.value);
         }
+        RejectDuplicateNames(metadata.schema, 0, "");
         const auto lossy_types = ClassifyElements(metadata);
         const SparkCalendar calendar = ReadSparkCalendar(entries);
         for (const auto& schema : reader.root_schema->children) {
