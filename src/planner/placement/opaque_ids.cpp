@@ -308,7 +308,8 @@ void AssignOpaqueIds(duckdb::ClientContext& context, RemoteFragment& fragment) {
         RetypeOperator(domains, node);
         for (auto& expression : node.expressions) {
             if (ClassifySelection(*expression) != ValueSelection::kNone &&
-                id_expressions.contains(GetArguments(*expression)[0].get())) {
+                std::ranges::any_of(GetArguments(*expression),
+                                    [&](const auto& argument) { return id_expressions.contains(argument.get()); })) {
                 RebindCall(context, *expression);
             }
         }

@@ -19,7 +19,7 @@ ValueSelection ClassifySelection(const duckdb::Expression& call);
 ExpressionList& GetArguments(duckdb::Expression& call);
 bool IsDistinctCall(const duckdb::Expression& call);
 
-/// Binds `call`, which ClassifySelection accepts, to the overload for a new type of its first argument.
+/// Binds `call`, which ClassifySelection accepts, to the overload for the new types of its arguments.
 void RebindCall(duckdb::ClientContext& context, duckdb::Expression& call);
 
 }  // namespace splitplan

@@ -28,6 +28,10 @@ bool IsSelectedArgument(Expression& parent, const Expression& child) {
     return ClassifySelection(parent) != ValueSelection::kNone && GetArguments(parent)[0].get() == &child;
 }
 
+bool IsSortKey(const duckdb::vector<duckdb::BoundOrderByNode>& orders, const Expression& operand) {
+    return std::ranges::any_of(orders, [&](const auto& order) { return order.expression.get() == &operand; });
+}
+
 /// Returns what `parent` must know about the value of its operand `child`.
 ColumnExposure GetOperandExposure(Expression& parent, const Expression& child) {
     if (IsNullTest(parent)) {
@@ -39,13 +43,22 @@ ColumnExposure GetOperandExposure(Expression& parent, const Expression& child) {
         }
         return IsDistinctCall(parent) ? kGrouped : kCarried;
     }
+    // The key of arg_min or arg_max.
+    if (ClassifySelection(parent) != ValueSelection::kNone && GetArguments(parent).size() == 2 &&
+        GetArguments(parent)[1].get() == &child && parent.type != ExpressionType::WINDOW_NTH_VALUE) {
+        return kRanked;
+    }
+    if (const auto* aggregate = dynamic_cast<const duckdb::BoundAggregateExpression*>(&parent);
+        aggregate != nullptr && aggregate->order_bys && IsSortKey(aggregate->order_bys->orders, child)) {
+        return kRanked;
+    }
     if (parent.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW) {
         const auto& window = parent.Cast<duckdb::BoundWindowExpression>();
         if (std::ranges::any_of(window.partitions, [&](const auto& key) { return key.get() == &child; })) {
             return kGrouped;
         }
         // fill interpolates along the sort key.
-        if (std::ranges::any_of(window.orders, [&](const auto& order) { return order.expression.get() == &child; })) {
+        if (IsSortKey(window.orders, child) || IsSortKey(window.arg_orders, child)) {
             return window.type == ExpressionType::WINDOW_FILL || IsRangeOperand(parent, child) ? kComputed : kRanked;
         }
     }
@@ -201,6 +214,22 @@ ValueDomain* ValueDomains::VisitCall(Expression& expression) {
     return domain;
 }
 
+ValueDomain* ValueDomains::VisitOffsetCall(Expression& expression) {
+    const auto& window = expression.Cast<duckdb::BoundWindowExpression>();
+    if (!window.default_expr) {
+        return VisitCall(expression);
+    }
+    std::vector<Operand> results;
+    for (const auto& operand : VisitOperands(expression)) {
+        if (operand.expression == window.children[0].get() || operand.expression == window.default_expr.get()) {
+            results.push_back(operand);
+        } else {
+            Expose(operand.domain, GetOperandExposure(expression, *operand.expression));
+        }
+    }
+    return MixOperands(results);
+}
+
 ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
     using enum ExpressionType;
     switch (expression.type) {
@@ -210,6 +239,9 @@ ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
             return MixOperands(VisitOperands(expression));
         case CASE_EXPR:
             return VisitCase(expression);
+        case WINDOW_LAG:
+        case WINDOW_LEAD:
+            return VisitOffsetCall(expression);
         case COMPARE_EQUAL:
         case COMPARE_NOTEQUAL:
         case COMPARE_DISTINCT_FROM:

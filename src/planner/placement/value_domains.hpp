@@ -62,6 +62,8 @@ private:
     std::vector<Operand> VisitOperands(duckdb::Expression& expression);
     ValueDomain* VisitCase(duckdb::Expression& expression);
     ValueDomain* VisitCall(duckdb::Expression& expression);
+    /// For lag and lead.
+    ValueDomain* VisitOffsetCall(duckdb::Expression& expression);
     ValueDomain* DeriveDomain(duckdb::Expression& expression);
 
     std::deque<ValueDomain> domains_;
