@@ -234,7 +234,7 @@ def find_sent_labels(client, proxy, plain_duckdb):
 @pytest.mark.parametrize(
     "expressions",
     [
-        "lag(tier) OVER (ORDER BY order_id), lead(tier, 1, 'web') OVER (ORDER BY order_id)",
+        "lag(tier) OVER (ORDER BY order_id), lead(tier, 1, if(sku > '', 'web'::tier, NULL)) OVER (ORDER BY order_id)",
         "median(tier) OVER (PARTITION BY channel), histogram(tier) OVER ()",
         "string_agg(DISTINCT tier) OVER (PARTITION BY tier)",
         "tier = channel, tier < channel, concat(tier, channel), hash(tier, channel)",
@@ -256,6 +256,11 @@ def find_sent_labels(client, proxy, plain_duckdb):
 )
 def test_enum_expression_sends_only_the_labels_of_uploaded_rows(find_sent_labels, expressions):
     assert find_sent_labels(f"SELECT order_id, {expressions} FROM {TIER_ORDERS}") == UPLOADED_LABELS
+
+
+def test_enum_with_constant_default_sends_no_label(find_sent_labels):
+    expressions = "lag(tier) OVER (ORDER BY order_id), lead(tier, 1, 'web') OVER (ORDER BY order_id)"
+    assert find_sent_labels(f"SELECT order_id, {expressions} FROM {TIER_ORDERS}") == set()
 
 
 @pytest.mark.parametrize(
