@@ -16,8 +16,13 @@ listing for a restore omits the records of earlier epochs from that snapshot id 
 all earlier epochs when an epoch lacks its first record, because a restored backup has such a log. Deleting the late
 record in a collection, because the record can arrive after it.
 
-**Cost.** One empty object for each restore, and one more listing in a restore. Earlier releases ignore the object. If
-one of them has already expired a restore's record, nothing identifies that restore's late records.
+**Earlier releases.** They expire a restore's record without storing that object. So if the catalog's oldest commit is of
+a later epoch than 1 and is no restore, a collection stores `epoch_starts/EPOCH/1`, which omits all earlier epochs. This
+needs the catalog: if that is lost before the first collection after the upgrade, the bucket alone cannot tell a late
+record from the batch of a restored backup. A unit test that deletes the object stands for the earlier release.
+
+**Cost.** Up to two empty objects for each restore, and one more listing in a restore. After a restore, a collection
+makes one more request to the catalog and to the object store. Earlier releases ignore the objects.
 
 **Tests.** `tests/bugs/lost_data/test_fenced_record_returns_after_expiry.py`,
-`FencedRecordStaysDiscardedAfterRestoreRecordExpires`.
+`FencedRecordStaysDiscardedAfterRestoreRecordExpires`, `FencedRecordStaysDiscardedIfEarlierReleaseExpiredRestoreRecord`.

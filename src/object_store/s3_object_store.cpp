@@ -147,11 +147,14 @@ Failure GetListingFailure(const model::ListObjectsV2Outcome& page) {
     return GetFailure(page);
 }
 
-/// Returns true if the access key lacks the permission for the request, or the store does not implement it.
+/// Returns true if the access key lacks the permission for the request, or the store does not implement it. Stores and
+/// gateways report that with various client errors.
 template <typename Outcome>
 bool IsRefused(const Outcome& outcome) {
-    return !outcome.IsSuccess() && (outcome.GetError().GetResponseCode() == HttpResponseCode::FORBIDDEN ||
-                                    outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_IMPLEMENTED);
+    const HttpResponseCode code = outcome.IsSuccess() ? HttpResponseCode::OK : outcome.GetError().GetResponseCode();
+    return code == HttpResponseCode::NOT_IMPLEMENTED ||
+           (code >= HttpResponseCode::BAD_REQUEST && code < HttpResponseCode::INTERNAL_SERVER_ERROR &&
+            code != HttpResponseCode::REQUEST_TIMEOUT && code != HttpResponseCode::TOO_MANY_REQUESTS);
 }
 
 /// Repeats `read` while it throws CORRUPT_OBJECT, which broken connections can cause by chance, until the loss is
@@ -296,9 +299,9 @@ public:
         bool is_refused = false;
         CallWithRetries("AbortMultipartUpload", upload.key, [&](const S3Client& client) {
             const auto outcome = client.AbortMultipartUpload(request);
-            is_refused = IsRefused(outcome);
             const bool is_absent =
                 !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_FOUND;
+            is_refused = !is_absent && IsRefused(outcome);
             return is_refused || is_absent ? std::nullopt : GetFailure(outcome);
         });
         return !is_refused;

@@ -56,7 +56,6 @@ std::optional<std::vector<LogPosition>> ProbePositions(ObjectStore& object_store
         return object_store.HasObject(
             MakeRecordKey({.catalog_epoch = first.catalog_epoch, .snapshot_id = snapshot_id}));
     };
-    auto is_fenced = std::async([&] { return object_store.HasObject(MakeFenceKey(first.catalog_epoch + 1)); });
     auto has_successor = std::async(has_record, first.snapshot_id + 1);
     std::vector<LogPosition> positions;
     if (has_record(first.snapshot_id)) {
@@ -64,6 +63,8 @@ std::optional<std::vector<LogPosition>> ProbePositions(ObjectStore& object_store
     } else if (first.snapshot_id == 0 || !has_record(first.snapshot_id - 1)) {
         return std::nullopt;
     }
+    // An earlier request could miss the fence of a restore whose listing missed the record of `first`.
+    auto is_fenced = std::async([&] { return object_store.HasObject(MakeFenceKey(first.catalog_epoch + 1)); });
     uint64_t next_id = first.snapshot_id + 1;
     for (bool has_next = has_successor.get(); has_next; has_next = has_record(++next_id)) {
         if (positions.size() == kMaxProbedRecordCount) {
@@ -125,7 +126,7 @@ proto::CommitRecord CommitLog::ReadRecord(const LogPosition& position) {
 
 std::optional<bool> CommitLog::CompareWithRecord(const proto::CommitRecord& record) {
     const LogPosition position = GetLogPosition(record);
-    if (!object_store_.HasObject(MakeRecordKey(position))) {
+    if (!HasRecord(position)) {
         return std::nullopt;
     }
     try {
@@ -138,11 +139,19 @@ std::optional<bool> CommitLog::CompareWithRecord(const proto::CommitRecord& reco
     }
 }
 
+bool CommitLog::HasRecord(const LogPosition& position) { return object_store_.HasObject(MakeRecordKey(position)); }
+
+void CommitLog::WriteEpochStart(const LogPosition& start) {
+    if (const std::string key = MakeKeyStem(start, kEpochStartPrefix); !object_store_.HasObject(key)) {
+        object_store_.PutObject(key, "");
+    }
+}
+
 std::vector<proto::CommitRecord> CommitLog::DeleteRecords(std::vector<proto::CommitRecord> records) {
     // A restore's record is the only evidence that a fenced catalog's later records were discarded.
     for (const proto::CommitRecord& record : records) {
         if (record.operation() == "restore") {
-            object_store_.PutObject(MakeKeyStem(GetLogPosition(record), kEpochStartPrefix), "");
+            WriteEpochStart(GetLogPosition(record));
         }
     }
     const auto get_key = [](const proto::CommitRecord& record) { return MakeRecordKey(GetLogPosition(record)); };

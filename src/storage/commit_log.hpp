@@ -42,6 +42,9 @@ public:
     proto::CommitRecord ReadRecord(const LogPosition& position);
     /// Returns whether the record at the position of `record` is of the same commit, or nullopt if none is intact.
     std::optional<bool> CompareWithRecord(const proto::CommitRecord& record);
+    bool HasRecord(const LogPosition& position);
+    /// Makes a restore ignore the records of earlier epochs from the snapshot_id of `start` on.
+    void WriteEpochStart(const LogPosition& start);
     /// Returns `records` without those that the object store refused to delete.
     std::vector<proto::CommitRecord> DeleteRecords(std::vector<proto::CommitRecord> records);
     /// Makes catalogs of earlier epochs stop serving.

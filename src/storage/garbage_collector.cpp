@@ -1,6 +1,7 @@
 #include "storage/garbage_collector.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -62,6 +63,16 @@ void ExcludeWriters(std::vector<std::string>& object_keys, const absl::flat_hash
     std::erase_if(object_keys, [&](const std::string& key) { return writer_prefixes.contains(GetWriterPrefix(key)); });
 }
 
+/// The deletion of objects does not depend on this listing, which is an optional feature of a store.
+std::vector<IncompleteUpload> TryListUploads(ObjectStore& object_store) {
+    try {
+        return object_store.ListIncompleteUploads(kDataPrefix);
+    } catch (const Error& error) {
+        spdlog::warn("this collection aborts no incomplete upload: {}", error.what());
+        return {};
+    }
+}
+
 /// Returns the keys of the objects and of the `uploads` whose writers can no longer commit.
 std::vector<std::string> ListCandidates(Database& database, const std::vector<IncompleteUpload>& uploads) {
     std::vector<std::string> object_keys = database.GetObjectStore().ListObjects(kDataPrefix, "");
@@ -120,6 +131,19 @@ size_t DeleteKeys(ObjectStore& object_store, const std::vector<std::string>& obj
     return refused_keys.size();
 }
 
+/// Returns an epoch start that covers every earlier epoch, if all their commits and the restore that ended them have
+/// expired. An earlier release stored none when it expired a restore's record.
+std::optional<LogPosition> FindExpiredEpochStart(Catalog& catalog) {
+    std::optional<LogPosition> start;
+    catalog.ScanHistory(1, [&](const proto::CommitRecord& oldest_record) {
+        if (oldest_record.snapshot().catalog_epoch() > 1 && oldest_record.operation() != "restore") {
+            start = {.catalog_epoch = oldest_record.snapshot().catalog_epoch(), .snapshot_id = 1};
+        }
+        return false;
+    });
+    return start;
+}
+
 /// Returns the number of records that the object store refused to delete. Their batch ids stay.
 size_t ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOptions& options) {
     const uint64_t head_id = database.PinHead()->GetId();
@@ -151,16 +175,21 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
     const proto::CommitRecord initial_head = database.PinHead()->GetRecord();
     AdvanceHorizon(database, options);
     ReachFaultPoint("collection.before_listing");
-    const auto uploads = database.GetObjectStore().ListIncompleteUploads(kDataPrefix);
+    const auto uploads = TryListUploads(database.GetObjectStore());
     std::vector<std::string> object_keys = ListCandidates(database, uploads);
 
     ReachFaultPoint("collection.before_marking");
     const SnapshotPointer horizon = PinHorizon(database);
     ExcludeRetainedObjects(database, *horizon, object_keys);
+    const auto expired_epoch_start =
+        initial_head.snapshot().catalog_epoch() > 1 ? FindExpiredEpochStart(database.GetCatalog()) : std::nullopt;
 
     // A restore that began at any time since initial_head was read is detected here. A later one reads this horizon.
     database.GetCommitLog().WriteHorizon(horizon->GetId());
     database.VerifyHead(initial_head);
+    if (expired_epoch_start) {
+        database.GetCommitLog().WriteEpochStart(*expired_epoch_start);
+    }
     ReachFaultPoint("collection.before_deletion");
     const size_t refused_object_count = DeleteKeys(database.GetObjectStore(), object_keys, uploads);
     const size_t refused_record_count = ExpireBatchIds(database, horizon->GetId(), options);

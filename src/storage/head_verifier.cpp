@@ -34,6 +34,8 @@ void HeadVerifier::VerifyHead(const proto::CommitRecord& head) {
     if (position.snapshot_id > 0) {
         if (positions.empty() || positions.front() != position) {
             commit_log_.WriteRecord(head, listing_time);
+            // A restore writes its fence and then lists the records, so it sees this record or is seen here.
+            CheckPositions(head, commit_log_.ListPositions(position));
         }
         AdvanceLastPosition(position);
     }

@@ -15,7 +15,7 @@ class ThrottlingHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.server.should_throttle(self.command, self.path):
             self.server.has_throttled.set()
-            status, headers, body = 503, [("Content-Length", len(SLOW_DOWN_BODY))], SLOW_DOWN_BODY
+            status, headers, body = self.server.error_status, [("Content-Length", len(SLOW_DOWN_BODY))], SLOW_DOWN_BODY
         else:
             with closing(HTTPConnection(self.server.target_address)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
@@ -39,6 +39,7 @@ class ThrottlingProxy(ThreadingHTTPServer):
         self.target_address = urlparse(target_endpoint).netloc
         self.throttle_requests(lambda method, path: False)
 
-    def throttle_requests(self, predicate: Callable[[str, str], bool]) -> None:
+    def throttle_requests(self, predicate: Callable[[str, str], bool], error_status: int = 503) -> None:
+        self.error_status = error_status
         self.has_throttled = threading.Event()
         self.should_throttle = predicate

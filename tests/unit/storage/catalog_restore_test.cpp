@@ -120,6 +120,20 @@ TEST_F(CatalogRestoreTest, FencedRecordStaysDiscardedAfterRestoreRecordExpires) 
     EXPECT_EQ(new_node.CountRows(), 15);
 }
 
+TEST_F(CatalogRestoreTest, FencedRecordStaysDiscardedIfEarlierReleaseExpiredRestoreRecord) {
+    InjectAction("commit.before_swap", [&] { RestoreNewCatalog(); });
+    EXPECT_THAT([&] { node.AppendRows("c", 4); }, ThrowsErrorCode(ErrorCode::kCommitResultUnknown));
+    new_node.AppendRows("d", 8);
+    CollectGarbage(new_node.database, {.retention = {}, .batch_id_retention = {}, .min_batch_id_count = 0});
+    store.DeleteObjects(store.ListObjects("epoch_starts/", ""));
+    new_node.CollectAllGarbage();
+
+    new_node.database.GetCatalog().ClearDatabase();
+    EXPECT_EQ(RestoreNewCatalog().commit_count, 1);
+    EXPECT_EQ(new_node.AppendRows("c", 4), 6);
+    EXPECT_EQ(new_node.CountRows(), 15);
+}
+
 TEST_F(CatalogRestoreTest, FencedCollectorDeletesNothing) {
     InjectAction("collection.before_listing", [&] {
         RestoreNewCatalog();
