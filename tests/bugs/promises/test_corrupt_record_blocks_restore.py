@@ -3,8 +3,6 @@
 import shutil
 import subprocess
 
-import pytest
-
 from bugs.faults_support import get_process
 from bugs.operator_support import (
     SMALL_CLUSTER,
@@ -18,7 +16,6 @@ from harness.cluster import BINARY_PATH, wait_until
 from harness.metrics import fetch_metrics
 
 
-@pytest.mark.xfail(reason="corrupt_record_blocks_restore", strict=True, raises=AssertionError)
 def test_restore_succeeds_after_scrub_of_corrupt_record(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     append_rows(cluster, "numbers", 0, 10)

@@ -1,5 +1,6 @@
 #include "storage/scrubber.hpp"
 
+#include "storage/catalog_restore.hpp"
 #include "unit/storage/database_fixture.hpp"
 
 namespace splitplan {
@@ -12,6 +13,13 @@ struct ScrubberTest : DatabaseFixture {
         write.change.table.set_name(name);
         node.CommitWrite(write);
         return {node.database.PinHead()->GetReference().manifest_key(), write.change.added_segments[0].object_key()};
+    }
+
+    void RunPass() {
+        Scrubber scrubber(node.database);
+        for (scrubber.StartPass(); !scrubber.IsPassFinished();) {
+            scrubber.VerifyNextObject();
+        }
     }
 };
 
@@ -27,6 +35,33 @@ TEST_F(ScrubberTest, DamagedNodeDoesNotEndThePass) {
         scrubber.VerifyNextObject();
     }
     EXPECT_EQ(scrubber.GetDamagedKeys(), (std::set{manifest_key, segment_key}));
+}
+
+TEST_F(ScrubberTest, RepairsCommitRecordsOnBothSidesOfTheHorizon) {
+    for (int index = 1; index <= 40; ++index) {
+        node.AppendRows(std::to_string(index), 1);
+        if (index == 20) {
+            ASSERT_EQ(node.CollectAllGarbage().horizon_snapshot_id, 20);
+        }
+    }
+    const std::vector<std::string> keys = store.ListObjects("commits/", "");
+    for (const size_t index : {0, 15, 31, 39}) {
+        store.PutObject(keys.at(index), "corrupt");
+    }
+    store.DeleteObjects({keys.at(1), keys.at(16), keys.at(32)});
+    RunPass();
+
+    node.database.GetCatalog().ClearDatabase();
+    EXPECT_EQ(RestoreCatalog(node.database.GetCatalog(), store).commit_count, 40);
+    EXPECT_EQ(TestNode(server, store).AppendRows("2", 1), 2);
+}
+
+TEST_F(ScrubberTest, StoresNoRecordThatACollectionHasDeleted) {
+    node.AppendRows("a", 1);
+    node.AppendRows("b", 1);
+    InjectAction("collection.before_batch_expiry", [&] { RunPass(); });
+    CollectGarbage(node.database, {.retention = {}, .batch_id_retention = {}, .min_batch_id_count = 0});
+    EXPECT_EQ(store.ListObjects("commits/", "").size(), 1);
 }
 
 }  // namespace
