@@ -18,7 +18,4 @@ failure. A replaced built-in overload is a [documented limit](../docs/guarantees
 
 ## Not yet tried
 
-- `HeadVerifier::VerifyHead` writes a missing record without listing the fences again. A coordinator that is paused across
-  a restore might serve an unacknowledged commit that the restore discarded.
 - `fill` of decreasing integers can differ from DuckDB by 1 where it interpolates.
-- A pin that a killed process of this release leaves has a 30-day lease, which a coordinator of 0.1.0 does not shorten.

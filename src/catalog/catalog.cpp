@@ -18,6 +18,11 @@ using etcdserverpb::KeyValue;
 constexpr uint32_t kDefaultLeaseTtlSeconds = 60;
 /// etcd's recommended maximum. A week of batch ids must fit.
 constexpr uint64_t kDefaultQuotaBytes = uint64_t{8} << 30;
+/// Longer than any pause of a catalog member.
+constexpr std::chrono::seconds kPinLeaseTtl = std::chrono::days(30);
+/// A release without pin timers can open a database of an earlier format, and then only etcd ends an abandoned pin.
+constexpr uint32_t kFirstPinTimerFormatVersion = 3;
+constexpr std::chrono::seconds kEarlierFormatPinLeaseTtl = std::chrono::hours(1);
 /// etcd's limit.
 constexpr int kMaxOperationCount = 128;
 /// The deletion of a record takes two operations.
@@ -115,6 +120,11 @@ Catalog::Catalog(const proto::CatalogConfig& config, ChannelPool& channels)
       lease_ttl_(config.lease_ttl_seconds() == 0 ? kDefaultLeaseTtlSeconds : config.lease_ttl_seconds()),
       quota_bytes_(config.quota_bytes() == 0 ? kDefaultQuotaBytes : config.quota_bytes()) {}
 
+std::chrono::seconds Catalog::GetPinLeaseTtl() const {
+    return std::max(lease_ttl_,
+                    head_format_version_ < kFirstPinTimerFormatVersion ? kEarlierFormatPinLeaseTtl : kPinLeaseTtl);
+}
+
 void Catalog::CheckQuota() {
     if (const uint64_t used_bytes = client_.GetUsedBytes(); used_bytes > quota_bytes_) {
         throw Error(ErrorCode::kUnavailable,
@@ -135,6 +145,7 @@ HeadState Catalog::ReadHead(const PinKey& pin) {
                     .has_pin = HasReadResult(response, 2),
                     .raft_term = response.header().raft_term(),
                     .member_index = member_index};
+    head_format_version_ = state.head ? state.head->format_version() : 0;
     const auto status = ParseReadResult<proto::HeadStatus>(response, 1);
     if (state.head && status && status->manifest_key() == state.head->snapshot().manifest_key()) {
         state.published_head = status->has_published_parent() ? status->published_parent() : *state.head;

@@ -1,6 +1,7 @@
 // The database's mutable state: head, history, batch ids, writer leases, pins and garbage collection horizon.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <optional>
@@ -61,6 +62,8 @@ public:
 
     EtcdClient& GetClient() { return client_; }
     [[nodiscard]] std::chrono::seconds GetLeaseTtl() const { return lease_ttl_; }
+    /// Returns the TTL for the etcd lease of a new pin; see pin_timers.hpp. Depends on the last result of ReadHead.
+    [[nodiscard]] std::chrono::seconds GetPinLeaseTtl() const;
 
     /// Throws if the catalog uses more than catalog.quota_bytes. Only commits are subject to the quota.
     void CheckQuota();
@@ -111,6 +114,7 @@ private:
     EtcdClient client_;
     std::chrono::seconds lease_ttl_;
     uint64_t quota_bytes_;
+    std::atomic<uint32_t> head_format_version_ = 0;
 };
 
 }  // namespace splitplan

@@ -14,9 +14,6 @@
 
 namespace splitplan {
 
-/// Longer than any pause of a catalog member.
-inline constexpr std::chrono::seconds kPinLeaseTtl = std::chrono::days(30);
-
 void PutPinTimer(EtcdTransaction& transaction, LeaseId lease_id, std::chrono::seconds ttl);
 
 /// Returns false if the pin has ended.

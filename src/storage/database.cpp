@@ -140,7 +140,7 @@ void Database::CheckRetained(uint64_t snapshot_id) {
 proto::Pin Database::CreateClientPin(const Snapshot& snapshot, const std::string& user) {
     proto::Pin pin;
     *pin.mutable_snapshot() = snapshot.GetReference();
-    pin.set_pin_id(std::to_string(catalog_.GetClient().GrantLease(kPinLeaseTtl)));
+    pin.set_pin_id(std::to_string(catalog_.GetClient().GrantLease(catalog_.GetPinLeaseTtl())));
     pin.set_lease_ttl_seconds(catalog_.GetLeaseTtl().count());
     if (!catalog_.CreatePin(ParsePinKey(pin), kUserHolderPrefix + user)) {
         catalog_.GetClient().RevokeLease(ParsePinKey(pin).lease_id);

@@ -67,7 +67,7 @@ void NodePin::AdvancePin() {
 }
 
 std::unique_ptr<RenewedLease> NodePin::CreatePin(uint64_t snapshot_id) {
-    auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), kPinLeaseTtl);
+    auto lease = std::make_unique<RenewedLease>(catalog_.GetClient(), catalog_.GetPinLeaseTtl());
     if (!catalog_.CreatePin({.snapshot_id = snapshot_id, .lease_id = lease->GetId()}, holder_)) {
         return nullptr;
     }
