@@ -60,7 +60,7 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
     Database database(config.catalog(), channels, *object_store, config.name(),
                       {.metadata_cache_bytes = ChooseMetadataCacheBytes()});
     TokenRegistry tokens(config, channels, *object_store);
-    AdminService admin_service(config.security(), tokens);
+    AdminService admin_service(config.security(), tokens, database);
     NodeDirectory worker_directory(config.catalog(), channels);
     QueryLimits limits = ReadQueryLimits(config.coordinator());
     limits.admission.core_count = core_count;

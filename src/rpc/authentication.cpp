@@ -42,9 +42,15 @@ Role ParseRole(std::string_view name) {
     return static_cast<Role>(match - kRoleNames.begin());
 }
 
-bool Principal::HasTableGrant(std::string_view table_name) const {
+bool Principal::HasTableGrant(std::string_view table_name) const { return HasSnapshotGrant(table_name, UINT64_MAX); }
+
+bool Principal::HasSnapshotGrant(std::string_view table_name, uint64_t snapshot_id) const {
     return std::ranges::any_of(granted_tables, [&](const std::string& grant) {
-        return grant == "*" || absl::EqualsIgnoreCase(grant, table_name);
+        if (!absl::EqualsIgnoreCase(grant, table_name)) {
+            return grant == "*";
+        }
+        const auto first_id = first_snapshot_ids.find(grant);
+        return first_id == first_snapshot_ids.end() || first_id->second <= snapshot_id;
     });
 }
 
@@ -61,6 +67,16 @@ void Principal::RequireTableGrant(std::string_view table_name) const {
         throw Error(ErrorCode::kPermissionDenied,
                     "user \"{}\" has no grant on table \"{}\"; ask an admin to run `splitplan token grant`", user,
                     table_name);
+    }
+}
+
+void Principal::RequireSnapshotGrant(std::string_view table_name, uint64_t snapshot_id) const {
+    RequireTableGrant(table_name);
+    if (!HasSnapshotGrant(table_name, snapshot_id)) {
+        throw Error(ErrorCode::kPermissionDenied,
+                    "the grant of user \"{}\" on table \"{}\" does not cover snapshot_id={}, which precedes the "
+                    "table that was granted; use a token with the grant \"*\"",
+                    user, table_name, snapshot_id);
     }
 }
 

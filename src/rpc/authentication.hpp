@@ -3,6 +3,7 @@
 
 #include <grpcpp/server_context.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,12 +30,16 @@ Role ParseRole(std::string_view name);
 struct Principal {
     std::string user;
     Role role = Role::kReader;
-    std::vector<std::string> granted_tables;  ///< "*" grants every table.
+    std::vector<std::string> granted_tables;             ///< "*" grants every table.
+    std::map<std::string, uint64_t> first_snapshot_ids;  ///< See TokenRecord.
 
     [[nodiscard]] bool HasTableGrant(std::string_view table_name) const;
-    /// Both throw PERMISSION_DENIED.
+    /// Returns false too if `table_name` then named a table that was dropped before the grant was made.
+    [[nodiscard]] bool HasSnapshotGrant(std::string_view table_name, uint64_t snapshot_id) const;
+    /// All throw PERMISSION_DENIED.
     void RequireRole(Role required_role) const;
     void RequireTableGrant(std::string_view table_name) const;
+    void RequireSnapshotGrant(std::string_view table_name, uint64_t snapshot_id) const;
 };
 
 /// Returns the bearer token for `token_id`. The token's rights are in the catalog, so they can change.

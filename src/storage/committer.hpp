@@ -48,6 +48,8 @@ public:
     std::optional<proto::CommitRecord> FindCommit(const WriteIdentity& write, const std::string& table_name);
     /// Returns true if the catalog has a commit with the batch id, whatever its content.
     bool HasBatchId(const WriteIdentity& write, const std::string& table_name);
+    /// Throws as CommitChange does unless the new segments exist under the lease and have their stated checksums.
+    void CheckSegmentsStored(LeaseId lease_id, const TableChange& change);
 
 private:
     struct Commit {
@@ -61,7 +63,6 @@ private:
     std::optional<proto::CommitRecord> AdvanceHead(Commit& commit);
     /// Stores the manifest that applies the change to `parent`, and verifies `parent`.
     proto::CommitRecord PrepareLayer(const Commit& commit, const PinnedSnapshot& parent);
-    void CheckSegmentsStored(LeaseId lease_id, const TableChange& change);
 
     Database& database_;
     CommitObserver observer_;

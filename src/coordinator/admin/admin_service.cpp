@@ -1,6 +1,7 @@
 #include "coordinator/admin/admin_service.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -35,14 +36,54 @@ void SetTtl(proto::TokenRecord& record, uint32_t ttl_seconds) {
     record.set_expiry_time_seconds(absl::ToUnixSeconds(absl::Now()) + ttl_seconds);
 }
 
-void UpdateGrants(proto::TokenRecord& record, const google::protobuf::RepeatedPtrField<std::string>& added_tables,
+/// Returns the first snapshot that a grant of `table_name` covers if it is made at `head`. It follows the last drop.
+uint64_t FindFirstSnapshotId(Catalog& catalog, const PinnedSnapshot& head, const std::string& table_name) {
+    const proto::TableState* table = head.FindTable(table_name);
+    if (table == nullptr) {
+        return head.GetId() + 1;
+    }
+    // A table's id is the snapshot id of its creation or last rollback, and a rollback can follow a drop.
+    const uint64_t table_id = table->schema().table_id();
+    uint64_t first_id = table_id;
+    for (const auto& [earlier_table_id, restored_snapshot_id] : table->restored_snapshot_ids()) {
+        first_id = std::min(first_id, earlier_table_id);
+    }
+    if (first_id < table_id) {
+        catalog.ScanHistory(std::max(first_id, catalog.ReadHorizon()), [&](const proto::CommitRecord& record) {
+            const uint64_t snapshot_id = record.snapshot().snapshot_id();
+            if (snapshot_id < table_id && record.operation() == "drop_table" &&
+                absl::EqualsIgnoreCase(record.table_name(), table_name)) {
+                first_id = snapshot_id + 1;
+            }
+            return snapshot_id < table_id;
+        });
+    }
+    return first_id;
+}
+
+/// Limits each grant of `record` that is not among `earlier_tables` to the present and future tables of its name.
+void SetFirstSnapshotIds(Database& database, proto::TokenRecord& record, const std::set<std::string>& earlier_tables) {
+    SnapshotPointer head;  // The removal of a grant must not depend on the object store.
+    for (const std::string& table : record.tables()) {
+        if (table != "*" && !earlier_tables.contains(table)) {
+            head = head ? head : database.PinPublishedHead();
+            (*record.mutable_first_snapshot_ids())[table] = FindFirstSnapshotId(database.GetCatalog(), *head, table);
+        }
+    }
+}
+
+void UpdateGrants(Database& database, proto::TokenRecord& record,
+                  const google::protobuf::RepeatedPtrField<std::string>& added_tables,
                   const google::protobuf::RepeatedPtrField<std::string>& removed_tables) {
-    std::set<std::string> tables(record.tables().begin(), record.tables().end());
+    const std::set<std::string> earlier_tables(record.tables().begin(), record.tables().end());
+    std::set<std::string> tables = earlier_tables;
+    auto first_snapshot_ids = std::exchange(*record.mutable_first_snapshot_ids(), {});  // Exempt from the size limit.
     for (const auto& table : added_tables) {
         tables.insert(absl::AsciiStrToLower(table));
     }
     for (const auto& table : removed_tables) {
         tables.erase(absl::AsciiStrToLower(table));
+        first_snapshot_ids.erase(absl::AsciiStrToLower(table));
     }
     if (!removed_tables.empty() && tables.contains("*")) {
         throw Error(ErrorCode::kInvalidArgument,
@@ -55,6 +96,8 @@ void UpdateGrants(proto::TokenRecord& record, const google::protobuf::RepeatedPt
                     "the token's record has {} bytes, above the limit of {}; grant fewer tables or \"*\"",
                     record.ByteSizeLong(), kMaxRecordBytes);
     }
+    *record.mutable_first_snapshot_ids() = std::move(first_snapshot_ids);
+    SetFirstSnapshotIds(database, record, earlier_tables);
 }
 
 void LogChange(const Principal& admin, const proto::TokenRecord& record) {
@@ -77,7 +120,7 @@ grpc::Status AdminService::CreateToken(grpc::ServerContext* context, const proto
                     record.set_user(request->user());
                     record.set_role(GetRoleName(ParseRole(request->role())));
                     SetTtl(record, request->ttl_seconds());
-                    UpdateGrants(record, request->tables(), {});
+                    UpdateGrants(database_, record, request->tables(), {});
                 }
             });
         response->set_token(SignToken(request->token_id(), security_));
@@ -94,7 +137,7 @@ grpc::Status AdminService::UpdateToken(grpc::ServerContext* context, const proto
                 throw Error(ErrorCode::kInvalidArgument, "token_id={} does not exist; see `splitplan token list`",
                             request->token_id());
             }
-            UpdateGrants(record, request->added_tables(), request->removed_tables());
+            UpdateGrants(database_, record, request->added_tables(), request->removed_tables());
             if (request->has_ttl_seconds()) {
                 SetTtl(record, request->ttl_seconds());
             }

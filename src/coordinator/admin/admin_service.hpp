@@ -3,13 +3,15 @@
 
 #include "coordinator/admin/token_registry.hpp"
 #include "proto/admin.grpc.pb.h"
+#include "storage/database.hpp"
 
 namespace splitplan {
 
 /// Thread-safe.
 class AdminService final : public proto::AdminService::Service {
 public:
-    AdminService(const proto::SecurityConfig& security, TokenRegistry& tokens) : security_(security), tokens_(tokens) {}
+    AdminService(const proto::SecurityConfig& security, TokenRegistry& tokens, Database& database)
+        : security_(security), tokens_(tokens), database_(database) {}
 
     grpc::Status CreateToken(grpc::ServerContext* context, const proto::CreateTokenRequest* request,
                              proto::CreateTokenResponse* response) override;
@@ -24,6 +26,7 @@ private:
 
     const proto::SecurityConfig& security_;
     TokenRegistry& tokens_;
+    Database& database_;
 };
 
 }  // namespace splitplan

@@ -66,7 +66,8 @@ Principal TokenRegistry::AuthenticateUser(const grpc::ServerContextBase& context
     }
     return {.user = record.user(),
             .role = ParseRole(record.role()),
-            .granted_tables = {record.tables().begin(), record.tables().end()}};
+            .granted_tables = {record.tables().begin(), record.tables().end()},
+            .first_snapshot_ids = {record.first_snapshot_ids().begin(), record.first_snapshot_ids().end()}};
 }
 
 proto::TokenRecord TokenRegistry::UpdateRecord(const std::string& token_id, LeaseId lease_id,

@@ -23,7 +23,7 @@ grpc::Status QueryService::DescribeDatabase(grpc::ServerContext* context, const 
             *response->mutable_at_pin() = database.CreateClientPin(*snapshot, principal.user);
         }
         for (const proto::TableDescription& table : snapshot->ListTables()) {
-            if (principal.HasTableGrant(table.schema().name())) {
+            if (principal.HasSnapshotGrant(table.schema().name(), snapshot->GetReference().snapshot_id())) {
                 *response->add_tables() = AddDistinctCounts(*snapshot, table);
             }
         }
@@ -54,7 +54,8 @@ grpc::Status QueryService::ListSnapshots(grpc::ServerContext* context, const pro
                                          proto::ListSnapshotsResponse* response) {
     return HandleUserCall(*context, [&](const Principal& principal) {
         for (proto::SnapshotDescription& snapshot : environment_.database.ListSnapshots()) {
-            if (snapshot.table_name().empty() || principal.HasTableGrant(snapshot.table_name())) {
+            if (snapshot.table_name().empty() ||
+                principal.HasSnapshotGrant(snapshot.table_name(), snapshot.snapshot_id())) {
                 *response->add_snapshots() = std::move(snapshot);
             }
         }

@@ -6,6 +6,7 @@
 #include "coordinator/write/maintenance.hpp"
 #include "coordinator/write/row_replacement.hpp"
 #include "coordinator/write/segment_receiver.hpp"
+#include "coordinator/write/segment_verifier.hpp"
 #include "coordinator/write/table_compaction.hpp"
 #include "coordinator/write/table_description.hpp"
 #include "coordinator/write/table_files.hpp"
@@ -14,7 +15,6 @@
 #include "proto/write.grpc.pb.h"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
-#include "storage/object_keys.hpp"
 #include "storage/schema_validation.hpp"
 
 namespace splitplan {
@@ -163,6 +163,10 @@ public:
                   proto::CommitResponse* response) override {
         return HandleCall([&] {
             auto [write, change] = ValidateCommit(*context, *request);
+            if (const auto record = FindCommitOrVerifySegments(*context, write, change)) {
+                *response = MakeCommitResponse(*record);
+                return;
+            }
             AddViewParts(*context, write, change);
             *response = MakeCommitResponse(request->replace_where().empty()
                                                ? committer_.CommitChange(write, change)
@@ -174,6 +178,10 @@ public:
     Status Merge(ServerContext* context, const proto::MergeRequest* request, proto::CommitResponse* response) override {
         return HandleCall([&] {
             auto [write, change] = ValidateCommit(*context, request->commit());
+            if (const auto record = FindCommitOrVerifySegments(*context, write, change)) {
+                *response = MakeCommitResponse(*record);
+                return;
+            }
             AddViewParts(*context, write, change);
             *response = MakeCommitResponse(
                 MergeRows(committer_, RewriteClient(workers_, context), write, change, request->key_column_ids()));
@@ -266,7 +274,9 @@ public:
     Status ListFiles(ServerContext* context, const proto::ListFilesRequest* request,
                      proto::ListFilesResponse* response) override {
         return HandleCall([&] {
-            Authorize(*context, Role::kReader).RequireTableGrant(request->table_name());
+            Authorize(*context, Role::kReader)
+                .RequireSnapshotGrant(request->table_name(),
+                                      request->has_snapshot_id() ? request->snapshot_id() : UINT64_MAX);
             *response =
                 ListTableFiles(database_, RewriteClient(workers_, context), config_.object_store().bucket(), *request);
         });
@@ -309,14 +319,39 @@ private:
                  .replace_ranges = {request.replace_ranges().begin(), request.replace_ranges().end()}}};
     }
 
+    /// Returns the batch's earlier commit, if it has one. Otherwise makes the new segments' statistics true, or throws.
+    std::optional<proto::CommitRecord> FindCommitOrVerifySegments(const ServerContext& context,
+                                                                  const WriteIdentity& write, TableChange& change) {
+        if (change.added_segments.empty()) {
+            return std::nullopt;
+        }
+        if (auto record = committer_.FindCommit(write, change.table.name())) {
+            return record;
+        }
+        if (change.table.table_id() != 0) {  // ValidateCommit has checked only the schema of a new table.
+            CheckSchemaCompatibility(database_.PinHead()->GetTable(change.table.name()).schema(), change.table);
+        }
+        ValidateSegments(change.table, change.added_segments);
+        committer_.CheckSegmentsStored(write.lease_id, change);
+        try {
+            segment_verifier_.VerifySegments(change.table, change.added_segments, [&] {
+                if (context.IsCancelled()) {
+                    throw Error(ErrorCode::kCancelled, "the commit was cancelled");
+                }
+            });
+        } catch (const Error& error) {
+            // The segments are collected once the writer's lease has ended, which this reports.
+            if (auto record = IsDataLoss(error) ? committer_.FindCommit(write, change.table.name()) : std::nullopt) {
+                return record;
+            }
+            throw;
+        }
+        return std::nullopt;
+    }
+
     /// A load does not depend on the views, so a part that cannot be built is omitted.
     void AddViewParts(const ServerContext& context, const WriteIdentity& write, TableChange& change) {
-        const auto is_own_segment = [&](const proto::Segment& segment) {
-            return IsKeyOfWriter(segment.object_key(), write.lease_id);
-        };
-        if (config_.maintenance().builds_views_in_commits() &&
-            std::ranges::all_of(change.added_segments, is_own_segment)) {
-            ValidateSegments(change.table, change.added_segments);
+        if (config_.maintenance().builds_views_in_commits()) {
             CoverNewSegments(database_, *database_.PinHead(), RewriteClient(workers_, &context), write.lease_id,
                              change);
         }
@@ -339,6 +374,7 @@ private:
             if (const auto record = committer_.FindCommit(write, request.table_name())) {
                 return MakeCommitResponse(*record);
             }
+            principal.RequireSnapshotGrant(request.table_name(), request.snapshot_id());
             if (database_.GetWritableFormatVersion() < kStorageFormatVersion) {
                 throw Error(ErrorCode::kVersionMismatch,
                             "a node of an earlier release is registered, whose garbage collection would delete the "
@@ -356,6 +392,7 @@ private:
     ObjectStore& object_store_;
     const WorkerAccess& workers_;
     Committer& committer_;
+    SegmentVerifier segment_verifier_{object_store_};
     TableCompactor compactor_;
     std::optional<Maintenance> maintenance_;
 };

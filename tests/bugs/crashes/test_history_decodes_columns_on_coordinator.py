@@ -1,5 +1,7 @@
 """Recording a query in the history needs little coordinator memory, and reports no intact object as corrupt."""
 
+from pathlib import Path
+
 import pytest
 
 from bugs.access_support import get_peak_memory_mib
@@ -22,6 +24,7 @@ def check_coordinator_memory(cluster, predicate, prefix="i"):
     rows = f"SELECT i AS id, {prefix} || repeat('x', 300000) AS body FROM range(2048) t(i)"
     cluster.create_table("documents", rows, "--memory-limit", "2GB", "--threads", 2)
     (pid,) = cluster.get_pids("coordinator")
+    Path(f"/proc/{pid}/clear_refs").write_text("5")  # Resets the peak, which the commit's verification has raised.
     initial_mib = get_peak_memory_mib(pid)
     run_and_record_query(cluster, f"SELECT count(*) FROM wh.documents WHERE id < 0 AND {predicate}")  # Scans no row.
     assert get_peak_memory_mib(pid) - initial_mib <= MAX_GROWTH_MIB

@@ -70,7 +70,6 @@ def check_history_of_other_user(cluster):
     assert reader.sql("SELECT count(*) FROM splitplan_query_history()").fetchall() == [(10,)]
 
 
-@pytest.mark.xfail(reason="commit_accepts_false_segments", strict=True)
 def test_false_statistics_change_no_answer(cluster):
     check_answers(cluster, commit_segment(cluster, id_range=(100, 101)))
 
@@ -90,3 +89,86 @@ def test_true_segment_control(cluster):
     check_answers(cluster, is_committed=True)
     check_backup(cluster)
     check_history_of_other_user(cluster)
+
+
+def encode_rows(cluster, rows, options=""):
+    path = cluster.directory / "segment"
+    duckdb.connect().execute(f"COPY ({rows}) TO '{path}' (FORMAT parquet{options})")
+    return path.read_bytes()
+
+
+def commit_content(cluster, table_name, content, description, method="Commit"):
+    client = WriteClient(cluster.state["endpoint"], cluster.token)
+    lease, table = client.begin_write(table_name)
+    segment = client.put_segment(lease, content)
+    request = f'{lease} batch_id: "{uuid.uuid4()}" {table} added_segments {{ {segment} {description} }}'
+    if method == "Merge":
+        request = f"commit {{ {request} }} key_column_ids: 1"
+    client.call_method(method, f"{method}Request", "CommitResponse", request)
+
+
+def format_range(column_id, kind, minimum, maximum, null_count=0):
+    bounds = f"minimum {{ {kind}: {minimum!r} }} maximum {{ {kind}: {maximum!r} }}"
+    return f" column_ranges {{ column_id: {column_id} {bounds} null_count: {null_count} }}"
+
+
+NULLABLE_ROWS = "SELECT nullif(i, 3) + 100 AS id, 't' || i AS note FROM range(10) t(i)"
+ID_ROWS = "SELECT i + 100 AS id FROM range(10) t(i)"
+FALSE_STATISTICS = {
+    "wide_bounds": (NULLABLE_ROWS, DESCRIPTION + format_range(1, "integer", -5, 500, 1)),
+    "null_count": (NULLABLE_ROWS, DESCRIPTION + format_range(1, "integer", 100, 109, 0)),
+    "text_bounds": (NULLABLE_ROWS, DESCRIPTION + format_range(2, "text", "a", "b", 10)),
+    "wrong_kind": (NULLABLE_ROWS, DESCRIPTION + format_range(1, "text", "a", "b") + format_range(2, "integer", 1, 2)),
+    "repeated_range": (NULLABLE_ROWS, DESCRIPTION + format_range(1, "integer", 7, 7) * 2),
+    "absent_column": (ID_ROWS, DESCRIPTION.replace("[1, 2]", "1") + format_range(2, "text", "a", "z")),
+    "other_file_type": (
+        "SELECT (i + 95)::VARCHAR AS id, 't' AS note FROM range(10) t(i)",
+        DESCRIPTION + format_range(1, "integer", 100, 99),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FALSE_STATISTICS)
+def test_commit_corrects_false_statistics(small_cluster, name):
+    rows, description = FALSE_STATISTICS[name]
+    small_cluster.create_table(name, ROWS)
+    commit_content(small_cluster, name, encode_rows(small_cluster, rows), description)
+    connection = small_cluster.connect()
+    expected_table = f"({ROWS} UNION ALL BY NAME SELECT * REPLACE (id::BIGINT AS id) FROM ({rows}))"
+    for query in (
+        "SELECT min(id), max(id), count(id), min(note), max(note), count(note), count(*) FROM {}",
+        "SELECT count(*) FROM {} WHERE id = 104",
+        "SELECT count(*) FROM {} WHERE id >= 100",
+        "SELECT count(*) FROM {} WHERE note >= 't'",
+    ):
+        expected_rows = duckdb.connect().execute(query.format(expected_table)).fetchall()
+        assert connection.sql(query.format(f"wh.{name}")).fetchall() == expected_rows
+
+
+def test_merge_replaces_keys_outside_false_bounds(small_cluster):
+    small_cluster.create_table("merged", ROWS)
+    description = DESCRIPTION + format_range(1, "integer", 100, 101)
+    commit_content(small_cluster, "merged", encode_rows(small_cluster, ROWS), description, "Merge")
+    assert small_cluster.connect().sql("SELECT count(*), max(id) FROM wh.merged").fetchall() == [(10, 9)]
+
+
+def test_commit_refuses_files_that_contradict_their_description(small_cluster):
+    small_cluster.create_table("refusals", ROWS)
+    content = encode_rows(small_cluster, NULLABLE_ROWS, ", COMPRESSION uncompressed")
+    footer_offset = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    false_footer = content[footer_offset:].replace((109).to_bytes(8, "little"), (101).to_bytes(8, "little"))
+    for case_content, description, expected_text in [
+        (content[:footer_offset] + false_footer, DESCRIPTION, "Parquet statistics"),
+        (content[:4] + b"\xff" * (footer_offset - 4) + content[footer_offset:], DESCRIPTION, ""),
+        (content.replace(b"t5", b"\xff5"), DESCRIPTION, "UTF8"),
+        (b"not a Parquet file", DESCRIPTION, ""),
+        (content, DESCRIPTION.replace("10", "9"), "row groups"),
+        (content, DESCRIPTION.replace("[1, 2]", "1"), "columns"),
+        (content, DESCRIPTION.replace("[1, 2]", "[1, 1]"), "repeats a column"),
+        (content, DESCRIPTION.replace("[1, 2]", "[2, 1]"), "convert"),
+        (content, DESCRIPTION + format_range(3, "integer", 1, 2), "unknown column_id"),
+        (encode_rows(small_cluster, ROWS + " LIMIT 0"), "column_ids: [1, 2]", "empty"),
+    ]:
+        with pytest.raises(CallError, match=f"(?s)^INVALID_ARGUMENT: segment .*{expected_text}"):
+            commit_content(small_cluster, "refusals", case_content, description)
+    assert small_cluster.connect().sql("SELECT count(*) FROM wh.refusals").fetchall() == [(10,)]
