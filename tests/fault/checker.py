@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from fault import workload
 from fault.history import Operation, read_history
+from fault.testbed import LEASE_TTL_SECONDS
 from harness.cluster import connect_plain_duckdb
 from harness.results import fetch_result
 
@@ -21,6 +22,9 @@ OPERATION_TIMEOUT_SECONDS = 180
 # A lease that was not renewed during a fault can expire until the node has reconnected.
 RECONNECT_SECONDS = 10
 OBJECT_FAULT_NAMES = ("corrupt_segment", "delete_segment")
+# No renewal depends on segments, on a wall clock or on a thread that commits, compacts or collects.
+PIN_INDEPENDENT_FAULT_NAMES = (*OBJECT_FAULT_NAMES, "corrupt_view_segments", "delete_view_segments", "jump_clock")
+PIN_INDEPENDENT_FAULT_NAMES += ("stall_at_point",)
 LARGE_UPLOAD_BYTES = 1 << 20
 READ_KINDS = ("read", "poll", "final_read")
 CLIENT_KINDS = ("write", *READ_KINDS, "maintenance", "token_change")
@@ -156,11 +160,26 @@ def check_user_isolation(history: list[Operation]) -> Iterator[Violation]:
             yield Violation("P6", "a user's first query did not send its upload", read)
 
 
+def can_expire_pin(fault: Operation, operation: Operation) -> bool:
+    """Returns whether `fault` explains the SNAPSHOT_EXPIRED of `operation`."""
+    request = fault.request
+    if "can_expire_pins" in request:
+        return request["can_expire_pins"]
+    if request["role"] == "worker" or request["name"] in PIN_INDEPENDENT_FAULT_NAMES:
+        return False
+    if request["role"] == "coordinator" and request["name"].startswith("terminate"):
+        return True  # A coordinator releases its pin at shutdown.
+    ttl_seconds = request.get("lease_ttl_seconds", LEASE_TTL_SECONDS)
+    # The operation's own pin lasts for a TTL. The coordinator's pin is older, but only a long outage expires it.
+    outage_seconds = min(fault.end_time, operation.end_time) - fault.start_time
+    return operation.end_time - get_begin_time(operation) >= ttl_seconds or outage_seconds >= ttl_seconds / 3
+
+
 def check_errors(history: list[Operation]) -> Iterator[Violation]:
     faults = [operation for operation in history if operation.kind == "fault"]
 
-    def list_faults(start_time: float, end_time: float) -> list[dict[str, Any]]:
-        return [fault.request for fault in faults if fault.start_time <= end_time and fault.end_time >= start_time]
+    def list_faults(start_time: float, end_time: float) -> list[Operation]:
+        return [fault for fault in faults if fault.start_time <= end_time and fault.end_time >= start_time]
 
     for operation in history:
         if operation.kind not in CLIENT_KINDS or not operation.error:
@@ -168,11 +187,11 @@ def check_errors(history: list[Operation]) -> Iterator[Violation]:
         error_code = get_error_code(operation)
         if error_code in ("OBJECT_NOT_FOUND", "CORRUPT_OBJECT"):
             concurrent_faults = list_faults(operation.start_time, operation.end_time)
-            if not any(fault["name"] in OBJECT_FAULT_NAMES for fault in concurrent_faults):
+            if not any(fault.request["name"] in OBJECT_FAULT_NAMES for fault in concurrent_faults):
                 yield Violation("P5", "no fault deleted or corrupted an object", operation)
         elif error_code == "SNAPSHOT_EXPIRED":
             recent_faults = list_faults(get_begin_time(operation) - RECONNECT_SECONDS, operation.end_time)
-            if not any(fault.get("can_expire_pins", fault["role"] != "worker") for fault in recent_faults):
+            if not any(can_expire_pin(fault, operation) for fault in recent_faults):
                 yield Violation("P5", "no fault prevented the renewal of the pin", operation)
         elif not operation.is_retryable:
             yield Violation("P5", "the error is not retryable", operation)
@@ -194,9 +213,16 @@ def check_scrub(history: list[Operation]) -> Iterator[Violation]:
             yield Violation("P1", "objects of the last snapshot are missing or corrupt", scrub)
 
 
+def check_compaction(history: list[Operation]) -> Iterator[Violation]:
+    for operation in history:
+        if operation.kind == "compaction" and not operation.has_succeeded:
+            yield Violation("liveness", "background compaction did not finish after the last fault", operation)
+
+
 def find_violations(history: list[Operation]) -> list[Violation]:
     checks = (check_acknowledgements, check_results, check_transactions, check_real_time_order)
     checks += (check_downloads, check_uploads, check_user_isolation, check_errors, check_liveness, check_scrub)
+    checks += (check_compaction,)
     return [violation for check in checks for violation in check(history)]
 
 
@@ -233,6 +259,7 @@ def summarize_history(history: list[Operation]) -> dict[str, Any]:
         "unauthorized_read_errors": Counter(map(get_error_code, operations["unauthorized_read"])),
         "large_upload_count": len(large_uploads),
         "transactional_large_upload_count": sum("begin_time" in read.request for read in large_uploads),
+        "compacted_table_count": len(list_successes(history, "compaction")),
         "deleted_object_count": sum(item.response.get("deleted_object_count", 0) for item in operations["maintenance"]),
     }
 

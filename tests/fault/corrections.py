@@ -2,6 +2,7 @@
 
 import argparse
 import bisect
+import itertools
 import json
 import os
 import random
@@ -16,12 +17,12 @@ from pathlib import Path
 import duckdb
 
 from fault.checker import parse_error_code
-from harness.cluster import LocalCluster, get_last_query, run_cluster
+from harness.cluster import LocalCluster, get_last_query, run_cluster, wait_until
 
 KEY_COUNT = 600
 TABLE_NAMES = ("merged", "reverted")
 RETRYABLE_STATUS = 75
-MAX_RESTORE_COUNT = 4
+FAULT_ROLES = ("worker", "coordinator", "catalog", "object_store")
 EXPIRED_CODES = ("SNAPSHOT_EXPIRED", "SNAPSHOT_NOT_FOUND")
 TABLE_OPTIONS = ("--create", "--cluster-by", "id", "--partition-by", "abs(amount) % 3")
 TABLE_OPTIONS += ("--column-type", "id=BIGINT", "--column-type", "amount=BIGINT")
@@ -144,20 +145,31 @@ class Campaign:
         if output:
             self.backups.append(output)
 
-    def run_fault(self, generator: random.Random) -> None:
+    def run_fault(self, generator: random.Random, action: str, role: str) -> None:
+        """Signals a process group, because etcd and Garage are children of their supervisors."""
         time.sleep(generator.uniform(0.5, 3))
-        name = generator.choice(("worker-0", "worker-1", "coordinator-0", "coordinator-1"))
+        name = generator.choice([process["name"] for process in self.cluster.processes if process["role"] == role])
+        self.outcomes[f"{action} {role}"] += 1
         if self.cluster.has_process_exited(name):
             self.violations.append(f"{name} exited by itself")
-        elif generator.random() < 0.5:
-            self.outcomes["kill"] += 1
-            self.cluster.kill_process(name)
+        elif action == "kill":
+            os.killpg(self.cluster.get_pid(name), signal.SIGKILL)
+            wait_until(lambda: self.cluster.has_process_exited(name))
         else:
-            self.outcomes["pause"] += 1
-            os.kill(self.cluster.get_pid(name), signal.SIGSTOP)
+            os.killpg(self.cluster.get_pid(name), signal.SIGSTOP)
             time.sleep(generator.uniform(0.2, 7))
-            os.kill(self.cluster.get_pid(name), signal.SIGCONT)
+            os.killpg(self.cluster.get_pid(name), signal.SIGCONT)
         self.cluster.start_processes()
+
+    def run_faults(self, generator: random.Random, roles: list[str], duration_seconds: float) -> None:
+        """Kills and pauses each of `roles` at least once."""
+        deadline = time.monotonic() + duration_seconds
+        faults = list(itertools.product(("kill", "pause"), roles))
+        generator.shuffle(faults)
+        for index, (action, role) in enumerate(itertools.cycle(faults)):
+            if index >= len(faults) and time.monotonic() > deadline:
+                return
+            self.run_fault(generator, action, role)
 
     def get_backup_options(self, cluster: LocalCluster) -> tuple:
         config_path = cluster.data_directory / "coordinator-0" / "config.json"
@@ -192,7 +204,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=120, help="seconds")
+    parser.add_argument("--duration", type=float, default=120, help="the minimum, in seconds")
+    parser.add_argument("--roles", nargs="+", choices=FAULT_ROLES, default=FAULT_ROLES, help="the targets of faults")
+    parser.add_argument("--restore-count", type=int, default=4, help="of the backups that were made during faults")
     arguments = parser.parse_args()
     directory, generator = arguments.output_directory.resolve(), random.Random(arguments.seed)
     worker_options = ("--worker-threads", 1, "--worker-memory", "1GiB")
@@ -200,23 +214,30 @@ def main() -> int:
         campaign = Campaign(cluster, directory)
         for table_name in TABLE_NAMES:
             campaign.run_load(generator, table_name, "create", *TABLE_OPTIONS)
-        deadline = time.monotonic() + arguments.duration
+        stop_event = threading.Event()
 
         def repeat_request(run_request, seed: int) -> None:
             thread_generator = random.Random(seed)
-            while time.monotonic() < deadline:
+            while not stop_event.is_set():
                 run_request(thread_generator)
                 time.sleep(0.02)
 
         clients = [campaign.run_merge, campaign.run_read, campaign.run_maintenance] * 2
-        clients += [campaign.run_merge_or_rollback, campaign.run_backup, campaign.run_fault]
+        clients += [campaign.run_merge_or_rollback, campaign.run_backup]
         with ThreadPoolExecutor(len(clients)) as executor:
-            list(executor.map(repeat_request, clients, [generator.getrandbits(32) for _ in clients]))
+            results = executor.map(repeat_request, clients, [generator.getrandbits(32) for _ in clients])
+            try:
+                campaign.run_faults(generator, list(arguments.roles), arguments.duration)
+            finally:
+                stop_event.set()
+            list(results)
         campaign.run_command("gc", "gc", "--retention", 0)
         # Unlike a query, a backup reads every object from the object store instead of a cache.
         campaign.run_backup(generator)
         campaign.read_tables(cluster, "final read", sys.maxsize)
-    for index, backup in enumerate([campaign.backups.pop(), *generator.sample(campaign.backups, MAX_RESTORE_COUNT)]):
+    last_backup = campaign.backups.pop()
+    earlier_backups = generator.sample(campaign.backups, min(arguments.restore_count, len(campaign.backups)))
+    for index, backup in enumerate([last_backup, *earlier_backups]):
         with run_cluster(directory / f"target-{index}", "--workers", 1, *worker_options) as cluster:
             backup_options = campaign.get_backup_options(cluster)
             cluster.run_command("backup", "restore", "--backup-id", backup["backup_id"], *backup_options)

@@ -16,7 +16,7 @@ from typing import Any
 
 @dataclass
 class Operation:
-    kind: str  # One of checker.CLIENT_KINDS, unauthorized_read, fault, crash, scrub or metrics.
+    kind: str  # One of checker.CLIENT_KINDS, unauthorized_read, fault, crash, compaction, scrub or metrics.
     process: str
     request: dict[str, Any]
     operation_id: str = field(default_factory=lambda: os.urandom(8).hex())

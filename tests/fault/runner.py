@@ -1,9 +1,12 @@
 """Starts a testbed, records a history under a seeded fault schedule, and checks it."""
 
 import argparse
+import json
 import re
 import signal
+import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict
@@ -11,20 +14,25 @@ from functools import partial
 from pathlib import Path
 
 from fault.checker import OPERATION_TIMEOUT_SECONDS, print_report
-from fault.clients import Poller, Reader, RecordingOptions
-from fault.history import read_history, record_operation
+from fault.clients import RETRY_INTERVAL_SECONDS, RETRYABLE_EXIT_STATUS, Poller, Reader, RecordingOptions
+from fault.history import Operation, read_history, record_operation
 from fault.injector import Fault, FaultInjector, FaultNotTriggeredError, delete_files
 from fault.recorder import record_history
 from fault.schedule import FAULT_TYPES, generate_schedule
 from fault.testbed import DEFAULT_SETTINGS, HOST_COUNTS, RELAY_SETTINGS, SETTINGS, IsolatedHost, start_testbed
 from fault.workload import list_table_names
-from harness.cluster import wait_until
+from harness.cluster import BINARY_PATH, wait_until
 from harness.deployment import start_hosts
 from harness.metrics import fetch_metrics
 
+DEFAULT_LEASE_TTL_SECONDS = 60
 RELAY_WORKER_COUNT = 6
 # Exceeds the default max_fan_out of 48, also while a worker is down.
 DEFAULT_RELAY_WORKER_COUNT = 52
+# Exceeds the 5 minutes after which a merge whose workers crashed is repeated.
+COMPACTION_TIMEOUT_SECONDS = 360
+# This many equal runs are a full tier.
+PROBE_BATCH_COUNT = 8
 # They show whether the history covers code paths that a client cannot observe.
 SERVER_COUNTERS = {
     "relay_call_count": 'splitplan_calls_total{code="OK",method="RelayTasks"}',
@@ -77,6 +85,39 @@ def finish_round(history_path: Path, hosts: list[IsolatedHost]) -> None:
     record_server_counters(history_path, hosts)
 
 
+def run_command_with_retries(*arguments: object) -> dict:
+    deadline = time.monotonic() + OPERATION_TIMEOUT_SECONDS
+    command = [BINARY_PATH, *map(str, arguments)]
+    while True:
+        result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+        if result.returncode != RETRYABLE_EXIT_STATUS or time.monotonic() > deadline:
+            result.check_returncode()
+            return json.loads(result.stdout)
+        time.sleep(RETRY_INTERVAL_SECONDS)
+
+
+def record_compaction_progress(options: RecordingOptions) -> None:
+    """Waits for the coordinators that met the faults to merge a new table, and whatever is due in the others."""
+    probe_name, path = f"{options.table_prefix}_probe", options.history_path.with_name("probe.csv")
+    path.write_text("id\n1\n")
+    for index in range(PROBE_BATCH_COUNT):
+        run_command_with_retries("load", probe_name, path, "--create", "--batch-id", f"{probe_name}-{index}")
+
+    def is_compacted(operation: Operation) -> bool:
+        layout = run_command_with_retries("table", "describe", operation.request["table_name"])
+        operation.response = {name: layout[name] for name in ("segment_count", "backlog_byte_count")}
+        is_probe = layout["name"] == probe_name
+        return layout["segment_count"] < PROBE_BATCH_COUNT if is_probe else layout["backlog_byte_count"] == 0
+
+    deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
+    for table_name in (probe_name, *list_table_names(options.table_prefix)):
+        with record_operation(options.history_path, "compaction", "runner", table_name=table_name) as operation:
+            try:
+                wait_until(partial(is_compacted, operation), deadline - time.monotonic())
+            except TimeoutError:
+                operation.error = f"merges are still due after timeout_seconds={COMPACTION_TIMEOUT_SECONDS}"
+
+
 def read_with_empty_caches(options: RecordingOptions, hosts: list[IsolatedHost]) -> None:
     """Records final reads that only the object store can serve. The scrub verifies every byte of the snapshot."""
     stateless_hosts = [host for host in hosts if host.role in ("worker", "coordinator")]
@@ -126,11 +167,13 @@ def main() -> int:
     worker_count, settings = choose_configuration(arguments.relays, arguments.default_settings)
     hosts = start_testbed(arguments.output_directory.resolve() / "logs", worker_count, settings)
     options = RecordingOptions(arguments.output_directory / "history.jsonl", "fault", arguments.seed)
+    lease_ttl_seconds = settings.get("catalog", {}).get("lease_ttl_seconds", DEFAULT_LEASE_TTL_SECONDS)
     with record_history(options), ThreadPoolExecutor(arguments.max_round_size) as executor:
         wait_for_progress(options.history_path)
         for faults in generate_schedule(arguments.seed, fault_types, arguments.fault_count, arguments.max_round_size):
-            list(executor.map(partial(inject_fault, options, hosts), faults))
+            list(executor.map(partial(inject_fault, options, hosts, lease_ttl_seconds=lease_ttl_seconds), faults))
             finish_round(options.history_path, hosts)
+    record_compaction_progress(options)
     read_with_empty_caches(options, hosts)
     return print_report(options.history_path)
 

@@ -30,8 +30,12 @@ def make_failure(error):
     return Operation("read", "reader", {}, "", 50, 51, error=error, is_retryable="retryable" in error)
 
 
-def make_fault(start_time, name, role, **request):
-    return Operation("fault", "host", {"name": name, "role": role, **request}, "", start_time, start_time + 1)
+def make_fault(start_time, name, role, duration_seconds=1, **request):
+    request |= {"name": name, "role": role}
+    return Operation("fault", "host", request, "", start_time, start_time + duration_seconds)
+
+
+EXPIRED_READ = make_failure("SNAPSHOT_EXPIRED (retryable): ")
 
 
 CORRECT_HISTORY = [
@@ -47,7 +51,22 @@ CASES = {
     "open_transaction": ([make_read(30, 3, (10, 5), begin_time=14)], set()),
     "retryable_error": ([make_failure("UNAVAILABLE (retryable): ")], set()),
     "injected_deletion": ([make_failure("OBJECT_NOT_FOUND: "), make_fault(50, "delete_segment", "")], set()),
-    "expired_lease": ([make_failure("SNAPSHOT_EXPIRED (retryable): "), make_fault(50, "", "catalog")], set()),
+    "expired_lease": ([EXPIRED_READ, make_fault(43, "pause_host", "catalog", 8)], set()),
+    "expired_transaction": (
+        [replace(EXPIRED_READ, request={"begin_time": 42}), make_fault(43, "kill_host", "coordinator")],
+        set(),
+    ),
+    "pin_released_at_shutdown": ([EXPIRED_READ, make_fault(50, "terminate_host", "coordinator")], set()),
+    "new_pin_lost_in_short_fault": ([EXPIRED_READ, make_fault(50, "pause_host", "catalog")], {"P5"}),
+    "pin_lost_at_start_of_long_fault": ([EXPIRED_READ, make_fault(50, "pause_host", "catalog", 14)], {"P5"}),
+    "pin_lost_far_below_ttl": (
+        [EXPIRED_READ, make_fault(43, "pause_host", "catalog", 8, lease_ttl_seconds=60)],
+        {"P5"},
+    ),
+    "pin_lost_in_clock_jump": ([EXPIRED_READ, make_fault(40, "jump_clock", "coordinator", 14)], {"P5"}),
+    "pin_lost_in_stalled_collection": ([EXPIRED_READ, make_fault(40, "stall_at_point", "coordinator", 14)], {"P5"}),
+    "pin_lost_with_damaged_segment": ([EXPIRED_READ, make_fault(40, "corrupt_segment", "object_store", 14)], {"P5"}),
+    "stalled_compaction": ([replace(make_failure("merges are still due"), kind="compaction")], {"liveness"}),
     "batch_committed_twice": ([make_write(100, 5, "t_events", 2, 0, 5)], {"P1"}),
     "snapshot_id_reused": ([make_write(100, 5, "t_events", number, 0, 5) for number in (4, 5)], {"P1"}),
     "lost_write": ([make_read(99, 4, (7, 0), "final_read")], {"P1"}),

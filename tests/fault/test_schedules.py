@@ -20,6 +20,14 @@ def test_mixed_faults_violate_no_promise(tmp_path):
     assert sum(summary["faults"].values()) + summary["untriggered_fault_count"] == 20
     assert summary["deleted_object_count"] > 0
     assert summary["view_read_count"] > 0
+    assert summary["compacted_table_count"] == 4
+
+
+def test_corrections_and_backups_survive_catalog_and_object_store_faults(tmp_path):
+    arguments = ("--roles", "catalog", "object_store", "--duration", 10, "--restore-count", 1)
+    outcomes = run_module("fault.corrections", tmp_path, *arguments)["outcomes"]
+    faults = {f"{action} {role}" for action in ("kill", "pause") for role in ("catalog", "object_store")}
+    assert outcomes.keys() >= {*faults, "merge", "backup", "restore"}
 
 
 def test_losing_one_worker_causes_no_error(tmp_path):
