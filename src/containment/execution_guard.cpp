@@ -151,7 +151,14 @@ void ExecutionGuard::ApproveAllocation(size_t byte_count) {
     if (scope_->abandon_target != nullptr) {
         CheckLimits(byte_count);
         InterruptIfFailed();
-    } else if (byte_count >= kMinRefusableBytes && !has_thrown_ && ExceedsGraceBytes(byte_count)) {
+        return;
+    }
+    // A timer tick can fail the check in a loop of small allocations, such as the copy of an aggregate's hash map.
+    if (byte_count < kMinRefusableBytes && failure_) {
+        unrefused_bytes_ += static_cast<int64_t>(byte_count);
+    }
+    if ((byte_count >= kMinRefusableBytes || unrefused_bytes_ > kGraceBytes) && !has_thrown_ &&
+        ExceedsGraceBytes(byte_count)) {
         InterruptIfFailed();
     }
 }

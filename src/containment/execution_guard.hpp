@@ -123,6 +123,7 @@ private:
     // The live allocations of the outermost expression.
     absl::flat_hash_map<void*, Deallocator> call_blocks_;
     int64_t untracked_call_bytes_ = 0;
+    int64_t unrefused_bytes_ = 0;  ///< The sum of the small allocations outside expressions since a check failed.
     bool is_updating_states_ = false;
     /// The live allocations of RunStateUpdate.
     std::vector<std::pair<Deallocator, absl::flat_hash_set<void*>>> state_blocks_;

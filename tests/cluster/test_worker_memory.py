@@ -11,8 +11,7 @@ from harness.cluster import connect_plain_duckdb, list_open_paths, run_cluster, 
 from harness.results import assert_results_equal, fetch_result
 
 MEMORY_LIMIT_BYTES = 512 << 20
-# By default, a worker's limit is three quarters of its machine's memory.
-MACHINE_MEMORY_BYTES = MEMORY_LIMIT_BYTES * 4 // 3
+MAX_PEAK_BYTES = MEMORY_LIMIT_BYTES * 6 // 5  # docs/workers.md
 # A single 8-byte column exceeds the limit.
 ROW_COUNT = 70_000_000
 
@@ -62,7 +61,7 @@ def check_worker_resources(cluster):
     for pid in cluster.list_pids("worker"):
         kibibytes = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()))
         # The kernel can reclaim the file-backed pages of libraries.
-        assert 1024 * (int(kibibytes["VmHWM"]) - int(kibibytes["RssFile"])) < MACHINE_MEMORY_BYTES
+        assert 1024 * (int(kibibytes["VmHWM"]) - int(kibibytes["RssFile"])) < MAX_PEAK_BYTES
         wait_until(lambda pid=pid: not has_spill_files(pid))
 
 

@@ -11,16 +11,7 @@ LIMIT_BYTES = 512 * MIB
 LIMITS = "SET threads = 2; SET memory_limit = '2GB'; SET max_temp_directory_size = '1GB'"
 
 
-@pytest.mark.parametrize(
-    "row_count",
-    [
-        pytest.param(
-            5_333_333,
-            marks=pytest.mark.xfail(reason="borrowed_memory_exceeds_limit", strict=False, raises=AssertionError),
-        ),
-        pytest.param(1_000_000, id="control"),
-    ],
-)
+@pytest.mark.parametrize("row_count", [5_333_333, pytest.param(1_000_000, id="control")])
 def test_mode_of_distinct_values(start_cluster, row_count):
     cluster = start_cluster("--workers", 2, "--worker-threads", 1, "--worker-memory", "512MiB")
     cluster.create_table("numbers", "SELECT range AS id FROM range(16000000)")
