@@ -4,19 +4,16 @@
 
 **Symptom.** `--replace-where` can fail with `LIMIT_EXCEEDED` on very wide rows.
 
-**Cause.** The copy of the remaining rows reads 2,048 rows at a time through DuckDB's Parquet reader, whose page buffers
-do not fit in the job's 512 MiB.
+**Cause.** The copy of the remaining rows read 2,048 rows at a time through a DuckDB query, whose page buffers did not fit
+in the job's 512 MiB. It also took a worker of 1 GiB to 1,271 MiB in one run.
 
-**Fix.** Partial. If the copy exhausts that memory, a correction keeps the file with a deletion vector, unless that has
-more than 16,384 ranges.
+**Fix.** Every copy, for a correction or for `files`, is a merge of one segment. A merge sizes its chunks by the width of
+the previous rows, to about 8 MiB.
 
-**Cost.** The deleted rows stay in the file until the next compaction.
+**Earlier attempt.** Keeping the deletion vector when the copy ran out of memory left `files` failing, and is removed. A
+higher limit would take a worker of 1 GiB past its own.
 
-**Open.** `files` needs the copy, and still fails. A higher limit would take a worker of 1 GiB past its own. The
-compaction's reader needs less memory, but writes other bytes, and all writers of one content file must store the same
-object.
-
-Such a correction also took a worker of 1 GiB to 1,271 MiB in one run (879 MiB in another): a rewrite is not guarded as
-a task is.
+**Cost.** A content file can have other bytes than an earlier release would write, with the same rows. That matters only
+if workers of both releases store the same missing file at once.
 
 **Test.** `tests/bugs/promises/test_wide_rows_cannot_be_deleted.py`

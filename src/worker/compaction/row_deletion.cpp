@@ -1,9 +1,9 @@
 #include "worker/compaction/row_deletion.hpp"
 
 #include "ingest/row_expression.hpp"
-#include "ingest/segment_writer.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/segment_store.hpp"
+#include "worker/compaction/segment_merge.hpp"
 #include "worker/compaction/segment_source.hpp"
 
 namespace splitplan {
@@ -100,11 +100,6 @@ public:
     }
 
 private:
-    /// For everything but the predicate. Most deletions do not need it.
-    SegmentSession& GetSession() {
-        return session_ ? *session_ : session_.emplace(resources_, object_store_, stop_token_);
-    }
-
     /// Passes consecutive ranges of the request's segments to `visit`, or one empty range if there are none.
     void VisitSegmentRanges(const std::function<void(SegmentSource::Segments)>& visit) const {
         auto begin = segments_.begin();
@@ -127,7 +122,6 @@ private:
     }
 
     Matches EvaluatePredicate(SegmentSource::Segments segments) {
-        session_.reset();  // The job holds no memory for it during the evaluation.
         Matches matches;
         run_predicate_([&](ExecutionGuard& guard) {
             SegmentSession reader(resources_, object_store_, stop_token_);
@@ -151,9 +145,10 @@ private:
         for (const proto::Segment& segment : segments_) {
             is_matched.emplace_back(segment.row_count());
         }
-        SegmentSession& reader = GetSession();
-        reader.source.RunQueries([&] { MatchMergeKeys(reader, is_matched); });
-        session_.reset();
+        {
+            SegmentSession reader(resources_, object_store_, stop_token_);
+            reader.source.RunQueries([&] { MatchMergeKeys(reader, is_matched); });
+        }
         for (size_t index = 0; index < segments_.size(); ++index) {
             std::vector<DeletedRange> ranges;
             for (uint64_t row_index = 0; row_index < is_matched[index].size(); ++row_index) {
@@ -239,18 +234,11 @@ private:
         const bool can_keep_file = request_.allows_deletion_vectors() && !HasTooManyRanges(segment);
         // A rewrite of a file that is mostly deleted copies fewer rows than were deleted from it.
         const bool is_mostly_deleted = CountLiveRows(segment) < segment.deletion_vector().row_count();
-        try {
-            if (!can_keep_file || is_mostly_deleted) {
-                RewriteSegment(segment);
-                return;
-            }
-        } catch (const Error& error) {
-            if (!can_keep_file || error.GetCode() != ErrorCode::kLimitExceeded) {
-                throw;
-            }
-            session_.reset();  // The rows are too wide for its memory limit.
+        if (!can_keep_file || is_mostly_deleted) {
+            RewriteSegment(segment);
+        } else {
+            (*response_.mutable_deletion_vectors())[segment.object_key()] = segment.deletion_vector();
         }
-        (*response_.mutable_deletion_vectors())[segment.object_key()] = segment.deletion_vector();
     }
 
     void RewriteSegment(const proto::Segment& segment) {
@@ -278,17 +266,7 @@ private:
         const auto store_file = [&](const std::filesystem::path& path) {
             return StoreSegmentAt(object_store_, object_key, File(path, O_RDONLY));
         };
-        SegmentSession& reader = GetSession();
-        auto copies = reader.source.RunQueries([&] {
-            return WriteSegments(reader.session, layout, reader.source.BuildQuery(layout, {&segment, 1}), store_file,
-                                 stop_token_, {.segment_row_count = UINT64_MAX, .segment_bytes = INT64_MAX});
-        });
-        if (copies.size() != 1 || copies.front().row_count() != CountLiveRows(segment)) {
-            throw Error(ErrorCode::kCorruptObject, "object_key={} does not have the {} live rows of its manifest",
-                        segment.object_key(), CountLiveRows(segment));
-        }
-        copies.front().set_partition_value(segment.partition_value());
-        return std::move(copies.front());
+        return CopySegment(object_store_, layout, segment, resources_, store_file, stop_token_);
     }
 
     ObjectStore& object_store_;
@@ -297,7 +275,6 @@ private:
     const std::stop_token& stop_token_;
     const PredicateRunner& run_predicate_;
     const std::vector<proto::Segment> segments_{request_.segments().begin(), request_.segments().end()};
-    std::optional<SegmentSession> session_;
     proto::RewriteSegmentsResponse response_;
 };
 

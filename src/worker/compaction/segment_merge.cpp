@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/file.hpp"
-#include "ingest/segment_writer.hpp"
 #include "ingest/table_definition.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
@@ -18,6 +17,9 @@ namespace {
 constexpr uint64_t kBufferMemoryDivisor = 5;
 /// Tree nodes and tasks hold a deletion vector inline, so it must stay small.
 constexpr int kMaxOutputDeletionCount = 16'384;
+/// A full chunk of wide rows would exceed the size of a row group.
+constexpr uint64_t kTargetChunkBytes = 8 << 20;
+constexpr uint64_t kCopyFooterCacheBytes = 16 << 20;
 
 bool ContinuesRun(const proto::TableSchema& table, const proto::Segment& previous, const proto::Segment& segment) {
     return table.cluster_column_ids().empty() ||
@@ -97,12 +99,17 @@ proto::MergeSegmentsResponse LocateDeletedRows(const proto::MergeSegmentsRequest
     return response;
 }
 
-}  // namespace
+/// Extrapolates the width of the previous `rows` of a row group, whose count at most doubles in one step.
+uint64_t ChooseChunkRowCount(const RowGroupRows& rows) {
+    const uint64_t fitting_row_count = kTargetChunkBytes * rows.row_count / (rows.byte_count + 1);
+    return std::max<uint64_t>(1, std::min(rows.row_count, fitting_row_count));
+}
 
-proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentReader& reader,
-                                           proto::MergeSegmentsRequest request, const IngestResources& resources,
-                                           const std::stop_token& stop_token,
-                                           const std::function<bool()>& should_yield) try {
+proto::MergeSegmentsResponse RunMerge(ObjectStore& object_store, SegmentReader& reader,
+                                      proto::MergeSegmentsRequest request, const IngestResources& resources,
+                                      const SegmentLimits& limits, const StoreSegmentFile& store_file,
+                                      const std::stop_token& stop_token,
+                                      const std::function<bool()>& should_yield) try {
     const proto::TableSchema& table = request.table();
     if (table.cluster_column_ids().empty()) {
         for (uint64_t segment_id = 0; proto::Segment& segment : *request.mutable_segments()) {
@@ -129,19 +136,15 @@ proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentRea
         return LocateDeletedRows(request, merger);
     }
     bool has_progress = false;
-    const SegmentLimits limits = ChooseLimits(request.row_group_row_count());
     const auto extend_row_group = [&](RowGroupRows& rows) {
         const bool is_full = rows.row_count >= limits.row_group_row_count || rows.byte_count >= limits.row_group_bytes;
         if (is_full || !merger.HasRows() ||
             (rows.row_count == 0 && std::exchange(has_progress, true) && should_yield())) {
             return false;
         }
-        rows.AddChunk(merger.ReadChunk(limits.row_group_row_count - rows.row_count));
+        rows.AddChunk(
+            merger.ReadChunk(std::min(limits.row_group_row_count - rows.row_count, ChooseChunkRowCount(rows))));
         return true;
-    };
-    const auto store_file = [&](const std::filesystem::path& path) {
-        ReachFaultPoint("merge.before_store");
-        return StoreSegment(object_store, request.lease_id(), File(path, O_RDONLY));
     };
     const auto segments = WriteSortedRows(session, table, sort_key, extend_row_group, store_file, limits);
     proto::MergeSegmentsResponse response;
@@ -149,10 +152,46 @@ proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentRea
     if (merger.HasRows()) {
         *response.mutable_resume_position() = EncodePosition(merger.GetNextPosition());
     }
-    ReachFaultPoint("merge.before_response");
     return response;
 } catch (const duckdb::Exception& exception) {
     throw ConvertIngestError(duckdb::ErrorData(exception));
+}
+
+}  // namespace
+
+proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentReader& reader,
+                                           proto::MergeSegmentsRequest request, const IngestResources& resources,
+                                           const std::stop_token& stop_token,
+                                           const std::function<bool()>& should_yield) {
+    const auto store_file = [&object_store, lease_id = request.lease_id()](const std::filesystem::path& path) {
+        ReachFaultPoint("merge.before_store");
+        return StoreSegment(object_store, lease_id, File(path, O_RDONLY));
+    };
+    const SegmentLimits limits = ChooseLimits(request.row_group_row_count());
+    auto response =
+        RunMerge(object_store, reader, std::move(request), resources, limits, store_file, stop_token, should_yield);
+    if (!response.segments().empty()) {
+        ReachFaultPoint("merge.before_response");
+    }
+    return response;
+}
+
+proto::Segment CopySegment(ObjectStore& object_store, const proto::TableSchema& table, const proto::Segment& segment,
+                           const IngestResources& resources, const StoreSegmentFile& store_file,
+                           const std::stop_token& stop_token) {
+    proto::MergeSegmentsRequest request;
+    *request.mutable_table()->mutable_columns() = table.columns();
+    *request.add_segments() = segment;
+    SegmentReader reader(/*decoder_count=*/1, /*page_buffer_bytes=*/0, kCopyFooterCacheBytes);
+    auto response = RunMerge(object_store, reader, std::move(request), resources,
+                             {.segment_row_count = UINT64_MAX, .segment_bytes = INT64_MAX}, store_file, stop_token,
+                             [] { return false; });
+    if (response.segments_size() != 1 || response.segments(0).row_count() != CountLiveRows(segment)) {
+        throw Error(ErrorCode::kCorruptObject, "object_key={} does not have the {} live rows of its manifest",
+                    segment.object_key(), CountLiveRows(segment));
+    }
+    response.mutable_segments(0)->set_partition_value(segment.partition_value());
+    return response.segments(0);
 }
 
 }  // namespace splitplan

@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "ingest/ingest_session.hpp"
+#include "ingest/segment_writer.hpp"
 #include "proto/compaction.pb.h"
 #include "scan/segment_reader.hpp"
 
@@ -15,5 +15,11 @@ proto::MergeSegmentsResponse MergeSegments(ObjectStore& object_store, SegmentRea
                                            proto::MergeSegmentsRequest request, const IngestResources& resources,
                                            const std::stop_token& stop_token,
                                            const std::function<bool()>& should_yield);
+
+/// Writes the live rows of `segment`, in their order and with the columns of `table`, as one file. The bytes depend
+/// only on `segment` and those columns. It takes the memory of a merge.
+proto::Segment CopySegment(ObjectStore& object_store, const proto::TableSchema& table, const proto::Segment& segment,
+                           const IngestResources& resources, const StoreSegmentFile& store_file,
+                           const std::stop_token& stop_token);
 
 }  // namespace splitplan

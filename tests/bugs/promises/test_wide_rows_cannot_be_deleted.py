@@ -1,7 +1,5 @@
 """A correction that deletes over half of a segment rewrites it, which must work for every row that a load accepts."""
 
-import pytest
-
 from bugs.access_support import get_peak_memory_mib
 from bugs.write_races_support import fetch_rows, start_small_cluster
 from harness.cluster import connect_plain_duckdb
@@ -28,12 +26,10 @@ def test_deletion_of_most_rows(start_cluster):
     check_deletion(start_cluster, deleted_tenths=7)
 
 
-@pytest.mark.xfail(reason="wide_rows_cannot_be_deleted", strict=True)
 def test_files_after_deletion(start_cluster):
     check_deletion(start_cluster, deleted_tenths=1).run_command("files", "documents")
 
 
-@pytest.mark.xfail(reason="wide_rows_cannot_be_deleted", strict=False)
 def test_copy_stays_within_worker_memory(start_cluster):
     cluster = check_deletion(start_cluster, deleted_tenths=7)
     assert max(map(get_peak_memory_mib, cluster.get_pids("worker"))) <= 1024 * 6 // 5
