@@ -17,9 +17,10 @@ undone. Moving a call under `keys_only` refused queries that had run, so that po
 holds the local input as a CTE, which the upload cache does not cover. The function's result, and the other local operands of
 the operator, are uploaded as values if the cluster computes on them.
 
-**Still open.** The joined rows are downloaded if the call is in a join condition that mixes both sides, or if the input cannot
+**Where it does not apply.** The call can be in a join condition that mixes both sides, or its input cannot
 run twice with the same rows, as with `random()`, a floating-point sum or a correlated scalar subquery. The same holds for a
 sorted input, a call on the outer column of a correlated subquery, one in a recursive term, one inside a `TRY` or a lambda
-function that also reads remote columns, and a function with side effects.
+function that also reads remote columns, and a function with side effects. The default limit of raw rows, which
+`bug-client_operators_download_raw_rows.md` describes, refuses those statements above 1 MiB.
 
 **Tests.** `tests/bugs/security/test_local_udf_downloads_raw_rows.py` and `tests/sql/test_function_tables.py`.

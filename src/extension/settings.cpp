@@ -74,7 +74,9 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
     auto& config = duckdb::DBConfig::GetConfig(database);
     config.AddExtensionOption(kUploadPolicyName, "Which local values a query can upload: 'as_needed' or 'keys_only'",
                               duckdb::LogicalType::VARCHAR, duckdb::Value("as_needed"), SetUploadPolicy);
-    config.AddExtensionOption(kMaxDownloadBytesName, "The most bytes that a query can download; 0: the cluster's limit",
+    config.AddExtensionOption(kMaxDownloadBytesName,
+                              "The most bytes that a query can download; 0: the cluster's limit, "
+                              "and 1 MiB for raw rows that the client filters or aggregates",
                               duckdb::LogicalType::UBIGINT, duckdb::Value::UBIGINT(0),
                               SetByteLimit<kMaxDownloadBytesName>);
     config.AddExtensionOption(kLargeUploadBytesName,

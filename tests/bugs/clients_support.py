@@ -1,5 +1,8 @@
 """Helpers for the tests of the clients."""
 
+import duckdb
+import pytest
+
 from harness import proxy
 from harness.cluster import EXTENSION_PATH, connect_plain_duckdb
 
@@ -10,6 +13,15 @@ def connect_endpoint(cluster, endpoint):
     connection.execute(f"LOAD '{EXTENSION_PATH}'")
     connection.execute(f"ATTACH 'splitplan:{endpoint}' AS wh (TOKEN '{cluster.state['token']}')")
     return connection
+
+
+def check_raw_download_is_refused(connection, recording_proxy, sql):
+    """Checks that sql fails before it downloads a row. Returns its rows under the setting that the error names."""
+    recording_proxy.reset_counters()
+    with pytest.raises(duckdb.Error, match=r"DOWNLOAD_LIMIT_EXCEEDED.*raw rows.*SET splitplan_max_download_bytes"):
+        connection.execute(sql).fetchall()
+    assert recording_proxy.bytes_downloaded <= 64 << 10
+    return connection.execute("SET splitplan_max_download_bytes = 1_000_000_000").execute(sql).fetchall()
 
 
 class RecordingProxy(proxy.CountingProxy):

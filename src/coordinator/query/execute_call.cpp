@@ -23,6 +23,7 @@ constexpr int kRunTimePerPinInterval = 8;
 constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(50);
 /// Each revision can repeat all finished stages.
 constexpr int kMaxRevisionCount = 2;
+constexpr uint64_t kMaxWithheldInputBytes = 1 << 20;
 
 TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans) {
     const proto::Stage& stage = *planned.plan.stages().rbegin();
@@ -279,7 +280,10 @@ private:
     }
 
     void OpenResult(const PlannedQuery& planned, ScanResolver& scans, SelectedSnapshot& selected) {
-        const bool is_restartable = IsResultRestartable(planned.plan);
+        // The input of a local operator is useless unless it is complete, so none is sent if it exceeds a small limit.
+        const bool is_restartable =
+            IsResultRestartable(planned.plan) ||
+            (!start_.local_consumer().empty() && GetMaxDownloadBytes() <= kMaxWithheldInputBytes);
         // The plan that replaces one with a damaged view does not reproduce the chunks that the client already holds.
         is_withholding_view_result_ = !is_restartable && !streams_view_result_ && CanStreamView(planned.plan);
         ResultStreamOptions options{

@@ -1,5 +1,7 @@
 #include "extension/bridge/remote_result.hpp"
 
+#include <absl/strings/match.h>
+
 #include <duckdb/main/query_profiler.hpp>
 
 #include "base/error.hpp"
@@ -15,6 +17,29 @@
 
 namespace splitplan {
 namespace {
+
+/// The limit of a RawDownload while splitplan_max_download_bytes is 0.
+constexpr uint64_t kMaxRawDownloadBytes = 1 << 20;
+
+/// Returns nullptr unless kMaxRawDownloadBytes applies to `plan`. An upload strategy measures the plans that it
+/// derives.
+const RawDownload* FindLimitedDownload(duckdb::ClientContext& context, const RemoteFragment& fragment,
+                                       const duckdb::LogicalOperator& plan) {
+    return fragment.raw_download && &plan == fragment.plan.get() && GetMaxDownloadBytes(context) == 0
+               ? &*fragment.raw_download
+               : nullptr;
+}
+
+[[noreturn]] void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download) {
+    throw Error(
+        ErrorCode::kDownloadLimitExceeded,
+        "the statement would download over {} bytes of raw rows for {} to filter or aggregate, because {:.200}; "
+        "filter or aggregate those rows first in a subquery without client-only functions, call a function on "
+        "local columns in a subquery on the local table, and use TRY_CAST behind a client-only function; or "
+        "permit the download with SET splitplan_max_download_bytes = 1_000_000_000, up to the cluster's "
+        "max_download_bytes",
+        kMaxRawDownloadBytes, download.reducer_name, fragment.local_reason);
+}
 
 std::string SerializeRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads) {
     return SerializeAnonymousPlan(plan, [&] {
@@ -37,7 +62,10 @@ RemoteQuery PrepareQuery(duckdb::ClientContext& context, const RemoteFragment& f
     if (DependsOnIcu(plan, fragment.settings)) {
         start.set_icu_version(GetIcuVersion(context));
     }
-    start.set_max_download_bytes(GetMaxDownloadBytes(context));
+    // The cluster's check covers the whole output of a task, of which a LIMIT can need only the first rows.
+    const auto* limited = FindLimitedDownload(context, fragment, plan);
+    start.set_max_download_bytes(limited != nullptr && !limited->feeds_limit ? kMaxRawDownloadBytes
+                                                                             : GetMaxDownloadBytes(context));
     start.set_uses_result_cache(IsResultCacheEnabled(context));
     start.set_skips_views(!AreViewsEnabled(context));
     start.set_returns_profile(duckdb::QueryProfiler::Get(context).IsEnabled());
@@ -71,6 +99,7 @@ RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment&
       fragment_(fragment),
       plan_(plan),
       uploads_(uploads),
+      limited_download_(FindLimitedDownload(context, fragment, plan)),
       query_(PrepareQuery(context, fragment, plan, uploads)),
       catalog_round_trip_count_(RemoteTransaction::Get(context, fragment.catalog_name).TakeRoundTripCount()) {
     chunk_.Initialize(context, plan.types);
@@ -88,7 +117,14 @@ duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready
             query_.CheckRowCount(row_count_);
             return nullptr;
         }
-        CountDownloadedBytes(context_, batch->size(), query_.GetMaxDownloadBytes());
+        if (limited_download_ != nullptr && byte_count_ > kMaxRawDownloadBytes && limited_download_->feeds_limit) {
+            ThrowRawDownloadError(fragment_, *limited_download_);
+        }
+        byte_count_ += batch->size();
+        // kMaxRawDownloadBytes applies to this call, and not to the statement.
+        const uint64_t max_bytes = query_.GetMaxDownloadBytes();
+        CountDownloadedBytes(context_, batch->size(),
+                             limited_download_ != nullptr && max_bytes == kMaxRawDownloadBytes ? 0 : max_bytes);
         batch_ = std::move(*batch);
         decoder_.emplace(plan_.types, batch_);
     }
@@ -107,6 +143,11 @@ std::optional<std::string> RemoteResult::ReadBatch() {
     try {
         return query_.ReadBatch();
     } catch (const Error& error) {
+        if (error.GetCode() == ErrorCode::kDownloadLimitExceeded && limited_download_ != nullptr &&
+            !limited_download_->feeds_limit &&
+            absl::StrContains(error.GetMessage(), std::format("max_download_bytes={}", kMaxRawDownloadBytes))) {
+            ThrowRawDownloadError(fragment_, *limited_download_);
+        }
         const bool is_outdated =
             error.GetCode() == ErrorCode::kSchemaChanged || error.GetCode() == ErrorCode::kTableNotFound;
         if (!is_outdated || row_count_ > 0 || !TryRebindScans(context_, fragment_, plan_)) {

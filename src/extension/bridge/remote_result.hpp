@@ -35,11 +35,13 @@ private:
     const RemoteFragment& fragment_;
     duckdb::LogicalOperator& plan_;
     std::vector<SharedUpload> uploads_;
+    const RawDownload* limited_download_;  ///< Null unless the default limit of raw rows applies.
     RemoteQuery query_;
     std::string batch_;
     std::optional<BatchDecoder> decoder_;
     duckdb::DataChunk chunk_;
     uint64_t row_count_ = 0;
+    uint64_t byte_count_ = 0;
     uint64_t catalog_round_trip_count_;
 };
 

@@ -145,8 +145,13 @@ bool NeedsTry(Expression& predicate) {
     return has_cast || CanFail(predicate);
 }
 
-/// Repeats the predicates of `filter` below the downloads in its input. DuckDB pushes none into a lateral join.
-void RepeatPredicates(duckdb::ClientContext& context, LogicalOperator& plan, LogicalOperator& filter) {
+bool IsAboveLateralCall(LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER && ContainsOperator(node, IsLateralCall);
+}
+
+/// Returns the downloads in the input of `filter`, each with the predicates that can be repeated below it.
+std::vector<Download> FindFilteredDownloads(duckdb::ClientContext& context, LogicalOperator& plan,
+                                            LogicalOperator& filter) {
     Keys predicates;
     for (size_t index = 0; index < filter.expressions.size(); ++index) {
         if (auto& predicate = *filter.expressions[index]; IsPortable(context, predicate) && !predicate.IsVolatile()) {
@@ -155,9 +160,17 @@ void RepeatPredicates(duckdb::ClientContext& context, LogicalOperator& plan, Log
     }
     const SiteAssignment sites(context, plan);
     const ColumnOrigins origins(plan);
-    for (auto& [rows, keys] : FindDownloads(context, sites, filter.children[0], std::move(predicates))) {
+    auto downloads = FindDownloads(context, sites, filter.children[0], std::move(predicates));
+    for (auto& [rows, keys] : downloads) {
         // A copy could upload the values of a column for which ids suffice otherwise.
         std::erase_if(keys, [&](const auto& key) { return origins.GetOrigin(*key.second).is_local; });
+    }
+    return downloads;
+}
+
+/// Repeats the predicates of `filter` below the downloads in its input. DuckDB pushes none into a lateral join.
+void RepeatPredicates(duckdb::ClientContext& context, LogicalOperator& plan, LogicalOperator& filter) {
+    for (auto& [rows, keys] : FindFilteredDownloads(context, plan, filter)) {
         if (keys.empty()) {
             continue;
         }
@@ -177,16 +190,24 @@ public:
     JoinReducer(duckdb::Binder& binder, LogicalOperator& plan, Join& join, size_t side)
         : binder_(binder), plan_(plan), join_(join), side_(side), sites_(binder.context, plan) {}
 
-    /// `scope` contains the join.
-    void ReduceSide(OperatorPointer& scope) {
+    std::vector<Download> FindReducibleDownloads() {
         auto downloads = FindDownloads(binder_.context, sites_, join_.children[side_], ListKeys());
         auto& other_side = join_.children[1 - side_];
         // A copy of a download would add to the transfer.
         if (downloads.empty() || sites_.ContainsDownload(*other_side) ||
             !SubtreeCopier::CanCopy(*other_side, downloads.size())) {
+            return {};
+        }
+        return downloads;
+    }
+
+    /// `scope` contains the join.
+    void ReduceSide(OperatorPointer& scope) {
+        auto downloads = FindReducibleDownloads();
+        if (downloads.empty()) {
             return;
         }
-        SubtreeCopier copier(binder_, plan_, other_side);
+        SubtreeCopier copier(binder_, plan_, join_.children[1 - side_]);
         for (auto& download : downloads) {
             AddSemiJoin(download, copier.MakeCopy());
         }
@@ -256,7 +277,7 @@ bool IsLateralCall(const LogicalOperator& node) { return node.type == LOGICAL_GE
 
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
     for (auto* subtree : ListSubtrees(plan)) {
-        if ((*subtree)->type == LOGICAL_FILTER && ContainsOperator(**subtree, IsLateralCall)) {
+        if (IsAboveLateralCall(**subtree)) {
             RepeatPredicates(binder.context, *plan, **subtree);
         }
         auto* join = dynamic_cast<Join*>(subtree->get());
@@ -266,6 +287,26 @@ void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
             }
         }
     }
+}
+
+std::vector<const LogicalOperator*> ListReducedDownloads(duckdb::Binder& binder, LogicalOperator& plan,
+                                                         const SiteAssignment& sites, LogicalOperator& node,
+                                                         size_t child_index) {
+    auto* join = dynamic_cast<Join*>(&node);
+    std::vector<Download> downloads;
+    if (IsAboveLateralCall(node)) {
+        downloads = FindFilteredDownloads(binder.context, plan, node);
+    } else if (join != nullptr && !join->predicate && !staging::PreservesUnmatchedRows(join->join_type, child_index) &&
+               sites.ContainsDownload(node)) {
+        downloads = JoinReducer(binder, plan, *join, child_index).FindReducibleDownloads();
+    }
+    std::vector<const LogicalOperator*> reduced_downloads;
+    for (const auto& [rows, keys] : downloads) {
+        if (keys.size() == (join != nullptr ? join->conditions.size() : node.expressions.size())) {
+            reduced_downloads.push_back(rows->get());
+        }
+    }
+    return reduced_downloads;
 }
 
 }  // namespace splitplan

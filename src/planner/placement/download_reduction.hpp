@@ -3,6 +3,7 @@
 
 #include <duckdb/planner/binder.hpp>
 
+#include "planner/placement/site_assignment.hpp"
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
@@ -13,5 +14,11 @@ bool IsLateralCall(const duckdb::LogicalOperator& node);
 /// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
 /// side below that download. Repeats there the predicates on remote columns that follow a lateral call.
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan);
+
+/// Returns the downloads in the child `child_index` of `node` below which ReduceDownloads has repeated the whole
+/// condition of `node`. `sites` are those of `plan`, which contains `node`.
+std::vector<const duckdb::LogicalOperator*> ListReducedDownloads(duckdb::Binder& binder, duckdb::LogicalOperator& plan,
+                                                                 const SiteAssignment& sites,
+                                                                 duckdb::LogicalOperator& node, size_t child_index);
 
 }  // namespace splitplan

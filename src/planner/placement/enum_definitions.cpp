@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
 
@@ -63,6 +64,17 @@ void DeduplicateRows(duckdb::ClientContext& context, LogicalOperator& plan, Oper
     if (rows->type == LOGICAL_PROJECTION && CanBeOrdered(*rows)) {
         if (!HasVolatileExpression(*rows) && !FindLocalReason(context, *rows)) {
             DeduplicateRows(context, plan, rows->children[0], InlineDefinitions(*label, rows->expressions));
+        }
+        return;
+    }
+    // The first occurrence of a label is also the first in its branch.
+    if (const auto* branches = dynamic_cast<duckdb::LogicalSetOperation*>(rows.get());
+        rows->type == LOGICAL_UNION && branches->setop_all) {
+        for (auto& branch : rows->children) {
+            if (ContainsRemoteTable(*branch)) {
+                auto branch_label = InlineDefinitions(*label, MakeOutputReferences(*branch));
+                DeduplicateRows(context, plan, branch, std::move(branch_label));
+            }
         }
         return;
     }

@@ -49,10 +49,31 @@ bool IsInfallibleCast(const duckdb::BoundCastExpression& cast) {
             duckdb::GetTypeIdSize(target.InternalType()) > duckdb::GetTypeIdSize(source.InternalType()));
 }
 
+bool ReadsSeveralColumns(const Expression& expression) {
+    const BindingList columns = ListReferences(expression);
+    return !columns.empty() && !ReadsOnly(expression, {columns[0]});
+}
+
+/// Columns that meet in a comparison share their ids. Returns true if `expression` reveals one of them as soon as the
+/// cluster needs the values of another, or of one of `join_keys`.
+bool CanRevealComparedColumn(const Expression& expression, BindingList join_keys = {}) {
+    join_keys.emplace_back();
+    return std::ranges::any_of(ListReferences(expression), [&](ColumnBinding column) {
+        join_keys.back() = column;
+        return CanRevealOperands(expression, join_keys);
+    });
+}
+
+/// Returns false if no choice of join keys lets `expression` reveal an operand. Only the inputs know their join keys.
+bool MayNeedPrivacyMove(const Expression& expression) {
+    return CanRevealOperands(expression) || CanRevealComparedColumn(expression);
+}
+
 bool IsMovable(Expression& expression) {
     bool can_fail = expression.CanThrow();
     // Ids suffice for NULL tests and defaults, and a cast reveals as much as its operand.
-    bool hides_operands = false;
+    // The columns of a COALESCE share their ids, so a join key among them would reveal the others.
+    bool hides_operands = expression.type == ExpressionType::OPERATOR_COALESCE && ReadsSeveralColumns(expression);
     ForEachSubexpression(expression, [&](Expression& node) {
         if (node.type == ExpressionType::OPERATOR_CAST) {
             const auto& cast = node.Cast<duckdb::BoundCastExpression>();
@@ -147,10 +168,12 @@ ExpressionPointer RebindByPosition(const Expression& expression, const BindingLi
 
 class ExpressionMover {
 public:
-    ExpressionMover(duckdb::Binder& binder, RemoteFragment& fragment, duckdb::vector<OperatorPointer>& local_inputs)
+    ExpressionMover(duckdb::Binder& binder, RemoteFragment& fragment, duckdb::vector<OperatorPointer>& local_inputs,
+                    bool can_upload_values)
         : binder_(binder),
           fragment_(fragment),
           local_inputs_(local_inputs),
+          can_upload_values_(can_upload_values),
           join_keys_(ListUploadedJoinKeys(fragment)),
           selections_(fragment.plan) {}
 
@@ -208,7 +231,7 @@ private:
             return node.children.size() == 1 || ReadsOnly(*expression, candidate->GetColumnBindings());
         });
         if (child != node.children.end() && !expression->IsAggregate() && IsMovable(*expression) &&
-            (HasDefinitions(node) || CanRevealOperands(*expression))) {
+            (HasDefinitions(node) || MayNeedPrivacyMove(*expression))) {
             const auto wrapped_condition = is_condition ? WrapFallibleConjunction(*expression) : nullptr;
             is_privacy_move_ = !HasDefinitions(node);
             auto reference = TryMoveExpression(**child, wrapped_condition ? *wrapped_condition : *expression);
@@ -289,7 +312,7 @@ private:
     /// no local input can compute it.
     std::optional<ColumnBinding> AddColumn(LogicalOperator& node, const Expression& expression) {
         if (MovesOnlyForPrivacy(node, expression)) {
-            if (!CanRevealOperands(expression)) {
+            if (!MayNeedPrivacyMove(expression)) {
                 return std::nullopt;
             }
             is_privacy_move_ = true;
@@ -297,7 +320,7 @@ private:
         switch (node.type) {
             case LOGICAL_EXTENSION_OPERATOR: {
                 auto* input = dynamic_cast<LogicalInput*>(&node);
-                if (input == nullptr || (is_privacy_move_ && !CanRevealOperands(expression, join_keys_))) {
+                if (input == nullptr || (is_privacy_move_ && !NeedsPrivacyMove(expression))) {
                     return std::nullopt;
                 }
                 return AddInputColumn(*input, expression);
@@ -335,6 +358,13 @@ private:
             default:
                 return std::nullopt;
         }
+    }
+
+    /// `expression` reads an input. Whether the cluster computes on one of its columns is known only after all moves.
+    /// The policy keys_only refuses such a statement in any case, but could also refuse a needless move.
+    [[nodiscard]] bool NeedsPrivacyMove(const Expression& expression) const {
+        return CanRevealOperands(expression, join_keys_) ||
+               (can_upload_values_ && CanRevealComparedColumn(expression, join_keys_));
     }
 
     ColumnBinding AddInputColumn(LogicalInput& input, const Expression& expression) {
@@ -573,6 +603,7 @@ private:
     duckdb::Binder& binder_;
     RemoteFragment& fragment_;
     duckdb::vector<OperatorPointer>& local_inputs_;
+    bool can_upload_values_;
     BindingList join_keys_;         ///< Precedes `selections_`, whose constructor removes the projection maps.
     bool is_privacy_move_ = false;  ///< The current move serves only to keep an operand private.
     ColumnSelections selections_;
@@ -588,9 +619,9 @@ private:
 }  // namespace
 
 void ComputeExpressionsLocally(duckdb::Binder& binder, RemoteFragment& fragment,
-                               duckdb::vector<OperatorPointer>& local_inputs) {
+                               duckdb::vector<OperatorPointer>& local_inputs, bool can_upload_values) {
     if (!local_inputs.empty()) {
-        ExpressionMover(binder, fragment, local_inputs).RewritePlan();
+        ExpressionMover(binder, fragment, local_inputs, can_upload_values).RewritePlan();
     }
 }
 

@@ -23,6 +23,7 @@
 #include "planner/placement/merge_filter.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/portability.hpp"
+#include "planner/placement/raw_downloads.hpp"
 #include "planner/placement/remote_table.hpp"
 #include "planner/placement/shared_rows.hpp"
 #include "planner/placement/site_assignment.hpp"
@@ -118,7 +119,12 @@ class PlanCutter {
 public:
     PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const PlacementOptions& options,
                const BridgeFactory& make_bridge)
-        : binder_(binder), sites_(binder.context, plan), names_(plan), options_(options), make_bridge_(make_bridge) {}
+        : binder_(binder),
+          sites_(binder.context, plan),
+          raw_downloads_(FindRawDownloads(binder, plan, sites_)),
+          names_(plan),
+          options_(options),
+          make_bridge_(make_bridge) {}
 
     /// Makes `plan` yield its rows on the client. `consumer` is its parent, or nullptr for the root. `is_deduplicated`
     /// is true if a local UNION removes duplicate rows, which then need not be downloaded.
@@ -165,10 +171,13 @@ private:
         parts.fragment.settings = CapturePlanSettings(binder_.context);
         parts.fragment.possible_labels = options_.possible_labels;
         parts.fragment.local_reason = DescribeConsumer(consumer);
+        if (const auto raw = raw_downloads_.find(plan.get()); raw != raw_downloads_.end() && !is_deduplicated) {
+            parts.fragment.raw_download = raw->second;
+        }
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
         parts.fragment.plan = is_deduplicated ? MakeDistinctRows(std::move(plan)) : std::move(plan);
-        ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs);
+        ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs, options_.can_upload_values);
         AssignOpaqueIds(binder_.context, parts.fragment);
 
         Plan result = make_bridge_(std::move(parts.fragment), std::move(parts.local_inputs));
@@ -205,6 +214,7 @@ private:
 
     duckdb::Binder& binder_;
     SiteAssignment sites_;
+    RawDownloads raw_downloads_;
     ColumnNames names_;
     const PlacementOptions& options_;
     const BridgeFactory& make_bridge_;

@@ -60,6 +60,12 @@ struct DownloadColumn {
     std::optional<duckdb::Value> opaque_constant;
 };
 
+/// A download of a table's rows that an operator then filters or aggregates.
+struct RawDownload {
+    std::string reducer_name;  ///< Of that operator.
+    bool feeds_limit = false;  ///< A LIMIT can end the download early.
+};
+
 struct RemoteFragment {
     std::string catalog_name;
     /// Its leaves are LogicalRemoteScan, LogicalInput and readers of its own delim joins and CTEs.
@@ -69,6 +75,7 @@ struct RemoteFragment {
     std::vector<DownloadColumn> downloads;
     /// Why the operator that consumes the download runs on the client. Empty if it is the query's result.
     std::string local_reason;
+    std::optional<RawDownload> raw_download;
     std::string view_description;  ///< For EXPLAIN: the materialized views that the plan would and would not read.
     /// The statement's constant strings before placement, if they can derive from ENUM labels.
     std::set<std::string> possible_labels;

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bugs.clients_support import RecordingProxy, connect_endpoint
+from bugs.clients_support import RecordingProxy, check_raw_download_is_refused, connect_endpoint
 
 SETUP_SQL = "CREATE TABLE tracked AS SELECT i * 1000 AS id FROM range(5) t(i)"
 LABEL_QUERIES = {
@@ -30,6 +30,11 @@ def check_download_bound(cluster, proxy, sql):
     rows = connection.execute(sql).fetchall()
     assert rows == cluster.connect_oracle().execute(SETUP_SQL).execute(sql).fetchall()
     assert proxy.bytes_downloaded <= 2 * len(repr(rows)) + (64 << 10)
+
+
+def check_refusal(cluster, proxy, sql):
+    rows = check_raw_download_is_refused(connect_endpoint(cluster, proxy.endpoint).execute(SETUP_SQL), proxy, sql)
+    assert rows == cluster.connect_oracle().execute(SETUP_SQL).execute(sql).fetchall()
 
 
 @pytest.mark.parametrize("query_name", LABEL_QUERIES)
@@ -65,15 +70,13 @@ def test_lateral_function_gets_matching_rows(small_cluster, proxy, sql):
     check_download_bound(small_cluster, proxy, sql)
 
 
-@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
 def test_nondeterministic_cte_with_separated_readers(small_cluster, proxy):
     sql = """
         WITH sampled AS (FROM wh.shipments WHERE random() < 2)
         SELECT (SELECT max(note) FROM sampled), count(*) FROM sampled s, json_each(s.document) WHERE s.id < 5"""
-    check_download_bound(small_cluster, proxy, sql)
+    check_refusal(small_cluster, proxy, sql)
 
 
-@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
 def test_enum_definition_with_union(small_cluster, proxy):
     sql = """
         CREATE TYPE label AS ENUM (SELECT 'unknown' UNION ALL SELECT mode FROM wh.shipments);
@@ -81,21 +84,17 @@ def test_enum_definition_with_union(small_cluster, proxy):
     check_download_bound(small_cluster, proxy, sql)
 
 
-@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
 def test_local_predicate_above_lateral_function(small_cluster, proxy):
     sql = """
         SELECT s.id, e.value FROM tracked t JOIN wh.shipments s ON t.id = s.id % 5 * 1000, json_each(s.document) e
         WHERE s.id + t.id < 5 ORDER BY 1"""
-    check_download_bound(small_cluster, proxy, sql)
+    check_refusal(small_cluster, proxy, sql)
 
 
-@pytest.mark.xfail(reason="client_operators_download_raw_rows", strict=True)
 def test_udf_as_range_frame_key(small_cluster, proxy):
     connection = connect_endpoint(small_cluster, proxy.endpoint).execute(SETUP_SQL)
     connection.create_function("scale", lambda value: value * 10, ["BIGINT"], "BIGINT")
-    proxy.reset_counters()
-    rows = connection.execute("""
+    sql = """
         SELECT DISTINCT max(note) OVER (ORDER BY scale(t.id) RANGE BETWEEN 10 PRECEDING AND UNBOUNDED FOLLOWING)
-        FROM tracked t JOIN wh.shipments s ON t.id = s.id % 5 * 1000""").fetchall()
-    assert len(rows) <= 5
-    assert proxy.bytes_downloaded <= 64 << 10
+        FROM tracked t JOIN wh.shipments s ON t.id = s.id % 5 * 1000"""
+    assert 0 < len(check_raw_download_is_refused(connection, proxy, sql)) <= 5

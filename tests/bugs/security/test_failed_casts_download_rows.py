@@ -2,11 +2,12 @@
 
 import pytest
 
-from bugs.clients_support import RecordingProxy, connect_endpoint
+from bugs.clients_support import RecordingProxy, check_raw_download_is_refused, connect_endpoint
 
 ROW_COUNT = 200_000
 # Twice the 200 rows that satisfy the cast predicate, at 64 bytes each, plus the fixed allowance.
 DOWNLOAD_BOUND = 2 * 200 * 64 + 64 * 1024
+QUERY = "SELECT count(*) FROM wh.shipments WHERE is_numeric(code) AND {} = 8"
 
 
 @pytest.fixture(scope="module")
@@ -18,20 +19,19 @@ def warehouse(three_worker_cluster):
     return three_worker_cluster
 
 
-def measure_download(cluster, cast_sql):
+def connect_through_proxy(cluster):
     proxy = RecordingProxy(cluster.state["endpoint"])
     connection = connect_endpoint(cluster, proxy.endpoint)
     connection.create_function("is_numeric", lambda code: code.isdigit(), ["VARCHAR"], "BOOLEAN")
     proxy.reset_counters()
-    sql = f"SELECT count(*) FROM wh.shipments WHERE is_numeric(code) AND {cast_sql} = 8"
-    assert connection.execute(sql).fetchall() == [(200,)]
-    return proxy.bytes_downloaded
+    return connection, proxy
 
 
-@pytest.mark.xfail(reason="failed_casts_download_rows", strict=True)
-def test_cast_downloads_only_matching_rows(warehouse):
-    assert measure_download(warehouse, "code::INTEGER") <= DOWNLOAD_BOUND
+def test_cast_does_not_download_failing_rows(warehouse):
+    assert check_raw_download_is_refused(*connect_through_proxy(warehouse), QUERY.format("code::INTEGER")) == [(200,)]
 
 
 def test_try_cast_control(warehouse):
-    assert measure_download(warehouse, "TRY_CAST(code AS INTEGER)") <= DOWNLOAD_BOUND
+    connection, proxy = connect_through_proxy(warehouse)
+    assert connection.execute(QUERY.format("TRY_CAST(code AS INTEGER)")).fetchall() == [(200,)]
+    assert proxy.bytes_downloaded <= DOWNLOAD_BOUND

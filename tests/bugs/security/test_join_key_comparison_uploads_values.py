@@ -25,12 +25,15 @@ def proxy(small_cluster):
 def check_value_is_private(cluster, proxy, sql):
     connection = connect_endpoint(cluster, proxy.endpoint).execute(SETUP_SQL)
     proxy.reset_counters()
-    assert connection.execute(sql).fetchall()
+    rows = connection.execute(sql).fetchall()
+    assert rows
+    assert sorted(rows, key=repr) == sorted(
+        cluster.connect_oracle().execute(SETUP_SQL).execute(sql).fetchall(), key=repr
+    )
     is_value_sent = PRIVATE_VALUE.encode() in proxy.uploaded_bytes
     assert not is_value_sent
 
 
-@pytest.mark.xfail(reason="join_key_comparison_uploads_values", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_comparison_with_join_key(small_cluster, proxy, query_name):
     check_value_is_private(small_cluster, proxy, QUERIES[query_name].format("p.code"))
@@ -39,6 +42,35 @@ def test_comparison_with_join_key(small_cluster, proxy, query_name):
 @pytest.mark.parametrize("query_name", QUERIES)
 def test_comparison_with_other_column_control(small_cluster, proxy, query_name):
     check_value_is_private(small_cluster, proxy, QUERIES[query_name].format("p.hub"))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT id, count(*) OVER (PARTITION BY p.code < memo) {JOIN}",
+        f"SELECT id, count(*) OVER (PARTITION BY memo IN (p.code, hub)) {JOIN}",
+        f"SELECT id, count(*) OVER (PARTITION BY memo BETWEEN hub AND p.code) {JOIN}",
+        f"SELECT id, count(*) OVER (PARTITION BY coalesce(memo, p.code) = 'c1') {JOIN}",
+        f"SELECT id, coalesce(memo, p.code) {JOIN}",
+        f"SELECT id, ifnull(p.code, memo) IS NULL {JOIN}",
+        f"SELECT id, if(weight > 2, p.code = memo, NULL) {JOIN}",
+        f"SELECT hub || s.code, count(*) OVER (PARTITION BY hub = memo) {JOIN}",
+        f"SELECT p.code = memo, count(*) {JOIN} GROUP BY GROUPING SETS ((p.code, memo), ())",
+        f"SELECT code = memo FROM (SELECT p.* {JOIN} UNION SELECT p.* {JOIN} WHERE weight = 1)",
+        f"SELECT id {JOIN} ORDER BY p.code = memo, id LIMIT 3",
+        "SELECT id, memo FROM routes p LEFT JOIN wh.trips s ON p.code = s.code AND p.code <> memo",
+        "SELECT id, count(*) OVER (PARTITION BY p.code = memo) FROM routes p RIGHT JOIN wh.trips s ON p.code = s.code",
+        "SELECT id, coalesce(memo, p.code) FROM routes p FULL JOIN wh.trips s ON p.code = s.code",
+    ],
+)
+def test_other_uses_of_a_column_beside_a_value(small_cluster, proxy, sql):
+    check_value_is_private(small_cluster, proxy, sql)
+
+
+@pytest.mark.parametrize("query_name", QUERIES)
+def test_comparison_with_join_key_under_keys_only(small_cluster, proxy, query_name):
+    sql = f"SET splitplan_upload_policy = 'keys_only'; {QUERIES[query_name].format('p.code')}"
+    assert connect_endpoint(small_cluster, proxy.endpoint).execute(SETUP_SQL).execute(sql).fetchall()
 
 
 def test_comparison_in_select_list_control(small_cluster, proxy):

@@ -3,7 +3,7 @@
 import duckdb
 import pytest
 
-from bugs.clients_support import RecordingProxy, connect_endpoint
+from bugs.clients_support import RecordingProxy, check_raw_download_is_refused, connect_endpoint
 
 JOIN_SQL = "FROM plan p JOIN wh.shipments s USING (route_id)"
 QUERIES = {
@@ -21,10 +21,14 @@ def proxy(small_cluster):
     return RecordingProxy(small_cluster.state["endpoint"])
 
 
-def check_download_bound(cluster, proxy, sql):
-    connection = connect_endpoint(cluster, proxy.endpoint)
+def create_plan(connection):
     connection.create_function("normalize_region", lambda region: region.upper(), ["VARCHAR"], "VARCHAR")
     connection.execute("CREATE TABLE plan AS SELECT i AS route_id, 'r' || i % 5 AS region FROM range(100) t(i)")
+    return connection
+
+
+def check_download_bound(cluster, proxy, sql):
+    connection = create_plan(connect_endpoint(cluster, proxy.endpoint))
     proxy.reset_counters()
     rows = connection.execute(sql).fetchall()
     assert proxy.bytes_downloaded <= 2 * len(repr(rows)) + (64 << 10)
@@ -57,7 +61,6 @@ def test_local_udf_under_keys_only(small_cluster, proxy):
     check_download_bound(small_cluster, proxy, f"SET splitplan_upload_policy = 'keys_only'; {QUERIES['group_key']}")
 
 
-@pytest.mark.xfail(reason="local_udf_downloads_raw_rows", strict=True)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -71,4 +74,7 @@ def test_local_udf_under_keys_only(small_cluster, proxy):
     ids=["outer_join_condition", "nondeterministic_input", "correlated_subquery"],
 )
 def test_local_udf_whose_arguments_cannot_be_listed(small_cluster, proxy, sql):
-    check_download_bound(small_cluster, proxy, sql)
+    rows = check_raw_download_is_refused(create_plan(connect_endpoint(small_cluster, proxy.endpoint)), proxy, sql)
+    expected_rows = create_plan(small_cluster.connect_oracle()).execute(sql).fetchall()
+    assert len(rows) == len(expected_rows)
+    assert "random()" in sql or sorted(rows) == sorted(expected_rows)

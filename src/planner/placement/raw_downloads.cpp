@@ -1,0 +1,191 @@
+#include "planner/placement/raw_downloads.hpp"
+
+#include <duckdb/planner/operator/logical_cte.hpp>
+#include <duckdb/planner/operator/logical_cteref.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "planner/placement/column_references.hpp"
+#include "planner/placement/download_reduction.hpp"
+#include "planner/placement/remote_table.hpp"
+#include "planner/staging/join_properties.hpp"
+
+namespace splitplan {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+
+bool IsUnionAll(const LogicalOperator& node) {
+    return node.type == LOGICAL_UNION && node.Cast<duckdb::LogicalSetOperation>().setop_all;
+}
+
+/// Returns true if `node` only tests for the existence of rows in its child `child_index`.
+bool IsOnlyTested(LogicalOperator& node, size_t child_index) {
+    if (node.type == LOGICAL_EXCEPT || node.type == LOGICAL_INTERSECT) {
+        return child_index == 1;
+    }
+    const auto type =
+        staging::IsJoin(node) || node.type == LOGICAL_DELIM_JOIN ? staging::GetJoinType(node) : JoinType::INNER;
+    return child_index == 0 ? type == JoinType::RIGHT_SEMI || type == JoinType::RIGHT_ANTI
+                            : type == JoinType::SEMI || type == JoinType::ANTI || type == JoinType::MARK;
+}
+
+bool HasPredicate(LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER && HasExpression(node, [](duckdb::Expression& predicate) {
+               return predicate.type != duckdb::ExpressionType::VALUE_CONSTANT;
+           });
+}
+
+bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
+    const auto type = staging::GetJoinType(join);
+    // The lateral join of a table function only expands its input.
+    if (join.type == LOGICAL_DELIM_JOIN && type == JoinType::INNER &&
+        IsDelimReaderChild(join, *join.children[1 - child_index])) {
+        auto& lateral_side = *join.children[1 - child_index];
+        return !ContainsOperator(lateral_side, IsLateralCall) || ContainsOperator(lateral_side, HasPredicate);
+    }
+    return type == JoinType::ANTI || type == JoinType::RIGHT_ANTI ||
+           !staging::PreservesUnmatchedRows(type, child_index);
+}
+
+/// Returns true if the output of `node` can be far smaller than its child `child_index`.
+bool CanReduceRows(LogicalOperator& node, size_t child_index) {
+    switch (node.type) {
+        case LOGICAL_AGGREGATE_AND_GROUP_BY:
+        case LOGICAL_CREATE_TYPE:
+        case LOGICAL_DISTINCT:
+        case LOGICAL_EXCEPT:
+        case LOGICAL_INTERSECT:
+        case LOGICAL_LIMIT:
+        case LOGICAL_SAMPLE:
+        case LOGICAL_TOP_N:
+            return true;
+        case LOGICAL_UNION:
+            return !IsUnionAll(node);
+        case LOGICAL_ANY_JOIN:
+        case LOGICAL_ASOF_JOIN:
+        case LOGICAL_COMPARISON_JOIN:
+        case LOGICAL_DELIM_JOIN:
+            return CanJoinDropRows(node, child_index);
+        default:
+            return HasPredicate(node);
+    }
+}
+
+/// Returns true if `node` yields output before it has read all of its child `child_index`.
+bool StreamsRows(const LogicalOperator& node, size_t child_index) {
+    switch (node.type) {
+        case LOGICAL_ANY_JOIN:
+        case LOGICAL_COMPARISON_JOIN:
+        case LOGICAL_CROSS_PRODUCT:
+        case LOGICAL_FILTER:
+        case LOGICAL_GET:
+        case LOGICAL_PROJECTION:
+        case LOGICAL_UNNEST:
+            return child_index == 0;
+        case LOGICAL_MATERIALIZED_CTE:
+            return child_index == 1;
+        default:
+            return IsUnionAll(node);
+    }
+}
+
+class RawDownloadFinder {
+public:
+    RawDownloadFinder(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites)
+        : binder_(binder), plan_(plan), sites_(sites) {}
+
+    RawDownloads FindDownloads() {
+        VisitOperators(plan_, [&](LogicalOperator& node) {
+            if (node.type == LOGICAL_MATERIALIZED_CTE) {
+                cte_definitions_[node.Cast<duckdb::LogicalCTE>().table_index] = node.children[0].get();
+            }
+        });
+        VisitOperator(plan_, {}, false);
+        return std::move(downloads_);
+    }
+
+private:
+    struct Reducer {
+        const LogicalOperator* node;
+        std::vector<const LogicalOperator*> reduced_downloads;  ///< The cluster has applied its condition to these.
+    };
+    using Reducers = std::vector<Reducer>;  ///< Outermost first.
+
+    /// `feeds_limit` is true if a LIMIT can end the execution of `node`.
+    void VisitOperator(LogicalOperator& node, const Reducers& reducers, bool feeds_limit) {
+        const auto reducer = std::ranges::find_if(reducers | std::views::reverse, [&](const Reducer& candidate) {
+            return std::ranges::count(candidate.reduced_downloads, &node) == 0 &&
+                   (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
+        });
+        const bool is_reduced = reducer != reducers.rend();
+        if (is_reduced && HasRawRows(node)) {
+            downloads_[&node] = {.reducer_name = reducer->node->GetName(), .feeds_limit = feeds_limit};
+        }
+        if (node.type == LOGICAL_CTE_REF) {
+            // A reader that keeps all rows relates the size of the definition to that of the result.
+            auto& cte_reducers =
+                cte_reducers_.try_emplace(node.Cast<duckdb::LogicalCTERef>().cte_index, reducers).first->second;
+            if (reducers.empty()) {
+                cte_reducers.clear();
+            }
+        }
+        // The readers of a CTE precede its definition.
+        for (size_t index = node.children.size(); index-- > 0;) {
+            auto& child = *node.children[index];
+            const bool is_definition = node.type == LOGICAL_MATERIALIZED_CTE && index == 0;
+            Reducers child_reducers =
+                is_definition ? cte_reducers_[node.Cast<duckdb::LogicalCTE>().table_index] : reducers;
+            if (CanReduceRows(node, index)) {
+                child_reducers.push_back(
+                    {.node = &node, .reduced_downloads = ListReducedDownloads(binder_, plan_, sites_, node, index)});
+            }
+            VisitOperator(child, child_reducers,
+                          node.type == LOGICAL_LIMIT || (feeds_limit && StreamsRows(node, index)));
+        }
+    }
+
+    /// Returns true if `node` is remote, and yields rows of a table that no aggregate, DISTINCT or LIMIT has reduced.
+    bool HasRawRows(LogicalOperator& node) {
+        if (const auto known = has_raw_rows_.find(&node); known != has_raw_rows_.end()) {
+            return known->second;
+        }
+        const bool is_reduced = node.type == LOGICAL_AGGREGATE_AND_GROUP_BY || node.type == LOGICAL_DISTINCT ||
+                                node.type == LOGICAL_LIMIT || node.type == LOGICAL_TOP_N;
+        return has_raw_rows_[&node] = !sites_.GetSite(node).empty() && !is_reduced && ReadsRawRows(node);
+    }
+
+    bool ReadsRawRows(LogicalOperator& node) {
+        if (node.type == LOGICAL_CTE_REF) {
+            const auto definition = cte_definitions_.find(node.Cast<duckdb::LogicalCTERef>().cte_index);
+            return definition != cte_definitions_.end() && HasRawRows(*definition->second);
+        }
+        for (size_t index = node.type == LOGICAL_MATERIALIZED_CTE ? 1 : 0; index < node.children.size(); ++index) {
+            if (!IsOnlyTested(node, index) && HasRawRows(*node.children[index])) {
+                return true;
+            }
+        }
+        return FindRemoteTable(node) != nullptr;
+    }
+
+    duckdb::Binder& binder_;
+    LogicalOperator& plan_;
+    const SiteAssignment& sites_;
+    std::map<duckdb::idx_t, LogicalOperator*> cte_definitions_;
+    std::map<duckdb::idx_t, Reducers> cte_reducers_;  ///< Those of a reader, by CTE index.
+    std::unordered_map<const LogicalOperator*, bool> has_raw_rows_;
+    RawDownloads downloads_;
+};
+
+}  // namespace
+
+RawDownloads FindRawDownloads(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites) {
+    return RawDownloadFinder(binder, plan, sites).FindDownloads();
+}
+
+}  // namespace splitplan
