@@ -25,6 +25,12 @@ constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(5
 constexpr int kMaxRevisionCount = 2;
 constexpr uint64_t kMaxWithheldInputBytes = 1 << 20;
 
+/// A broken connection repeats one fragment. The download bound allows more of that as the result grows.
+uint64_t GetFragmentBytes(const proto::ResultChunk& chunk) {
+    constexpr uint64_t kMinFragmentBytes = 4 << 10;
+    return kMinFragmentBytes * (chunk.chunk_index() + 1);
+}
+
 TableSize MeasureReturnedTable(const PlannedQuery& planned, ScanResolver& scans) {
     const proto::Stage& stage = *planned.plan.stages().rbegin();
     TableSize size;
@@ -88,7 +94,7 @@ public:
             redacted_plan_ = std::move(planned.redacted_plan);
             view_decisions_ = std::move(planned.view_decisions);
             AnnouncePin(selected.pin);
-            SendSummary(ExecuteWithViewFallback(std::move(planned), uploads, scans, selected));
+            SendSummary(ExecuteWithViewFallback(std::move(planned), uploads, scans, selected), selected);
         } catch (const Error& error) {
             if (has_created_pin_ && registration_.IsCancelled()) {
                 // A client that has stopped reading would go on renewing the pin.
@@ -296,9 +302,34 @@ private:
         result_ = std::make_unique<ResultStream>(std::move(options), environment_.result_storage,
                                                  [this, &selected](proto::ResultChunk chunk) {
                                                      RetainPin(selected);
-                                                     *response_.mutable_result() = std::move(chunk);
-                                                     SendResponse();
+                                                     if (NeedsFragments(chunk)) {
+                                                         SendFragments(chunk);
+                                                     } else {
+                                                         *response_.mutable_result() = std::move(chunk);
+                                                         SendResponse();
+                                                     }
                                                  });
+    }
+
+    [[nodiscard]] bool NeedsFragments(const proto::ResultChunk& chunk) const {
+        return start_.has_chunk_prefix() && chunk.ByteSizeLong() > GetFragmentBytes(chunk);
+    }
+
+    void SendFragments(const proto::ResultChunk& chunk) {
+        const std::string serialized_chunk = chunk.SerializeAsString();
+        const std::string_view bytes = serialized_chunk;
+        const proto::ChunkPrefix& prefix = start_.chunk_prefix();
+        const bool has_prefix = chunk.chunk_index() == start_.resume_position().chunk_count() &&
+                                prefix.byte_count() < bytes.size() &&
+                                ComputeChecksum(bytes.substr(0, prefix.byte_count())) == prefix.checksum();
+        const uint64_t fragment_bytes = GetFragmentBytes(chunk);
+        for (uint64_t offset = has_prefix ? prefix.byte_count() : 0; offset < bytes.size(); offset += fragment_bytes) {
+            proto::ChunkFragment& fragment = *response_.mutable_fragment();
+            fragment.set_offset(offset);
+            fragment.set_data(bytes.substr(offset, fragment_bytes));
+            fragment.set_is_last(offset + fragment_bytes >= bytes.size());
+            SendResponse();
+        }
     }
 
     ExecutableQuery BuildExecutableQuery(PlannedQuery planned, const proto::Pin& pin) {
@@ -337,9 +368,12 @@ private:
         }
     }
 
-    void SendSummary(proto::QuerySummary summary) {
+    void SendSummary(proto::QuerySummary summary, SelectedSnapshot& selected) {
         profiler_.StartPhase(Phase::kDownload);
-        if (auto last_chunk = result_->FinishResult()) {
+        if (auto last_chunk = result_->FinishResult(); last_chunk && NeedsFragments(*last_chunk)) {
+            RetainPin(selected);
+            SendFragments(*last_chunk);
+        } else if (last_chunk) {
             *response_.mutable_result() = std::move(*last_chunk);
         }
         summary.mutable_statistics()->set_segments_pruned(table_segment_count_ -

@@ -190,6 +190,10 @@ void RemoteQuery::StartCall(const std::shared_ptr<grpc::Channel>& channel, const
     if (start.has_resume_position() && !start.snapshot().has_pin()) {
         *start.mutable_snapshot()->mutable_pin() = pin_;
     }
+    if (sent_plan_count_ > 0) {
+        start.mutable_chunk_prefix()->set_byte_count(chunk_prefix_.size());
+        start.mutable_chunk_prefix()->set_checksum(ComputeChecksum(chunk_prefix_));
+    }
     for (const auto& upload : start.uploads()) {
         if (session_->RecordUpload(upload.digest()) && !IsLargeUpload(upload)) {
             included_digests.insert(upload.digest());
@@ -255,6 +259,26 @@ void RemoteQuery::SendMissingUploads(const std::shared_ptr<grpc::Channel>& chann
     ticket.MarkSent();
 }
 
+std::optional<proto::ResultChunk> RemoteQuery::AppendFragment(const proto::ChunkFragment& fragment) {
+    if (fragment.offset() == 0) {
+        chunk_prefix_.clear();
+    } else if (fragment.offset() != chunk_prefix_.size()) {
+        throw Error(ErrorCode::kUnitLost, "received a fragment with offset={} but expected {}; run the query again",
+                    fragment.offset(), chunk_prefix_.size());
+    }
+    chunk_prefix_ += fragment.data();
+    start_.mutable_resume_position();  // Even at chunk_count=0, it makes the next call read the same snapshot.
+    if (!fragment.is_last()) {
+        return std::nullopt;
+    }
+    proto::ResultChunk chunk;
+    if (!chunk.ParseFromString(chunk_prefix_)) {
+        throw Error(ErrorCode::kInvalidBatch, "the fragments with byte_count={} are not a ResultChunk",
+                    chunk_prefix_.size());
+    }
+    return chunk;
+}
+
 void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint) {
     auto response = stream_->ReadResponse();
     statistics_.bytes_downloaded += kMessageHeaderBytes + response.ByteSizeLong();
@@ -272,7 +296,11 @@ void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel,
         statistics_.snapshot_id = pin_.snapshot().snapshot_id();
         session_->RecordSnapshot(pin_.snapshot().snapshot_id());
     }
+    if (auto chunk = response.has_fragment() ? AppendFragment(response.fragment()) : std::nullopt) {
+        *response.mutable_result() = std::move(*chunk);
+    }
     if (response.has_result()) {
+        chunk_prefix_ = {};
         auto& position = *start_.mutable_resume_position();
         if (response.result().chunk_index() != position.chunk_count()) {
             throw Error(ErrorCode::kUnitLost, "received chunk_index={} but expected {}; run the query again",

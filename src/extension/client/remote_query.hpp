@@ -71,6 +71,8 @@ private:
     void SendMissingUploads(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint,
                             const google::protobuf::RepeatedPtrField<std::string>& digests);
     void ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel, const std::string& endpoint);
+    /// Returns the chunk that `fragment` completes, if any.
+    std::optional<proto::ResultChunk> AppendFragment(const proto::ChunkFragment& fragment);
     /// Starts a thread that cancels the open call, if any, on an interrupt while the caller is between two fetches.
     void WatchStream();
     /// Receives responses until one holds batches or the summary.
@@ -96,6 +98,7 @@ private:
     proto::Pin pin_;
     std::optional<PinLease> pin_lease_;  ///< For a pin that the coordinator retained for this query alone.
     proto::ResultChunk chunk_;
+    std::string chunk_prefix_;  ///< The received fragments of the next chunk.
     int next_batch_index_ = 0;
     std::optional<uint64_t> result_row_count_;  ///< Set by the summary.
     QueryStatistics statistics_;
