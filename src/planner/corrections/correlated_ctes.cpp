@@ -1,5 +1,6 @@
 #include "planner/corrections/correlated_ctes.hpp"
 
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -7,6 +8,7 @@
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_delim_get.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
 
 #include <map>
 
@@ -264,9 +266,21 @@ private:
     duckdb::column_binding_map_t<ColumnBinding> origins_;
 };
 
+/// For a correlation on a list, DuckDB numbers the outer rows with a window, and repeats it under the same table index
+/// for each CTE of the subquery. References mean the lowest one, but placement needs unique bindings.
+void SeparateRowNumberBindings(duckdb::Binder& binder, LogicalOperator& plan) {
+    VisitOperators(plan, [&](LogicalOperator& node) {
+        auto* window = dynamic_cast<duckdb::LogicalWindow*>(&node);
+        if (window != nullptr && FindBinding(node.children[0]->GetColumnBindings(), {window->window_index, 0})) {
+            window->window_index = binder.GenerateTableIndex();
+        }
+    });
+}
+
 }  // namespace
 
-void RejoinCorrelatedCtes(const PassContext& /*context*/, OperatorPointer& plan) {
+void RejoinCorrelatedCtes(const PassContext& context, OperatorPointer& plan) {
+    SeparateRowNumberBindings(context.optimizer->binder, *plan);
     CteRejoiner().VisitOperator(*plan, nullptr);
 }
 
