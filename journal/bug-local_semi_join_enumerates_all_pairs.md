@@ -13,9 +13,12 @@ join of such an `EXISTS` becomes a semi join.
 
 **Failed attempt.** Doing so for an interval without a key failed, because DuckDB's nested loop semi join does not support that type.
 
-**Cost.** None is known; not measured.
+**Second fix.** With further conditions or a collation, each task indexes its own rows and runs a semi join of the local rows with
+them, which stops at each row's first match.
 
-**Still open.** Two inequalities, and one on collated text, `TIMETZ`, nested values or such an interval, still
-enumerate the matching pairs.
+**Cost.** Each task of the second fix builds an index and probes all local rows, which is slower if few pairs match; not measured.
+
+**Still open.** A join whose only inequalities are on intervals, `TIMETZ` or nested values has no index, and still enumerates the matching pairs,
+except for one inequality of intervals beside a key. So do a join with a key and over `max_gather_rows` local rows, and an `OR` of inequalities.
 
 **Test.** `tests/bugs/crashes/test_local_semi_join_enumerates_all_pairs.py`

@@ -166,6 +166,39 @@ Fragment FindMatches(StageBuilder& builder, BroadcastJoin& join, const BindingLi
     return JoinInEveryTask(builder, DeriveJoin(builder, join, JoinType::INNER, std::move(rows)), required);
 }
 
+/// Returns true if each task should index its own rows and stop at the first match of each broadcast row. The pairs
+/// that satisfy inequalities can be most of the cross product, but every task then probes all broadcast rows.
+bool PrefersFirstMatches(StageBuilder& builder, BroadcastJoin& join) {
+    using enum JoinType;
+    const auto type = GetJoinType(*join.node);
+    if (join.node->type != LOGICAL_COMPARISON_JOIN ||
+        (type != SEMI && type != RIGHT_SEMI && type != ANTI && type != RIGHT_ANTI) ||
+        HasVolatileExpression(*join.node)) {
+        return false;
+    }
+    const bool has_index_bound =
+        std::ranges::any_of(join.node->Cast<LogicalComparisonJoin>().conditions, [](const auto& condition) {
+            const auto& operand_type = condition.left->return_type;
+            return IsInequality(condition) && !operand_type.IsNested() &&
+                   operand_type.id() != duckdb::LogicalTypeId::INTERVAL &&
+                   operand_type.id() != duckdb::LogicalTypeId::TIME_TZ;
+        });
+    return has_index_bound &&
+           (GetKeyConditions(*join.node).empty() ||
+            join.broadcast_rows.row_count <= static_cast<double>(builder.GetOptions().max_gather_rows));
+}
+
+/// Returns each task's semi join of a copy of the broadcast rows with the distributed rows of `join`, which it
+/// consumes.
+Fragment FindFirstMatches(StageBuilder& builder, BroadcastJoin& join, const BindingList& required) {
+    DropUnmatchedKeys(builder, join);
+    auto rows = std::move(join.distributed_rows);
+    auto semi_join = DeriveJoin(builder, join, JoinType::INNER, std::move(rows));
+    MoveBroadcastToSide(semi_join, kLeftSide);
+    semi_join.node->Cast<duckdb::LogicalJoin>().join_type = JoinType::SEMI;
+    return JoinInEveryTask(builder, std::move(semi_join), required);
+}
+
 /// Returns an equi-join of `numbered_rows` to the numbers that occur in `matches`.
 BroadcastJoin JoinByRowNumber(StageBuilder& builder, Fragment numbered_rows, Fragment matches) {
     const auto row_number = numbered_rows.columns.back();
@@ -191,8 +224,9 @@ Fragment FilterBroadcastRows(StageBuilder& builder, BroadcastJoin join, JoinType
         DropUnmatchedKeys(builder, join);
         KeepExtremeOperands(builder, join, *inequality);
     } else {
+        const auto find_matches = PrefersFirstMatches(builder, join) ? FindFirstMatches : FindMatches;
         NumberBroadcastRows(builder, join);
-        auto matches = FindMatches(builder, join, {join.broadcast_rows.columns.back()});
+        auto matches = find_matches(builder, join, {join.broadcast_rows.columns.back()});
         join = JoinByRowNumber(builder, std::move(join.broadcast_rows), std::move(matches));
         DeduplicateOperands(builder, join);
     }

@@ -145,7 +145,28 @@ OperatorPointer RewriteDelimJoin(const StageBuilder& builder, OperatorPointer no
     return selection;
 }
 
-/// If only the existence of a match matters, replaces the subquery's inner join on one inequality with a semi join. The
+bool YieldsCorrelatedValues(const LogicalOperator& node) {
+    return node.type == LOGICAL_PROJECTION || node.type == LOGICAL_FILTER ? YieldsCorrelatedValues(*node.children[0])
+                                                                          : node.type == LOGICAL_DELIM_GET;
+}
+
+/// Returns true if `node` is a join with an inequality whose semi join need not enumerate the matching pairs.
+bool CanSkipMatches(duckdb::ClientContext& context, LogicalOperator& node) {
+    if (node.type != LOGICAL_COMPARISON_JOIN || HasResidualPredicate(node) || HasVolatileExpression(node)) {
+        return false;
+    }
+    const auto& conditions = node.Cast<duckdb::LogicalComparisonJoin>().conditions;
+    // DuckDB's nested loop semi join does not support every type.
+    const bool has_supported_types = std::ranges::none_of(conditions, [](const auto& condition) {
+        const auto& type = condition.left->return_type;
+        return type.IsNested() || type.id() == duckdb::LogicalTypeId::INTERVAL ||
+               type.id() == duckdb::LogicalTypeId::TIME_TZ;
+    });
+    return FindOnlyInequality(context, node) != nullptr ||
+           (has_supported_types && std::ranges::any_of(conditions, IsInequality));
+}
+
+/// If only the existence of a match matters, replaces the subquery's inner join on inequalities with a semi join. The
 /// former would enumerate all matching pairs.
 void UseSemiJoinInSubquery(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& delim_join) {
     using enum duckdb::JoinType;
@@ -158,12 +179,12 @@ void UseSemiJoinInSubquery(duckdb::ClientContext& context, duckdb::LogicalCompar
         parent = parent->children.back().get();
     }
     LogicalOperator& node = *parent->children.back();
-    if (parent == &delim_join || FindOnlyInequality(context, node) == nullptr || GetJoinType(node) != INNER) {
+    if (parent == &delim_join || !CanSkipMatches(context, node) || GetJoinType(node) != INNER) {
         return;
     }
     auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
-    const size_t scan_side = join.children[kLeftSide]->type == LOGICAL_DELIM_GET ? kLeftSide : kRightSide;
-    if (join.children[scan_side]->type != LOGICAL_DELIM_GET) {
+    const size_t scan_side = YieldsCorrelatedValues(*join.children[kLeftSide]) ? kLeftSide : kRightSide;
+    if (!YieldsCorrelatedValues(*join.children[scan_side])) {
         return;
     }
     // DuckDB can select either column of an equality.
