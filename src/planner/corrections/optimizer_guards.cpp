@@ -25,6 +25,7 @@
 #include <vector>
 
 #include "planner/corrections/input_projection.hpp"
+#include "planner/expression_identity.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
@@ -96,9 +97,31 @@ void GuardExpression(ExpressionPointer& expression) {
     expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
 }
 
+/// The binder makes two keys of `t.k` and `k`, and the select list reads only one. Adds both to each set that has
+/// either.
+void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate) {
+    const ExpressionList& groups = aggregate.groups;
+    for (size_t index = 0; aggregate.grouping_sets.size() > 1 && index < groups.size(); ++index) {
+        for (size_t other_index = 0; other_index < groups.size(); ++other_index) {
+            if (other_index == index || groups[index]->IsFoldable() ||
+                !AreIdentical(*groups[index], *groups[other_index])) {
+                continue;
+            }
+            for (auto& set : aggregate.grouping_sets) {
+                if (set.contains(other_index)) {
+                    set.insert(index);
+                }
+            }
+        }
+    }
+}
+
+/// DuckDB merges duplicate keys across grouping sets, and does not adjust the arguments of GROUPING().
 void GuardGroups(duckdb::LogicalAggregate& aggregate) {
+    CompleteGroupingSets(aggregate);
     for (size_t index = 0; index < aggregate.groups.size(); ++index) {
-        if (std::ranges::any_of(aggregate.grouping_sets, [&](const auto& set) { return !set.contains(index); })) {
+        if (!aggregate.grouping_functions.empty() ||
+            std::ranges::any_of(aggregate.grouping_sets, [&](const auto& set) { return !set.contains(index); })) {
             GuardExpression(aggregate.groups[index]);
         }
     }
