@@ -33,8 +33,10 @@ test: build $(PEER_STAMP) $(RELEASE_STAMPS)
 		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl)
 	env pytest -n $$(((${JOB_COUNT} + 2) / 3)) --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGUMENTS)
 
-test-sanitizers: build-sanitizer-address build-sanitizer-thread
+test-sanitizers: build build-sanitizer-address build-sanitizer-thread
 	env SPLITPLAN_SANITIZERS="address thread" pytest -n $$(((${JOB_COUNT} + 1) / 2)) tests/unit
+	env ninja -C build/address -j $(JOB_COUNT) lib/splitplan.duckdb_extension
+	env SPLITPLAN_CLIENT_SANITIZER=address pytest tests/cluster/test_client_lifecycle.py
 
 build-sanitizer-%: $(ENVIRONMENT_STAMP)
 	env $(CONFIGURE) -B build/$* -DSANITIZER=$*

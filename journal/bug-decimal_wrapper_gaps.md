@@ -8,7 +8,7 @@
 **Cause.** The wrapper of python_decimal_parameter converted only lists, tuples and dictionaries, in methods, and its
 own variables hid those of outer frames.
 
-**Fix.** It covers those too, and its variables have a prefix. `ConstantExpression` remains with the open part of
-python_decimal_parameter.
+**Fix.** It covered those too, and its variables got a prefix. The wrapper has since been
+[replaced](bug-python_decimal_parameter.md).
 
 **Test.** `tests/bugs/inherited/test_decimal_wrapper_gaps.py`

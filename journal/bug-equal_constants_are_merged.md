@@ -10,18 +10,20 @@ windows. The planner also used it for partition keys, orders, `DISTINCT` argumen
 
 **Fix.** If a statement has constants that compare equal but differ, they pass through placeholder calls that carry
 their text, during optimization and again in windows. The planner and the worker use `AreIdentical`. DuckDB's binder
-merges aggregates before any pass runs, so `getvariable` binds a value with an interval or a zero as a cast of its text.
-So does an execution of a prepared statement, for parameters that equal another one. The audit of the tests for determinism also found that a stage which keeps one of several equal intervals
+merges aggregates before any pass runs, so `getvariable` binds a value with an interval or a zero with a tag that holds its text.
+An execution of a prepared statement binds parameters that equal another one as casts of their text. Text does not name
+the member of a `UNION`, so such a parameter has its text as the alias of its type. The audit of the tests for determinism also found that a stage which keeps one of several equal intervals
 counted as deterministic; it no longer does. One that keeps 0.0 or -0.0 still does.
 
-**Open.** Python's `execute` binds its parameters without preparing the statement, and DuckDB calls no callback that has
-their values. Two aggregates that differ only in 0.0 and -0.0, or in two `duckdb.IntervalValue`s, are merged there. A
-`timedelta` is not affected. We read the source for three other ways, and implemented none: an aggregate's bind callback
-sees neither `FILTER` nor `ORDER BY`; the optimizer callback cannot tell a merged call from a repeated one, so it cannot
-refuse it; and a second bind with a changed statement would read a pipe twice.
+Python's `execute` binds its parameters without preparing the statement, and only the callback for a binder error sees
+their values. If an aggregate with such a constant has several references, `EqualParameters` fails the first attempt to
+plan the statement, and the second at its first remote table. That callback then binds a copy with separated values.
 
-Two `UNION` variables that hold 1 month and 30 days get one value: their text does not name the member.
+**Rejected.** An aggregate's bind callback sees neither `FILTER` nor `ORDER BY`. The optimizer callback cannot tell a merged
+call from a repeated one, so it cannot refuse it. Changing the statement would change its column names. We first rejected
+any second bind because it would read a pipe twice, but pipes are replayed.
 
-**Cost.** In such a statement, DuckDB treats those constants as volatile, and moves fewer predicates.
+**Cost.** In a statement with such constants, DuckDB treats them as volatile, and moves fewer predicates. One that repeats
+an aggregate of an interval or a float whose text holds `0.0` is bound up to three times, with one more round trip.
 
 **Tests.** `tests/bugs/inherited/test_equal_constants_are_merged.py`.

@@ -9,10 +9,10 @@
 **Fix.** The pin that a coordinator retains for one result is released by the thread that cancels the call, or as soon
 as the whole result has arrived.
 
-**Open.** A pin that belongs to the statement's transaction, as that of an `AT` clause, stays until the next call on the
-connection or its close. Its release needs a thread that watches the statement and not one call.
+A pin that belongs to the statement's transaction, as that of an `AT` clause, has a thread that watches the statement
+until it ends, also after the whole result has arrived. A `BEGIN` block keeps its pins, because it can continue.
 
-**Cost.** None.
+**Cost.** One thread for each such pin while its statement runs.
 
 **Tests.** `test_interrupt_releases_pin_of_unread_result` and `test_interrupt_releases_pin_of_at_clause` in
 `tests/bugs/promises/test_cancel_of_unread_result.py`.

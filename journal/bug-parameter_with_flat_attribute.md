@@ -8,7 +8,7 @@ an error as parameters.
 **Cause.** The correction of `Decimal` parameters recognized a NumPy array by that attribute.
 
 **Fix.** It tests the type. Another tester then found that a `numpy.matrix` recursed without end, and that `array.flat`
-lost its length. Both now become lists.
+lost its length. The wrapper has since been [replaced](bug-python_decimal_parameter.md).
 
 **Cost.** None.
 

@@ -8,8 +8,10 @@ a `BEGIN` block with uncommitted changes of a joined local table, or it got no l
 **Cause.** `relation.query` gives its statement the text `query_relation`, and the name in dynamic SQL is within a
 string. The labels are computed on a second connection, which does not see the block's changes.
 
-**Fix.** The shape of the bound plan now triggers the check, and dynamic SQL counts as naming every view. Open: in such
-a block the labels can differ falsely, so that a valid fetch fails with `SCHEMA_CHANGED`. DuckDB cannot run a nested
-query in the transaction of a statement that it is planning. That test is marked as expected to fail.
+**Fix.** The shape of the bound plan now triggers the check, and dynamic SQL counts as naming every view. DuckDB cannot run a
+nested query in the transaction of a statement that it is planning. So the labels' plan gets the rows of its local tables
+as that transaction sees them, if the transaction has changed their database.
+
+**Cost.** That check copies the columns that it reads from those tables.
 
 **Test.** `tests/bugs/wrong_answers/test_pivot_refresh_has_wrong_labels.py`

@@ -6,7 +6,6 @@ from typing import Any
 
 import duckdb
 
-from splitplan.decimal_parameters import correct_decimal_parameters
 from splitplan.installation import EXTENSION_PATH
 
 
@@ -33,7 +32,6 @@ def connect(
     """
     if "://" in endpoint:  # ATTACH would take it for a remote file.
         raise duckdb.InvalidInputException(f"INVALID_ARGUMENT: endpoint={endpoint!r} is a URL; pass host:port")
-    correct_decimal_parameters()
     options = {"TOKEN": token, "CA_FILE": ca_file, "PROFILE": profile, "SECRET": secret}
     clauses = [f"{name} {quote_literal(value)}" for name, value in options.items() if value]
     options_sql = f"({', '.join(clauses)})" if clauses else ""

@@ -1,3 +1,8 @@
 add_module(extension MODULES scan planner ingest LIBRARIES absl::flat_hash_map)
 
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS decimal_correction.py)
+file(READ decimal_correction.py python_source)
+file(CONFIGURE OUTPUT decimal_correction.inc CONTENT "R\"python(@python_source@)python\"\n" @ONLY)
+set_source_files_properties(python_host.cpp PROPERTIES INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
+
 add_duckdb_extension(duckdb_extension splitplan main.cpp splitplan_extension)

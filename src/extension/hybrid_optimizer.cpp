@@ -14,6 +14,7 @@
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
+#include "extension/equal_parameters.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
@@ -78,6 +79,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
         }
     });
     if (state->is_bound_to_remote_table) {
+        EqualParameters::InspectBoundPlan(input.context, *plan);
         state->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
         PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
         BlockClientFilterPushdown(input.context, *plan);

@@ -2,7 +2,6 @@
 
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/common/type_visitor.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 
 #include <algorithm>
@@ -20,34 +19,45 @@ std::atomic<duckdb::function_bind_expression_t>& GetOriginalCallback() {
     return callback;
 }
 
-/// Returns the text of `value` if it can equal a value with another text, and a cast of that text restores it.
-std::optional<std::string> FindDistinguishingText(const duckdb::Value& value) {
-    const duckdb::LogicalType& type = value.type();
-    const bool has_interval = duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::INTERVAL);
-    // Text does not name the member of a UNION.
-    if (value.IsNull() || duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::UNION) ||
-        (!has_interval && !duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating)))) {
-        return std::nullopt;
-    }
-    std::string text = value.ToString();
-    if (!has_interval && text != "0.0" && text.find("-0.0") == std::string::npos) {
-        return std::nullopt;
-    }
-    // The text of an extreme interval cannot be parsed.
+/// Returns a value with the text of `value` in its content or its type, which a cast to the type of `value` restores.
+std::optional<duckdb::Value> FindDistinctForm(const duckdb::Value& value) {
+    const std::string text = value.ToString();
     duckdb::Value parsed(text);
-    const bool is_restored =
-        parsed.DefaultTryCastAs(type) && parsed.ToString() == text && duckdb::Value::NotDistinctFrom(parsed, value);
-    return is_restored ? std::optional(std::move(text)) : std::nullopt;
+    // Text does not name the member of a UNION.
+    if (!duckdb::TypeVisitor::Contains(value.type(), duckdb::LogicalTypeId::UNION) &&
+        parsed.DefaultTryCastAs(value.type()) && parsed.ToString() == text &&
+        duckdb::Value::NotDistinctFrom(parsed, value)) {
+        return duckdb::Value(text);
+    }
+    // DuckDB casts between aliases of nested types only.
+    if (!value.type().IsNested()) {
+        return std::nullopt;
+    }
+    duckdb::LogicalType type = value.type().DeepCopy();
+    type.SetAlias(text);
+    duckdb::Value labelled = value;
+    labelled.Reinterpret(type);
+    return labelled;
 }
 
 ExpressionPointer BindVariable(duckdb::FunctionBindExpressionInput& input) {
     auto constant = GetOriginalCallback().load()(input);
-    const auto text = FindDistinguishingText(constant->Cast<duckdb::BoundConstantExpression>().value);
-    return text ? duckdb::BoundCastExpression::AddCastToType(input.context, MakeConstant(*text), constant->return_type)
-                : std::move(constant);
+    const duckdb::Value& value = constant->Cast<duckdb::BoundConstantExpression>().value;
+    if (!CanEqualOtherValue(value)) {
+        return constant;
+    }
+    auto tag = MakeIsNotNull(MakeConstant(value.ToString()));
+    return MakeValueOrNull(std::move(tag), std::move(constant));
 }
 
 }  // namespace
+
+bool CanEqualOtherValue(const duckdb::Value& value) {
+    const duckdb::LogicalType& type = value.type();
+    return !value.IsNull() && (duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::INTERVAL) ||
+                               (duckdb::TypeVisitor::Contains(type, std::mem_fn(&duckdb::LogicalType::IsFloating)) &&
+                                value.ToString().find("0.0") != std::string::npos));
+}
 
 bool SeparateEqualParameters(duckdb::optional_ptr<ParameterValues> parameters) {
     if (!parameters) {
@@ -66,8 +76,9 @@ bool SeparateEqualParameters(duckdb::optional_ptr<ParameterValues> parameters) {
             continue;
         }
         for (duckdb::BoundParameterData* parameter : group) {
-            if (const auto text = FindDistinguishingText(parameter->GetValue())) {
-                parameter->SetValue(*text);  // The binder casts it to return_type.
+            const duckdb::Value& value = parameter->GetValue();
+            if (auto distinct_form = CanEqualOtherValue(value) ? FindDistinctForm(value) : std::nullopt) {
+                parameter->SetValue(*std::move(distinct_form));  // The binder casts it to return_type.
                 has_changed = true;
             }
         }

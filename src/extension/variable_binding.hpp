@@ -8,11 +8,13 @@ namespace splitplan {
 
 using ParameterValues = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;
 
-/// Makes `getvariable` bind a value that holds an interval or a signed zero as a cast of its text, like a literal. As
-/// constants, 1 month would be equal to 30 days, and 0.0 to -0.0.
+/// Returns false only if `value` equals no value with another text, as 1 month equals 30 days, and 0.0 equals -0.0.
+bool CanEqualOtherValue(const duckdb::Value& value);
+
+/// Makes `getvariable` bind such a value as an expression that also holds its text.
 void CorrectVariableBinding(duckdb::ExtensionLoader& loader);
 
-/// Does the same for those `parameters` of a prepared statement that equal another one. Returns true if it has changed
+/// Adds their text to those `parameters` that equal another one. Returns true if it has changed
 /// one, which requires a rebind.
 bool SeparateEqualParameters(duckdb::optional_ptr<ParameterValues> parameters);
 

@@ -63,6 +63,7 @@ RemoteResult& FragmentRunner::OpenRemoteResult(duckdb::LogicalOperator& plan,
     statistics_ = GetStatistics();
     result_.reset();
     result_ = std::make_unique<RemoteResult>(context_, fragment_, plan, uploads);
+    RemoteTransaction::Get(context_, fragment_.catalog_name).ReleasePinsOnInterrupt(context_);
     return *result_;
 }
 

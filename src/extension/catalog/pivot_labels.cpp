@@ -21,6 +21,7 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/catalog/statement_text.hpp"
+#include "extension/catalog/table_contents.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/nested_query.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -78,6 +79,7 @@ const duckdb::LogicalType& GetEnumType(duckdb::ClientContext& context, const std
 duckdb::LogicalType ComputeEnumType(duckdb::ClientContext& context, const duckdb::SQLStatement& definition) {
     duckdb::Planner planner(context);
     planner.CreatePlan(definition.Copy());
+    InlineUncommittedTables(context, planner.plan);
     planner.plan->ResolveOperatorTypes();
 
     duckdb::Connection connection(*context.db);

@@ -3,6 +3,7 @@
 #include <duckdb/main/attached_database.hpp>
 
 #include "extension/connection_state.hpp"
+#include "extension/equal_parameters.hpp"
 #include "extension/settings.hpp"
 #include "planner/plan_leaves.hpp"
 
@@ -58,6 +59,7 @@ RemoteTransaction& RemoteTransaction::Get(duckdb::ClientContext& context, const 
 
 duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& context, const std::string& name,
                                                         std::optional<uint64_t> at_snapshot_id) {
+    EqualParameters::Get(context)->InterruptBinding();
     const std::scoped_lock lock(mutex_);
     if (at_snapshot_id) {
         return PinPastSnapshot(context, *at_snapshot_id).FindTable(name);
@@ -170,6 +172,26 @@ void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
 proto::SnapshotReference RemoteTransaction::PinSnapshot(duckdb::ClientContext& context) {
     RetainPin(context);
     return GetSnapshotSelector(context).pin().snapshot();
+}
+
+void RemoteTransaction::ReleasePinsOnInterrupt(duckdb::ClientContext& context) {
+    const std::scoped_lock lock(mutex_);
+    for (PinLease* lease : {pin_ ? &pin_->lease : nullptr, past_pin_lease_.get()}) {
+        if (lease == nullptr || !context.transaction.IsAutoCommit() ||
+            !watched_pin_ids_.insert(lease->GetPin().pin_id()).second) {
+            continue;
+        }
+        const auto state = ConnectionState::Get(context);
+        state->GetReceiverThreads()->StartReceiver(
+            [&context, &state = *state, release = lease->GetReleaseSource()]() mutable {
+                while (!state.GetReceiverThreads()->WaitForStop(kInterruptPollInterval)) {
+                    if (context.interrupted || state.IsStatementAbandoned()) {
+                        release.request_stop();
+                        return;
+                    }
+                }
+            });
+    }
 }
 
 void RemoteTransaction::ForgetPin() {

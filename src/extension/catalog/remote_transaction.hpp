@@ -41,6 +41,9 @@ public:
     void RetainPin(duckdb::ClientContext& context);
     /// Calls RetainPin, and returns the pinned snapshot.
     proto::SnapshotReference PinSnapshot(duckdb::ClientContext& context);
+    /// Releases the present pins when the running statement is interrupted, unless a BEGIN block holds them. DuckDB
+    /// ends such a statement only at the next call on the connection.
+    void ReleasePinsOnInterrupt(duckdb::ClientContext& context);
     /// Makes RetainPin ask StatementPins again. No bound plan may exist, because it invalidates the table entries.
     void ForgetPin();
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
@@ -57,6 +60,7 @@ private:
     std::recursive_mutex mutex_;
     std::shared_ptr<const PinnedSchema> pin_;
     std::unique_ptr<PinLease> past_pin_lease_;  ///< Of the oldest AT clause. A pin protects all later snapshots.
+    std::set<std::string> watched_pin_ids_;
     std::shared_ptr<const DatabaseSchema> cached_schema_;
     std::set<std::string> unverified_table_names_;  ///< FindTable has returned their cached schemas.
     std::shared_ptr<const DatabaseSchema> current_schema_;

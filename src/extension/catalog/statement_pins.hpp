@@ -18,7 +18,7 @@ struct PinnedSchema {
         : schema(std::move(pinned_schema)), lease(std::move(session), std::move(pin)) {}
 
     std::shared_ptr<const DatabaseSchema> schema;
-    PinLease lease;
+    mutable PinLease lease;
 };
 
 using SnapshotsByCatalog = std::map<std::string, proto::SnapshotReference>;

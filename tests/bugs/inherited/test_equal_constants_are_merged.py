@@ -1,7 +1,11 @@
 """Expressions that differ only in constants that compare equal, such as 1 month and 30 days, must stay separate."""
 
 import datetime
+import os
+import threading
 
+import duckdb
+import pandas
 import pytest
 
 from bugs.loading_support import SHIPMENTS_SQL
@@ -82,7 +86,7 @@ def test_aggregates_of_nested_variables(connection):
 @pytest.mark.parametrize(
     "constructor",
     [
-        pytest.param("union_value", marks=pytest.mark.xfail(reason="equal_constants_are_merged", strict=True)),
+        "union_value",
         pytest.param("struct_pack", id="control"),
     ],
 )
@@ -100,6 +104,58 @@ def test_aggregates_of_zero_parameters_in_prepared_statement(connection):
     assert connection.executemany(ZERO_QUERY, [[0.0, -0.0]]).fetchall() == [(float("inf"), float("-inf"))]
 
 
-@pytest.mark.xfail(reason="equal_constants_are_merged", strict=True)
 def test_aggregates_of_zero_parameters_without_prepared_statement(connection):
     assert connection.execute(ZERO_QUERY, [0.0, -0.0]).fetchall() == [(float("inf"), float("-inf"))]
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters"),
+    [
+        (ZERO_QUERY, [-0.0, 0.0]),
+        (ZERO_QUERY, [0.0, 0.0]),
+        ("SELECT count(*) FILTER (1 / ? > id), count(*) FILTER (1 / ? > id) FROM wh.shipments", [0.0, -0.0]),
+        ("SELECT min(1 / (?)[1] + id), min(1 / (?)[1] + id) FROM wh.shipments", [[0.0], [-0.0]]),
+        (
+            "SELECT first(id ORDER BY (1 / ? > 0) = (id < 5), id), first(id ORDER BY (1 / ? > 0) = (id < 5), id) "
+            "FROM wh.shipments",
+            [0.0, -0.0],
+        ),
+        (
+            f"WITH shipments AS (FROM wh.shipments) SELECT min({DAY} + ?), min({DAY} + ?) FROM shipments "
+            "WHERE id IN (SELECT range FROM range(9) WHERE range > route)",
+            [duckdb.IntervalValue("1 month"), duckdb.IntervalValue("30 days")],
+        ),
+    ],
+)
+def test_each_parameter_keeps_its_value(connection, sql, parameters):
+    expected_row = tuple(connection.execute(sql, [value] * 2).fetchone()[0] for value in parameters)
+    assert connection.execute(sql, parameters).fetchall() == [expected_row]
+    assert connection.sql(sql, params=parameters).fetchall() == [expected_row]
+
+
+def test_statement_with_separated_parameters_keeps_names_and_effects(connection):
+    sql = "SELECT min(id / $a), min(id / $b) FROM wh.shipments JOIN ids USING (id) WHERE DATE '2026-01-01' > $day"
+    ids = pandas.DataFrame({"id": [1]})  # noqa: F841
+    parameters = {"a": 0.0, "b": -0.0, "day": "2025-01-01"}
+    connection.execute(f"CREATE TABLE limits AS {sql}", parameters)
+    assert connection.execute(f"INSERT INTO limits {sql}", parameters).fetchall() == [(1,)]
+    assert connection.execute("FROM limits").fetchall() == [(float("inf"), float("-inf"))] * 2
+    assert [column[0] for column in connection.description] == ["min((id / $a))", "min((id / $b))"]
+    with pytest.raises(duckdb.BinderException, match="missing_column"):
+        connection.execute(f"{sql} AND missing_column", parameters)
+
+
+def test_aggregates_of_union_parameters(connection):
+    connection.execute(
+        f"PREPARE members AS SELECT day(min({DAY} + ($1).i)), day(min({DAY} + ($2).i)) FROM wh.shipments"
+    )
+    arguments = ", ".join(f"union_value(i := {constant})" for constant in MONTH_PAIR)
+    assert connection.execute(f"EXECUTE members({arguments})").fetchall() == [(20, 19)]
+
+
+def test_separated_parameters_read_pipe_once(connection, tmp_path):
+    path = tmp_path / "ids.csv"
+    os.mkfifo(path)
+    threading.Thread(target=path.write_text, args=["id\n1\n2\n"], daemon=True).start()
+    sql = f"SELECT count(*), min(id / ?), min(id / ?) FROM '{path}' JOIN wh.shipments USING (id)"
+    assert connection.execute(sql, [0.0, -0.0]).fetchall() == [(2, float("inf"), float("-inf"))]

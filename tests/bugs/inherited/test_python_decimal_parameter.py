@@ -1,10 +1,12 @@
 """A Python Decimal parameter with a positive exponent must keep its magnitude."""
 
+import operator
 import subprocess
 import sys
 import weakref
 from decimal import Decimal
 
+import duckdb
 import pandas
 import pytest
 
@@ -57,17 +59,41 @@ def test_variables_of_the_caller_are_visible_and_not_retained(cluster):
     assert connection.execute("FROM method").fetchall() == connection.sql("FROM method").fetchall() == [(8,)]
 
 
-@pytest.mark.xfail(reason="python_decimal_parameter", strict=True, raises=AssertionError)
 def test_decimal_in_data_frame(cluster):
     limits = pandas.DataFrame({"weight_kg": [Decimal("5E+2")]})  # noqa: F841
     assert connect_package(cluster).execute("FROM limits").fetchall() == [(500,)]
 
 
-@pytest.mark.xfail(reason="python_decimal_parameter", strict=True, raises=AssertionError)
 def test_parameter_without_the_package():
-    """Runs in a process of its own, because any call of splitplan.connect corrects this one."""
+    """Runs in a process of its own, because any load of the extension corrects this one."""
     program = f"""import decimal, duckdb
 connection = duckdb.connect(config={{"allow_unsigned_extensions": True}})
 connection.load_extension("{EXTENSION_PATH}")
 print(connection.execute("SELECT ?::INTEGER", [decimal.Decimal("5E+2")]).fetchone()[0])"""
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "500\n"
+
+
+@pytest.mark.parametrize("text", ["5E+2", "-1.25E+7", "3E+20", "9E+37", "1E+38", "1E+258", "1E-258", "12.5"])
+def test_every_other_conversion(cluster, text):
+    connection, value = connect_package(cluster), Decimal(text)
+    connection.register("limits", pandas.DataFrame({"weight_kg": [None, value]}))
+    connection.create_function("get_limit", lambda: value, [], "DOUBLE")
+    rows = [
+        connection.execute("SELECT max(weight_kg)::DOUBLE FROM limits").fetchone(),
+        connection.sql("SELECT 1").select(duckdb.ConstantExpression(value).cast("DOUBLE")).fetchone(),
+        connection.values([value]).project("col0::DOUBLE").fetchone(),
+        connection.execute("SELECT get_limit()").fetchone(),
+    ]
+    assert rows == [(pytest.approx(float(value), rel=1e-15, abs=0),)] * 4
+
+
+def test_data_frame_with_mixed_exponents_on_several_threads(cluster):
+    limits = pandas.DataFrame({"weight_kg": [Decimal("0.25")] * 130_000 + [Decimal("5E+2")] * 1000})  # noqa: F841
+    assert connect_package(cluster).execute("SELECT sum(weight_kg) FROM limits").fetchall() == [(532_500,)]
+
+
+def test_other_callers_get_the_exponent(cluster):
+    connection, value = connect_package(cluster), Decimal("5E+2")
+    assert value.as_tuple() == Decimal.as_tuple(value) == operator.methodcaller("as_tuple")(value) == (0, (5,), 2)
+    connection.create_function("get_exponent", lambda: value.as_tuple().exponent, [], "INTEGER")
+    assert connection.execute("SELECT get_exponent(), ?", [value]).fetchall() == [(2, 500)]

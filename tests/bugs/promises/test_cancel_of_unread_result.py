@@ -66,9 +66,16 @@ def test_interrupt_releases_pin_of_unread_result(small_cluster):
     check_interrupt_releases_pin(small_cluster, "pinning", "FROM wh.scans")
 
 
-@pytest.mark.xfail(reason="interrupt_keeps_statement_pin", strict=True)
 def test_interrupt_releases_pin_of_at_clause(small_cluster):
     check_interrupt_releases_pin(small_cluster, "pinning_past", "FROM wh.scans AT (VERSION => 1)")
+
+
+def test_interrupt_releases_pin_of_received_result(small_cluster):
+    check_interrupt_releases_pin(
+        small_cluster,
+        "pinning_received",
+        "FROM (FROM wh.scans AT (VERSION => 1) LIMIT 5), (FROM range(9000000) WHERE random() < 2)",
+    )
 
 
 def check_cancellation_is_kept(cluster, user, other_cancel_count):

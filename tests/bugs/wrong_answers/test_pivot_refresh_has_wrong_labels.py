@@ -42,10 +42,32 @@ def check_replaced_table(cluster, first_statement):
         assert relation.fetchall() == [(10, 120)]
 
 
-@pytest.mark.xfail(reason="pivot_refresh_has_wrong_labels", strict=True, raises=duckdb.Error)
 def test_uncommitted_local_table(small_cluster):
     check_replaced_table(small_cluster, "BEGIN")
 
 
 def test_committed_local_table_control(small_cluster):
     check_replaced_table(small_cluster, "SELECT 1")
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_rows"),
+    [
+        ("INSERT INTO statuses VALUES ('ok', 'O')", [(10, 240)]),
+        ("UPDATE statuses SET code = 'X' WHERE code = 'O'", None),
+        ("INSERT INTO statuses VALUES ('ok', 'A')", None),
+    ],
+)
+def test_labels_include_uncommitted_changes(small_cluster, change, expected_rows):
+    table_name = create_shipments(small_cluster)
+    with small_cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE statuses AS {STATUSES}")
+        source = f"SELECT code, kg FROM wh.{table_name} JOIN statuses USING (status), (SELECT count(*) FROM statuses)"
+        relation = connection.sql(f"PIVOT ({source}) ON code USING sum(kg)")
+        small_cluster.load_query(table_name, "SELECT 'ok' AS status, 100 AS kg")
+        connection.execute(f"BEGIN; {change}")
+        if expected_rows:
+            assert relation.fetchall() == expected_rows
+        else:
+            with pytest.raises(duckdb.Error, match="a PIVOT has other columns"):
+                relation.fetchall()

@@ -1,0 +1,38 @@
+#include "extension/python_host.hpp"
+
+#include "base/error.hpp"
+
+// Python's C API. The symbols are null in any other process.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+[[gnu::weak]] int Py_IsInitialized();
+[[gnu::weak]] int PyGILState_Ensure();
+[[gnu::weak]] void PyGILState_Release(int state);
+[[gnu::weak]] int PyRun_SimpleString(const char* source);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace splitplan {
+namespace {
+
+/// It runs in `__main__`, so it must define no variable.
+constexpr const char* kCorrectionCommand =
+    "if '_duckdb' in __import__('sys').modules: exec(r'''"
+#include "decimal_correction.inc"
+    "''', {'__name__': 'splitplan_decimal_correction'})";
+
+}  // namespace
+
+void CorrectPythonDecimals() {
+    if (Py_IsInitialized == nullptr || Py_IsInitialized() == 0) {
+        return;
+    }
+    const int lock_state = PyGILState_Ensure();
+    const int status = PyRun_SimpleString(kCorrectionCommand);
+    PyGILState_Release(lock_state);
+    if (status != 0) {
+        throw Error(ErrorCode::kUnsupported, "cannot correct the conversion of Decimal in this Python interpreter");
+    }
+}
+
+}  // namespace splitplan
