@@ -11,6 +11,9 @@ position or an alias beside a name. Plain DuckDB 1.4.3 is right.
 **Fix.** Before the guard is added, each set that has one of several identical keys gets all of them. DuckDB's merge does
 not adjust `GROUPING()`, so an aggregate with such a call has all its keys guarded.
 
+**Failed attempt.** Doing so for all identical keys merged `CUBE (i, TRY_CAST(i AS BIGINT))`, whose cast the binder
+removes. Two keys that are both columns of the select list now stay apart. Otherwise they merge, as in DuckDB 1.4.3.
+
 **Cost.** Such a query groups on the repeated key twice.
 
 **Test.** `tests/bugs/wrong_answers/test_grouping_set_key_spellings.py`

@@ -1,4 +1,4 @@
-"""Corrects DuckDB 1.4.3's Python module, which converts Decimal('5E+2') to 5. The extension runs this file when it loads.
+"""Corrects DuckDB 1.4.3's Python module, which converts Decimal('5E+2') to 5. The extension runs this file.
 
 The module reads every Decimal through `as_tuple`, and has no other hook. It takes a positive exponent for a scale, and
 keeps only 8 bits of an exponent.

@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/rule/in_clause_simplification.hpp>
 #include <duckdb/optimizer/rule/move_constants.hpp>
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
@@ -98,18 +99,20 @@ void GuardExpression(ExpressionPointer& expression) {
 }
 
 /// The binder makes two keys of `t.k` and `k`, and the select list reads only one. Adds both to each set that has
-/// either.
-void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate) {
+/// either. Two keys in `selected_columns` stay apart: they differ in a cast that the binder has removed.
+void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate, const duckdb::column_binding_set_t& selected_columns) {
     const ExpressionList& groups = aggregate.groups;
-    for (size_t index = 0; aggregate.grouping_sets.size() > 1 && index < groups.size(); ++index) {
+    const auto is_selected = [&](size_t index) { return selected_columns.contains({aggregate.group_index, index}); };
+    const auto original_sets = aggregate.grouping_sets;
+    for (size_t index = 0; original_sets.size() > 1 && index < groups.size(); ++index) {
         for (size_t other_index = 0; other_index < groups.size(); ++other_index) {
-            if (other_index == index || groups[index]->IsFoldable() ||
-                !AreIdentical(*groups[index], *groups[other_index])) {
+            if (other_index == index || (is_selected(index) && is_selected(other_index)) ||
+                groups[index]->IsFoldable() || !AreIdentical(*groups[index], *groups[other_index])) {
                 continue;
             }
-            for (auto& set : aggregate.grouping_sets) {
-                if (set.contains(other_index)) {
-                    set.insert(index);
+            for (size_t set_index = 0; set_index < original_sets.size(); ++set_index) {
+                if (original_sets[set_index].contains(other_index)) {
+                    aggregate.grouping_sets[set_index].insert(index);
                 }
             }
         }
@@ -118,7 +121,6 @@ void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate) {
 
 /// DuckDB merges duplicate keys across grouping sets, and does not adjust the arguments of GROUPING().
 void GuardGroups(duckdb::LogicalAggregate& aggregate) {
-    CompleteGroupingSets(aggregate);
     for (size_t index = 0; index < aggregate.groups.size(); ++index) {
         if (!aggregate.grouping_functions.empty() ||
             std::ranges::any_of(aggregate.grouping_sets, [&](const auto& set) { return !set.contains(index); })) {
@@ -327,12 +329,18 @@ void IsolateJoinInputs(const PassContext& context, OperatorPointer& plan) {
 void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
     GuardAntiJoins(context.optimizer->binder, *plan);
     std::set<duckdb::idx_t> tested_table_indexes;
+    duckdb::column_binding_set_t selected_columns;
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         if (node.type == LOGICAL_FILTER) {
             CollectTestedTables(node, tested_table_indexes);
         } else if (node.type == LOGICAL_DELIM_JOIN) {
             GuardCorrelatedComparisons(node.Cast<duckdb::LogicalComparisonJoin>(), tested_table_indexes);
+        } else if (node.type == LOGICAL_PROJECTION) {
+            for (const auto& expression : node.expressions) {
+                selected_columns.insert(GetReferencedBinding(*expression).value_or(duckdb::ColumnBinding()));
+            }
         } else if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+            CompleteGroupingSets(node.Cast<duckdb::LogicalAggregate>(), selected_columns);
             GuardGroups(node.Cast<duckdb::LogicalAggregate>());
         } else if (node.type == LOGICAL_ASOF_JOIN) {
             GuardAsofInputs(node);

@@ -50,3 +50,10 @@ def test_spelling_changes_no_result(shipments_cluster, key, grouping):
     sql = f"SELECT {key}, mode, GROUPING({key}, mode), count(*) FROM {source} GROUP BY {grouping} ORDER BY ALL"
     expected_rows = shipments_cluster.connect_oracle().execute(PLAN_SQL).execute(sql.format("region")).fetchall()
     assert shipments_cluster.connect().execute(PLAN_SQL).execute(sql.format("p.region")).fetchall() == expected_rows
+
+
+@pytest.mark.parametrize("clause", ["HAVING region IS NOT NULL ORDER BY ALL", "ORDER BY region, mode"])
+def test_other_clause_reads_the_same_key(shipments_cluster, clause):
+    sql = f"{SELECT_SQL} GROUP BY {GROUPINGS['position']} {clause}"
+    expected_rows = shipments_cluster.connect_oracle().execute(PLAN_SQL).execute(sql).fetchall()
+    assert shipments_cluster.connect().execute(PLAN_SQL).execute(sql).fetchall() == expected_rows
