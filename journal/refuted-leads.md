@@ -18,4 +18,3 @@ failure. A replaced built-in overload is a [documented limit](../docs/guarantees
 
 ## Not yet tried
 
-- `fill` of decreasing integers can differ from DuckDB by 1 where it interpolates.
