@@ -15,6 +15,3 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 
 Two leads remain unchecked. [Garage's parent directories](power-loss.md) need a file system that loses them at a power
 failure. A replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
-
-## Not yet tried
-
