@@ -8,7 +8,13 @@ of NULLs if the file has two columns. DuckDB skips it in the last line, and else
 **Cause.** The fix of blank_row_before_comment makes a row of every line with a delimiter and then spaces before a
 comment, even if all its fields are blank.
 
-**Fix.** None. The bug is open. That fix stays, because the silent loss of rows was worse. A line that holds only white
-space before its comment should become a comment as a whole.
+**Fix.** At the start of each line, `RowEnds::UnindentComment` moves a comment to the first byte if only indentation
+that ends with a space precedes it. A tab directly before the comment still ends an empty field, as in DuckDB.
+
+**Failed attempt.** Deciding this in `SetComment` missed long comments after two spaces. DuckDB never assigns
+`transition_array.comment`, so its scan of eight bytes at a time can pass the comment character in an unquoted value.
+That mask is left as it is: with a detected comment character, it would cut values that DuckDB returns whole.
+
+**Cost.** None. Entries of the file cache are parsed again once.
 
 **Test.** `tests/bugs/wrong_answers/test_indented_comment_becomes_row.py`

@@ -64,15 +64,20 @@ private:
 class RowAlignedScanner::RowEnds : public duckdb::ScannerResult {
 public:
     explicit RowEnds(RowAlignedScanner& scanner)
-        : ScannerResult(scanner.states, *scanner.state_machine, 0),
-          final_states(scanner.states),
-          text_(scanner.text_) {}
+        : ScannerResult(scanner.states, *scanner.state_machine, 0), final_states(scanner.states), text_(scanner.text_) {
+        const auto& dialect = state_machine.state_machine_options;
+        const std::string delimiter = dialect.delimiter.GetValue();
+        comment_character_ = delimiter == " " ? '\0' : dialect.comment.GetValue();
+        indentation_characters_ = delimiter == "\t" ? " \t" : " ";
+        UnindentComment(0);
+    }
 
     static bool AddRow(RowEnds& ends, uint64_t position) {
         ends.last_end = position + 1;
         ends.first_end = ends.first_end == 0 ? ends.last_end : ends.first_end;
         ends.quoted = false;
         ends.value_start_ = 0;
+        ends.UnindentComment(position + 1);
         return false;
     }
     static bool EmptyLine(RowEnds& ends, uint64_t position) { return AddRow(ends, position); }
@@ -102,7 +107,22 @@ public:
     bool has_fatal_error = false;  ///< The scanner throws within the text, even if errors are ignored.
 
 private:
+    /// Starts a comment at `line_start` if only indentation that ends with a space precedes it. DuckDB's scanner takes
+    /// tabs for delimiters there, and can overlook a comment after two spaces.
+    void UnindentComment(uint64_t line_start) {
+        if (comment_character_ == '\0' || line_start >= text_.size()) {
+            return;
+        }
+        line_start += text_[line_start] == '\n' ? 1 : 0;  // The LF of a CRLF.
+        const uint64_t end = text_.find_first_not_of(indentation_characters_, line_start);
+        if (end != std::string::npos && end > line_start && text_[end] == comment_character_ && text_[end - 1] == ' ') {
+            text_[line_start] = comment_character_;
+        }
+    }
+
     std::string& text_;
+    char comment_character_ = '\0';
+    std::string_view indentation_characters_;
     uint64_t value_start_ = 0;  ///< 0 in a row's first value.
 };
 

@@ -1,17 +1,15 @@
 """A comment line that is indented with a tab and a space must not fail a TSV query or add a row (C9)."""
 
-import duckdb
 import pytest
 
 from harness.cluster import connect_plain_duckdb
 
-OPEN_BUG = pytest.mark.xfail(reason="indented_comment_becomes_row", strict=True, raises=(AssertionError, duckdb.Error))
 LIMITS = "SET threads = 2; SET memory_limit = '2GB'; SET max_temp_directory_size = '1GB'"
 THREE_COLUMNS = "id\tcity\tkg\n1\tLyon\t5\n2\tPorto\t7\n"
 TWO_COLUMNS = "id\tcity\n1\tLyon\n2\tPorto\n"
 
 
-@pytest.mark.parametrize("indent", [pytest.param("\t ", marks=OPEN_BUG), pytest.param("  ", id="control")])
+@pytest.mark.parametrize("indent", ["\t ", pytest.param("  ", id="control")])
 @pytest.mark.parametrize(
     ("rows", "options"),
     [(THREE_COLUMNS, ""), (THREE_COLUMNS, ", comment = '#'"), (TWO_COLUMNS, ", comment = '#'")],
@@ -23,3 +21,13 @@ def test_indented_comment_in_last_line(small_cluster, tmp_path, rows, options, i
     expected_rows = connect_plain_duckdb().execute(LIMITS).execute(sql).fetchall()
     assert len(expected_rows) >= 2
     assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == expected_rows
+
+
+@pytest.mark.parametrize("repeat_count", [1, 50_000])
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+def test_indented_comments_between_rows(small_cluster, tmp_path, line_end, repeat_count):
+    rows = "\t # a\n1\tLyon\n \t\t  # with a long text\tand a tab\n2\t # blank\n    # a long text\n\t # b\n3\tPorto\n"
+    (tmp_path / "rows.tsv").write_text("id\tcity\n" + rows * repeat_count, newline=line_end)
+    options = "delim = '\t', comment = '#', header = true, auto_detect = false, columns = {id: 'INT', city: 'TEXT'}"
+    result = small_cluster.connect().execute(f"FROM read_csv('{tmp_path}/rows.tsv', {options})")
+    assert result.fetchall() == [(1, "Lyon"), (2, None), (3, "Porto")] * repeat_count
