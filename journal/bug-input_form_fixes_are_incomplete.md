@@ -7,7 +7,10 @@
 
 **Cause.** `load` looked only for a line feed, and DuckDB's decoder assumes little-endian.
 
-**Fix.** `load` takes the order from either line end. `read_csv` is open, with no attempt yet, and its test is
-marked as expected to fail.
+**Fix.** `load` takes the order from either line end. `read_csv` fails with a message that names the byte order if a
+buffer has a big-endian mark or line end, and no little-endian line end. It cannot decode such a file, because DuckDB's
+decoder has no state in which to keep the order for a buffer without a line end.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/wrong_answers/test_input_form_fixes_are_incomplete.py`

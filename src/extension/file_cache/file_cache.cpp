@@ -15,6 +15,7 @@
 #include "extension/file_cache/csv_binding.hpp"
 #include "extension/file_cache/pipe_replay.hpp"
 #include "extension/file_cache/sequential_reader.hpp"
+#include "extension/file_cache/utf16_byte_order.hpp"
 #include "ingest/compressed_input.hpp"
 #include "planner/pruning/predicate_ranges.hpp"
 
@@ -149,6 +150,7 @@ void RegisterFileCache(duckdb::DatabaseInstance& database) {
     RegisterDateCastInspection(database);
     RegisterDecompressors(database.GetFileSystem());
     RegisterPipeReplay(database);
+    RegisterUtf16ByteOrderCheck(database.config);
     const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
     auto& schema = duckdb::Catalog::GetSystemCatalog(database).GetSchema(transaction, DEFAULT_SCHEMA);
     MakeCopySequential(schema.GetEntry(transaction, duckdb::CatalogType::COPY_FUNCTION_ENTRY, "csv")

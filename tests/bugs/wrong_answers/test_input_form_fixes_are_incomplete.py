@@ -6,7 +6,6 @@ import pytest
 from bugs.loading_support import generate_table_name
 
 LIMITS = "SET memory_limit = '3GB'; SET max_temp_directory_size = '1GB'"
-OPEN_BUG = pytest.mark.xfail(reason="input_form_fixes_are_incomplete", strict=True, raises=AssertionError)
 
 
 def write_file(tmp_path, encoding, line_end):
@@ -23,7 +22,7 @@ def test_load_of_big_endian_file(small_cluster, tmp_path, line_end):
     assert small_cluster.connect().execute(LIMITS).execute(f"FROM wh.{table_name}").fetchall() == [(1, "Lyon")]
 
 
-@pytest.mark.parametrize("encoding", [pytest.param("utf-16be", marks=OPEN_BUG), pytest.param("utf-16le", id="control")])
+@pytest.mark.parametrize("encoding", ["utf-16be", pytest.param("utf-16le", id="control")])
 def test_query_of_unmarked_file(small_cluster, tmp_path, encoding):
     sql = f"FROM read_csv('{write_file(tmp_path, encoding, chr(10))}', encoding = 'utf-16')"
     try:
@@ -31,3 +30,16 @@ def test_query_of_unmarked_file(small_cluster, tmp_path, encoding):
     except duckdb.InvalidInputException:
         return  # A refusal loses nothing.
     assert rows == [(1, "Lyon")]
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+def test_error_names_byte_order(small_cluster, tmp_path, line_end):
+    sql = f"FROM read_csv('{write_file(tmp_path, 'utf-16be', line_end)}', encoding = 'utf-16')"
+    with pytest.raises(duckdb.InvalidInputException, match="big-endian"):
+        small_cluster.connect().execute(sql)
+
+
+def test_little_endian_character_with_bytes_of_big_endian_line_end(small_cluster, tmp_path):
+    (tmp_path / "names.csv").write_bytes("\u0d00,id\n\u0d00,1\n".encode("utf-16le"))
+    sql = f"FROM read_csv('{tmp_path}/names.csv', encoding = 'utf-16')"
+    assert small_cluster.connect().execute(sql).fetchall() == [("\u0d00", 1)]
