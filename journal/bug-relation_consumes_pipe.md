@@ -9,7 +9,15 @@ DuckDB, every such relation loses them.
 **Cause.** DuckDB binds a relation when it is created, and again when it runs. The recorded start of a pipe is released
 when a statement ends.
 
-**Fix.** None. DuckDB tells an extension neither that a binding belongs to a relation nor when the relation is destroyed.
-Keeping the bytes longer would give them to a later statement that expects the next writer of a named pipe.
+**Fix.** An anonymous pipe has one writer, so its recording lasts until the process closes the pipe, and every reader
+starts at its first byte or fails. A named pipe that is opened outside a statement stays pending until its relation
+runs; see [pipe_replays_previous_writer](bug-pipe_replays_previous_writer.md).
+
+**Wrong guess.** Keeping the bytes longer seemed impossible, because DuckDB tells an extension neither that a binding
+belongs to a relation nor when the relation is destroyed. The type of the statement that opens the pipe again suffices.
+
+**Cost.** Up to 128 MiB stay in memory for each anonymous pipe, until another one is opened after it was closed. A second
+statement on an anonymous pipe gets the same rows or an error, where DuckDB returns what is left. A relation that is never
+executed keeps the long writer of a named pipe blocked until the connection closes or opens that pipe again.
 
 **Test.** `tests/bugs/inherited/test_relation_consumes_pipe.py`

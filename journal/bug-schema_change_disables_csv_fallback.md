@@ -7,10 +7,12 @@ with a binder error.
 
 **Cause.** A statement has one rebind, and any change of the database's schemas used it up.
 
-**Fix.** Only the tables that the statement looked up count. Enabling the fallback as well was rejected: the error can
-be due to the schema alone, and the fallback must follow a real failure. So such a query still fails once after a change
-of its own table; that test is marked as expected to fail.
+**Fix.** Only the tables that the statement looked up count. After a binder error under an outdated schema, the
+statement is bound once more under the current one before the rebind, and only an error of that binding enables the
+fallback.
 
-**Cost.** None.
+**Rejected attempt.** Enabling the fallback after the first error: it can be due to the schema alone.
+
+**Cost.** One more binding in that case.
 
 **Test.** `tests/bugs/promises/test_schema_change_disables_csv_fallback.py`

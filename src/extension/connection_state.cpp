@@ -10,6 +10,7 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
+#include "extension/file_cache/pipe_registry.hpp"
 #include "extension/variable_binding.hpp"
 
 namespace splitplan {
@@ -21,6 +22,7 @@ public:
         ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
         StatementPins::Get(context);
         PivotLabels::Get(context);
+        PipeRegistry::Get(context).EndPlanning();
     }
     void OnConnectionClosed(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext({});
@@ -112,9 +114,13 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
     const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
     const auto cause = Error::Parse(error.RawMessage());
-    if (!VerifyCachedSchemas(context) || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
+    const bool has_stale_schema = !VerifyCachedSchemas(context);
+    if (has_stale_schema || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
         HandleCsvBinderError(context, error)) {
         PivotLabels::Get(context)->InspectStatement(context, statement);
+        if (has_stale_schema && error.Type() == duckdb::ExceptionType::BINDER) {
+            DetectCsvBinderError(context, statement);  // A failure of the rebind would be final.
+        }
         remote_lookup_count = 0;
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
@@ -151,6 +157,7 @@ void RegisterConnectionState(duckdb::DatabaseInstance& database) {
         ConnectionState::Get(*context)->SetOpenContext(context);
         StatementPins::Get(*context);
         PivotLabels::Get(*context);
+        PipeRegistry::Get(*context);
     }
 }
 

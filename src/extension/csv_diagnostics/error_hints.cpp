@@ -1,6 +1,7 @@
 #include "extension/csv_diagnostics/error_hints.hpp"
 
 #include <duckdb/main/client_context_state.hpp>
+#include <duckdb/planner/planner.hpp>
 
 #include "extension/csv_diagnostics/csv_call.hpp"
 #include "extension/csv_fallback/csv_fallback.hpp"
@@ -121,6 +122,18 @@ bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorDat
         throw duckdb::Exception(error.Type(), error.RawMessage() + hints, error.ExtraInfo());
     }
     return has_fallback;
+}
+
+void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
+    try {
+        duckdb::Planner(context).CreatePlan(statement.Copy());
+    } catch (const std::exception& exception) {
+        const duckdb::ErrorData error(exception);
+        if (error.Type() != duckdb::ExceptionType::BINDER) {
+            throw;
+        }
+        HandleCsvBinderError(context, error);
+    }
 }
 
 }  // namespace splitplan

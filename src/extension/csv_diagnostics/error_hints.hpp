@@ -3,6 +3,7 @@
 
 #include <duckdb/common/error_data.hpp>
 #include <duckdb/function/table_function.hpp>
+#include <duckdb/parser/sql_statement.hpp>
 
 namespace splitplan {
 
@@ -12,5 +13,8 @@ void RecordCsvCall(duckdb::ClientContext& context, const duckdb::TableFunctionBi
 /// Acts if `error` is a binder error and a recorded file needs a reader option. Returns true if the statement should be
 /// bound again with a CsvFallback. If no such file has one, throws `error` with hints that name the options.
 bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorData& error);
+
+/// Binds `statement`, and passes a binder error to HandleCsvBinderError. Throws any other error.
+void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
 
 }  // namespace splitplan

@@ -5,10 +5,7 @@
 
 namespace splitplan {
 
-/// Makes a statement that opens a pipe again read it from the start, or fail if its start is no longer available.
+/// Makes each reader of a pipe read one writer from the start, or fail if that start is no longer available.
 void RegisterPipeReplay(duckdb::DatabaseInstance& database);
-
-/// Tells the connection's pipes that the running statement will not be bound again.
-void StopPipeRecording(duckdb::ClientContext& context);
 
 }  // namespace splitplan

@@ -1,14 +1,16 @@
 #include "extension/file_cache/sequential_reader.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <duckdb/common/multi_file/multi_file_function.hpp>
 #include <duckdb/execution/operator/csv_scanner/csv_file_scanner.hpp>
 #include <duckdb/execution/operator/csv_scanner/csv_multi_file_info.hpp>
 #include <duckdb/function/table/read_csv.hpp>
+#include <duckdb/parser/tableref/table_function_ref.hpp>
 
 #include <atomic>
 #include <format>
 
-#include "extension/file_cache/pipe_replay.hpp"
+#include "extension/file_cache/pipe_registry.hpp"
 #include "extension/file_cache/row_aligned_scanner.hpp"
 
 namespace splitplan {
@@ -50,6 +52,9 @@ duckdb::unique_ptr<duckdb::FunctionData> BindSequentialReader(duckdb::ClientCont
                                                               duckdb::TableFunctionBindInput& input,
                                                               duckdb::vector<duckdb::LogicalType>& types,
                                                               duckdb::vector<std::string>& names) {
+    PipeRegistry& pipes = PipeRegistry::Get(context);
+    pipes.SetCallLocation(input.ref.query_location);
+    const absl::Cleanup reset_location = [&] { pipes.SetCallLocation({}); };
     return MakeScanSequential(input.info->Cast<ParallelReader>().bind(context, input, types, names));
 }
 
@@ -86,7 +91,7 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> StartScan(duckdb::ClientCon
             std::format("pipe '{}' cannot be read twice; save it to a file or a table", buffers->GetFilePath()));
     }
     ReleaseScannedBuffers(buffers);
-    StopPipeRecording(context);
+    PipeRegistry::Get(context).StopRecording();
     return GetScanCallbacks().start_scan.load()(context, input);
 }
 

@@ -1,5 +1,6 @@
 """A statement on a named pipe must read its own writer, not the bytes of an earlier binding (C9, C11, A1)."""
 
+import contextlib
 import os
 import threading
 
@@ -40,7 +41,6 @@ def read_second_writer(cluster, path, bind_statement, runs_other_statement):
 BINDINGS = [inspect_relation, inspect_csv_relation, fail_binding_in_transaction]
 
 
-@pytest.mark.xfail(reason="pipe_replays_previous_writer", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("bind_statement", BINDINGS)
 def test_statement_after_unexecuted_binding(small_cluster, tmp_path, bind_statement):
     assert read_second_writer(small_cluster, tmp_path / "input", bind_statement, runs_other_statement=False) == [(2,)]
@@ -49,3 +49,62 @@ def test_statement_after_unexecuted_binding(small_cluster, tmp_path, bind_statem
 @pytest.mark.parametrize("bind_statement", BINDINGS)
 def test_other_statement_in_between_control(small_cluster, tmp_path, bind_statement):
     assert read_second_writer(small_cluster, tmp_path / "input", bind_statement, runs_other_statement=True) == [(2,)]
+
+
+@pytest.mark.parametrize("bind_statement", BINDINGS)
+def test_relation_after_unexecuted_binding(small_cluster, tmp_path, bind_statement):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+    with small_cluster.connect() as connection:
+        start_writer(path, 1)
+        bind_statement(connection, path)
+        start_writer(path, 2)
+        assert connection.sql(f"FROM read_csv('{path}')").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize(("row_count", "cause"), [(1, "no other writer"), (4_000_000, "has not finished")])
+def test_ambiguous_reader_is_refused(small_cluster, tmp_path, row_count, cause):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+
+    def write_rows():
+        with contextlib.suppress(BrokenPipeError):
+            path.write_text("id\n" + "1234567890\n" * row_count)
+
+    writer = threading.Thread(target=write_rows, daemon=True)
+    writer.start()
+    with small_cluster.connect() as connection:
+        inspect_relation(connection, path)
+        with pytest.raises(duckdb.InvalidInputException, match=f"relation that was not executed.*{cause}"):
+            connection.execute(f"FROM read_csv('{path}')")
+        writer.join()
+        start_writer(path, 2)
+        assert connection.execute(f"FROM read_csv('{path}')").fetchall() == [(2,)]
+
+
+def test_two_reads_need_a_cte(small_cluster, tmp_path):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+    with small_cluster.connect() as connection:
+        start_writer(path, 1)
+        with pytest.raises(duckdb.InvalidInputException, match="twice in one statement"):
+            connection.execute(f"FROM read_csv('{path}') UNION ALL FROM read_csv('{path}')")
+        start_writer(path, 2)
+        sql = f"WITH input AS (FROM read_csv('{path}')) FROM input UNION ALL FROM input"
+        assert connection.execute(sql).fetchall() == [(2,), (2,)]
+        start_writer(path, 3)
+        assert connection.execute(f"SELECT max FROM (SUMMARIZE FROM read_csv('{path}'))").fetchall() == [("3",)]
+
+
+@pytest.mark.xfail(reason="pipe_replays_previous_writer", strict=True, raises=AssertionError)
+def test_relation_without_detection_after_unexecuted_relation(small_cluster, tmp_path):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+    with small_cluster.connect() as connection:
+        start_writer(path, 1)
+        inspect_relation(connection, path)
+        start_writer(path, 2)
+        relation = connection.sql(
+            f"FROM read_csv('{path}', header = true, auto_detect = false, columns = {{id: 'INT'}})"
+        )
+        assert relation.fetchall() == [(2,)]
