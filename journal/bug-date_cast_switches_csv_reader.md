@@ -12,17 +12,26 @@ itself parses the dates, which replaces nothing but an error. The column's type 
 it without a cast, and either those rows pass a cast or all rows of the file do. `column_uses.cpp` decides that in one
 pass from the scans upwards, for each scan and each reader of a CTE.
 
-**Open.** The decision does not look at rows. If an outer join's other side is empty, DuckDB evaluates no cast in the
-condition and returns text, where the extension returns dates. The same holds for the type of an empty result. Not
-counting that cast would fail the usual `LEFT JOIN ... ON ship_date = p.day ... ORDER BY p.day`, which c996b9a answers.
+DuckDB evaluates no condition of an outer join whose build side is empty. If only such conditions cast the column,
+`empty_joins.cpp` runs the build side up to its first row, under the statement's pin, and the column stays text if there
+is none. The build side is the smaller one by an approximation of DuckDB's estimates. Of 480 generated statements, none
+returned text where DuckDB fails.
+
+**Open.** The column is a date where DuckDB returns text in an empty result, with an empty correlated subquery or `ASOF`
+join, if the two estimates are close, or if the build side cannot be read twice (a pipe, an Arrow stream, a volatile
+function, a local table in a transaction). That was 55 of the 480 statements, 32 of them with `NOT EXISTS`.
 
 **Rejected attempts.** Waiting for the cast to fail is impossible, because DuckDB cannot rebind a statement that has
 started to run. Parsing only inside the cast would keep the column as text, but a statement whose cast does run would
 then sort and return month names as text, where the manual promises dates.
 
-A trial run on another connection would lack the session's temporary tables, frames and transaction.
+A trial run of the whole statement would repeat its side effects, and the cluster's plan casts a local join key even
+if the other side is empty. Not counting the cast of an outer join would fail the usual
+`LEFT JOIN ... ON ship_date = p.day ... ORDER BY p.day`, which c996b9a answers. Keeping text for every empty side sorted
+month names as text where DuckDB builds on the file and fails. The first test of the empty join was such a statement, so
+its oracle raised the expected failure.
 
 **Cost.** A statement that sorts the column, and whose rows can bypass the cast, as in `id = 1 OR day::DATE > ...`,
-gets DuckDB's error.
+gets DuckDB's error. The probe of an outer join is one more query, which computes a blocking side twice.
 
 **Tests.** `tests/bugs/wrong_answers/test_date_cast_switches_csv_reader.py`; `tests/cluster/test_saved_files.py`.

@@ -27,6 +27,7 @@ struct ScannedColumn {
     bool is_filtered = false;         ///< An operator that has been traced so far can drop its rows.
     bool is_cast = false;             ///< Every row that remains passes a cast.
     bool is_cast_unfiltered = false;  ///< Every row of the file passes a cast.
+    bool is_matched = false;          ///< Every row that remains has a match in an equality join on its text.
 };
 
 /// What an expression or an operator's output column has to do with the scanned columns.
@@ -35,12 +36,6 @@ struct Lineage {
     std::set<ScannedColumn*> text_sources;  ///< The columns from whose text it is computed, including `column`.
     std::set<ScannedColumn*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
 };
-
-bool IsCsvScan(LogicalOperator& node) {
-    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
-    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
-           get->named_parameters.empty();
-}
 
 /// Such an operator writes or prepares the rows of its children, and has no real column bindings.
 bool IsStatement(const LogicalOperator& node) {
@@ -80,6 +75,8 @@ bool IsIndependentOfOperandType(const Expression& expression) {
 /// Visits a plan from its scans upwards.
 class ColumnTracer {
 public:
+    explicit ColumnTracer(const std::set<const LogicalOperator*>& empty_joins) : empty_joins_(empty_joins) {}
+
     std::map<CsvColumnName, CsvColumnUses> TracePlan(LogicalOperator& plan) {
         TraceOperator(plan);
         ReturnColumns(plan);
@@ -104,6 +101,7 @@ private:
 
     void TraceOperator(LogicalOperator& node) {
         TraceChildren(node);
+        operator_ = &node;
         if (IsCsvScan(node)) {
             TraceScan(node.Cast<duckdb::LogicalGet>());
         } else if (auto* projection = dynamic_cast<duckdb::LogicalProjection*>(&node)) {
@@ -180,6 +178,7 @@ private:
             for (auto& condition : join->conditions) {
                 const std::vector operands{TraceOperand(*condition.left, false), TraceOperand(*condition.right, false)};
                 MarkComparison(operands, IsEquality(condition.comparison), !IsEquality(condition.comparison));
+                MarkJoinKeys(operands, join->join_type);
                 std::ranges::for_each(operands, MarkEvaluated, &Operand::lineage);
             }
             if (join->predicate) {
@@ -192,6 +191,9 @@ private:
         duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
             const Lineage lineage = TraceExpression(**expression, false);
             MarkEvaluated(lineage);
+            for (const ScannedColumn* column : lineage.cast_columns) {
+                uses_[column->name].casts_unmatched_rows |= is_filter;
+            }
             if (is_sort) {
                 MarkCompared(lineage);
             }
@@ -215,8 +217,7 @@ private:
         Lineage lineage{.cast_columns = FindCastColumns(expression, operands)};
         if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression);
             cast && !cast->try_cast && !is_caught && cast->return_type.IsTemporal() && operands[0].lineage.column) {
-            uses_[operands[0].lineage.column->name].date_casts.push_back(cast);
-            lineage.cast_columns.insert(operands[0].lineage.column);
+            MarkCast(*cast, *operands[0].lineage.column, lineage);
             return lineage;
         }
         if (IsComparison(expression)) {
@@ -234,6 +235,40 @@ private:
             }
         }
         return lineage;
+    }
+
+    void MarkCast(duckdb::BoundCastExpression& cast, ScannedColumn& column, Lineage& result) {
+        CsvColumnUses& uses = uses_[column.name];
+        if (empty_joins_.contains(operator_)) {
+            uses.unreached_casts.push_back(&cast);
+            return;
+        }
+        uses.date_casts.push_back(&cast);
+        result.cast_columns.insert(&column);
+        const bool is_join = dynamic_cast<const duckdb::LogicalJoin*>(operator_) != nullptr;
+        if (is_join) {
+            uses.casting_joins.insert(operator_);
+        }
+        // DuckDB can evaluate a condition before any join.
+        uses.casts_unmatched_rows |=
+            !column.is_matched || is_join || operator_->type == LogicalOperatorType::LOGICAL_FILTER;
+    }
+
+    void MarkJoinKeys(const std::vector<Operand>& keys, duckdb::JoinType join_type) {
+        for (size_t side = 0; side < keys.size(); ++side) {
+            const auto& other_columns = keys[1 - side].lineage.text_sources;
+            const bool keeps_unmatched_rows =
+                join_type != duckdb::JoinType::INNER && join_type != duckdb::JoinType::SEMI &&
+                join_type != (side == 0 ? duckdb::JoinType::RIGHT : duckdb::JoinType::LEFT);
+            for (ScannedColumn* column : keys[side].lineage.text_sources) {
+                column->is_matched |= !keeps_unmatched_rows;
+                auto& names = uses_[column->name].joined_columns;
+                std::ranges::transform(other_columns, std::inserter(names, names.end()), &ScannedColumn::name);
+                if (other_columns.empty()) {
+                    names.emplace();
+                }
+            }
+        }
     }
 
     Operand TraceOperand(Expression& expression, bool is_caught) {
@@ -370,6 +405,8 @@ private:
         return lineages;
     }
 
+    const std::set<const LogicalOperator*>& empty_joins_;
+    const LogicalOperator* operator_ = nullptr;  ///< The one whose expressions are being traced.
     std::deque<ScannedColumn> columns_;
     duckdb::column_binding_map_t<Lineage> lineages_;
     std::map<uint64_t, std::vector<Lineage>> cte_columns_;  ///< By table index.
@@ -379,9 +416,15 @@ private:
 
 }  // namespace
 
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan) {
-    return ContainsOperator(plan, IsCsvScan) ? ColumnTracer().TracePlan(plan)
-                                             : std::map<CsvColumnName, CsvColumnUses>();
+bool IsCsvScan(LogicalOperator& node) {
+    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
+    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
+           get->named_parameters.empty();
+}
+
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan,
+                                                         const std::set<const LogicalOperator*>& empty_joins) {
+    return ColumnTracer(empty_joins).TracePlan(plan);
 }
 
 }  // namespace splitplan

@@ -5,6 +5,7 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,13 @@ using CsvColumnName = std::pair<std::string, std::string>;
 
 struct CsvColumnUses {
     std::vector<duckdb::BoundCastExpression*> date_casts;  ///< Those that can fail: not TRY_CAST, and not under TRY.
+    std::vector<duckdb::BoundCastExpression*> unreached_casts;  ///< Those in the condition of an empty join.
+    std::set<const duckdb::LogicalOperator*> casting_joins;     ///< The joins whose condition has one of `date_casts`.
+    /// The text sources of the keys that an equality join matches with the text; an empty name if that is no CSV
+    /// column.
+    std::set<CsvColumnName> joined_columns;
+    /// A row that finds no match in such a join can reach a cast.
+    bool casts_unmatched_rows = false;
     /// The statement compares or sorts the text, or text that it computes from it.
     bool is_compared = false;
     /// The statement returns, compares or sorts the column without a cast, but never as text that only a text function
@@ -22,7 +30,12 @@ struct CsvColumnUses {
     bool needs_date_type = false;
 };
 
-/// Covers the calls of read_csv that have no options. `plan` must be bound and not yet optimized.
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan);
+/// Returns true for a call of read_csv that has no options.
+bool IsCsvScan(duckdb::LogicalOperator& node);
+
+/// Covers the scans that IsCsvScan accepts. `plan` must be bound and not yet optimized. `empty_joins`
+/// have a side without rows.
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan,
+                                                         const std::set<const duckdb::LogicalOperator*>& empty_joins);
 
 }  // namespace splitplan

@@ -1,5 +1,8 @@
 """A CSV query that plain DuckDB accepts must get DuckDB's result, also if it casts a text column to a date."""
 
+import datetime
+
+import duckdb
 import pytest
 
 JOIN_SQL = "FROM '{path}' JOIN wh.routes USING (route_id)"
@@ -14,7 +17,10 @@ def paths(small_cluster):
     sparse_path.write_text(f"route_id,closed_on,is_late\n{rows}2,2026-03-15,F\n")
     month_path = small_cluster.directory / "months.csv"
     month_path.write_text("route_id,closed_on\n1,14 Mar 2026\n2,15 Mar 2026\n")
-    return {"sparse": sparse_path, "months": month_path}
+    small_cluster.create_table("depots", "SELECT i AS route_id FROM range(3) t(i)")
+    depot_path = small_cluster.directory / "depots.csv"
+    depot_path.write_text("route_id\n0\n1\n2\n")
+    return {"sparse": sparse_path, "months": month_path, "depots": depot_path}
 
 
 def compare_with_duckdb(cluster, sql):
@@ -62,8 +68,42 @@ def test_rows_that_bypass_cast_keep_text(small_cluster, paths, sql):
     compare_with_duckdb(small_cluster, sql.format(paths["months"]))
 
 
-@pytest.mark.xfail(reason="date_cast_switches_csv_reader", strict=True)
-def test_outer_join_with_empty_table_keeps_text(small_cluster, paths):
-    sql = """SELECT closed_on FROM '{}' LEFT JOIN (SELECT current_date AS day FROM wh.routes WHERE route_id < 0)
-             ON day = closed_on ORDER BY route_id"""
-    compare_with_duckdb(small_cluster, sql.format(paths["months"]))
+DAYS_SQL = "SELECT DISTINCT DATE '2026-03-15' + route_id::INTEGER AS day FROM {source} WHERE {condition}"
+OUTER_JOINS = {
+    "left": "SELECT closed_on FROM '{path}' LEFT JOIN ({days}) ON day = closed_on ORDER BY closed_on",
+    "right": "SELECT closed_on FROM ({days}) RIGHT JOIN '{path}' ON day = closed_on ORDER BY closed_on",
+    "full": "SELECT closed_on FROM '{path}' FULL JOIN ({days}) ON day = closed_on ORDER BY route_id",
+    "cte": "WITH days AS ({days}), plan AS (FROM '{path}') "
+    "SELECT closed_on FROM plan LEFT JOIN days ON day = closed_on GROUP BY ALL ORDER BY ALL",
+    "two_joins": "SELECT closed_on FROM '{path}' LEFT JOIN ({days}) a ON a.day = closed_on "
+    "LEFT JOIN ({days} AND false) b ON b.day = closed_on ORDER BY closed_on",
+}
+DATE_ROWS = [(datetime.date(2026, 3, 14),), (datetime.date(2026, 3, 15),)]
+
+
+@pytest.mark.parametrize("join_name", OUTER_JOINS)
+@pytest.mark.parametrize("source", ["wh.depots", "'{depots}'", "range(3) t(route_id)"])
+def test_outer_join_with_empty_table_keeps_text(small_cluster, paths, join_name, source):
+    def build_sql(condition):
+        days_sql = DAYS_SQL.format(source=source.format(**paths), condition=condition)
+        return OUTER_JOINS[join_name].format(path=paths["months"], days=days_sql)
+
+    compare_with_duckdb(small_cluster, build_sql("route_id < 0"))
+    assert small_cluster.connect().execute(build_sql("route_id < 1")).fetchall() == DATE_ROWS
+
+
+def test_empty_side_on_which_duckdb_fails_gives_dates(small_cluster, paths):
+    """DuckDB builds the hash table on the smaller file, so it casts every row."""
+    sql = f"""SELECT closed_on FROM '{paths["months"]}'
+              LEFT JOIN (SELECT current_date AS day FROM wh.routes WHERE route_id < 0) ON day = closed_on
+              ORDER BY route_id"""
+    with pytest.raises(duckdb.ConversionException):
+        small_cluster.connect_oracle().execute(sql)
+    assert small_cluster.connect().execute(sql).fetchall() == DATE_ROWS
+
+
+@pytest.mark.xfail(reason="date_cast_switches_csv_reader", strict=True, raises=AssertionError)
+def test_empty_correlated_subquery_keeps_text(small_cluster, paths):
+    days_sql = DAYS_SQL.format(source="wh.depots", condition="route_id < 0")
+    sql = f"SELECT closed_on FROM '{paths['months']}' WHERE NOT EXISTS (FROM ({days_sql}) WHERE day = closed_on)"
+    compare_with_duckdb(small_cluster, sql + " ORDER BY route_id")

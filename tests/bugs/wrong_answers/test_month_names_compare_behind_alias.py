@@ -10,6 +10,14 @@ CASES = {
     "alias": (TRIMMED_SQL + " WHERE trimmed < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
     "sort": ("SELECT id, year(day::DATE) FROM '{path}' ORDER BY trim(day)", [(1, 2024), (2, 2024), (3, 2025)]),
     "equality_join": (JOIN_SQL + "p.day = r.valid_on ORDER BY id", JOINED_ROWS),
+    "inner_join_with_filter": (
+        "SELECT id FROM '{path}' p JOIN wh.rates r ON p.day = r.valid_on WHERE day::DATE > DATE '2024-01-01'",
+        [(2,)],
+    ),
+    "not_in": (
+        "SELECT id, year(day::DATE) FROM '{path}' WHERE day NOT IN (SELECT valid_on FROM wh.rates) ORDER BY id",
+        [(1, 2024), (3, 2025)],
+    ),
     "no_alias_control": (TRIMMED_SQL + " WHERE trim(day) < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
     "cast_join_control": (JOIN_SQL + "p.day::DATE = r.valid_on::DATE ORDER BY id", JOINED_ROWS),
 }
@@ -21,12 +29,7 @@ def warehouse(small_cluster):
     return small_cluster
 
 
-OPEN_BUG = pytest.mark.xfail(reason="month_names_compare_behind_alias", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    "case_name", [pytest.param(name, marks=OPEN_BUG if name == "equality_join" else ()) for name in CASES]
-)
+@pytest.mark.parametrize("case_name", CASES)
 def test_text_comparison(warehouse, tmp_path, case_name):
     path = tmp_path / "plan.csv"
     path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n3,1 Jan 2025\n")
@@ -37,3 +40,10 @@ def test_text_comparison(warehouse, tmp_path, case_name):
         assert "Conversion Error: invalid date field format" in str(error)  # noqa: PT017 (success is correct too)
         return
     assert rows == expected_rows
+
+
+def test_outer_join_of_files_with_one_format(warehouse, tmp_path):
+    (tmp_path / "plan.csv").write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n")
+    (tmp_path / "rates.csv").write_text("rate,day\n10,14 Mar 2024\n")
+    sql = f"SELECT month(p.day::DATE), rate FROM '{tmp_path}/plan.csv' p LEFT JOIN '{tmp_path}/rates.csv' USING (day)"
+    assert sorted(warehouse.connect().execute(sql).fetchall()) == [(2, None), (3, 10)]
