@@ -25,6 +25,14 @@ ordered_json FormatRecord(const proto::TokenRecord& record) {
             {"is_revoked", record.is_revoked()}};
 }
 
+ordered_json FormatUpdatedRecord(const proto::TokenRecord& record) {
+    ordered_json output = FormatRecord(record);
+    for (const std::string& table : record.already_removed_tables()) {
+        output["already_removed_tables"].push_back(table);
+    }
+    return output;
+}
+
 ordered_json FormatCreatedToken(const proto::CreateTokenResponse& response) {
     ordered_json output = FormatRecord(response.record());
     output["token"] = response.token();
@@ -62,7 +70,8 @@ void AddTablesOption(CLI::App& command, const std::string& name,
 }
 
 auto AddUpdateCommand(CLI::App& token, const std::string& name, const std::string& description) {
-    const auto [command, request] = AddRequestCommand(token, name, description, &AdminStub::UpdateToken, FormatRecord);
+    const auto [command, request] =
+        AddRequestCommand(token, name, description, &AdminStub::UpdateToken, FormatUpdatedRecord);
     command->add_option("TOKEN_ID", *request->mutable_token_id(), "From `token create` or `token list`")->required();
     return std::pair(command, request);
 }

@@ -77,7 +77,9 @@ void UpdateGrants(Database& database, proto::TokenRecord& record,
                   const google::protobuf::RepeatedPtrField<std::string>& removed_tables) {
     const std::set<std::string> earlier_tables(record.tables().begin(), record.tables().end());
     std::set<std::string> tables = earlier_tables;
-    auto first_snapshot_ids = std::exchange(*record.mutable_first_snapshot_ids(), {});  // Exempt from the size limit.
+    // Both are exempt from the size limit.
+    auto first_snapshot_ids = std::exchange(*record.mutable_first_snapshot_ids(), {});
+    auto last_removed_tables = std::exchange(*record.mutable_last_removed_tables(), {});
     for (const auto& table : added_tables) {
         tables.insert(absl::AsciiStrToLower(table));
     }
@@ -97,7 +99,37 @@ void UpdateGrants(Database& database, proto::TokenRecord& record,
                     record.ByteSizeLong(), kMaxRecordBytes);
     }
     *record.mutable_first_snapshot_ids() = std::move(first_snapshot_ids);
+    *record.mutable_last_removed_tables() = std::move(last_removed_tables);
     SetFirstSnapshotIds(database, record, earlier_tables);
+}
+
+/// Checks `removed_tables` against `earlier_tables`, the grants before their removal, and stores them for a repetition.
+/// Returns those that the previous removal had already removed.
+std::set<std::string> RecordRemoval(proto::TokenRecord& record,
+                                    const google::protobuf::RepeatedPtrField<std::string>& earlier_tables,
+                                    const google::protobuf::RepeatedPtrField<std::string>& removed_tables) {
+    const std::set<std::string> granted_tables(earlier_tables.begin(), earlier_tables.end());
+    const std::set<std::string> last_tables(record.last_removed_tables().begin(), record.last_removed_tables().end());
+    std::set<std::string> tables;
+    std::set<std::string> already_removed_tables;
+    for (const std::string& name : removed_tables) {
+        const std::string& table = *tables.insert(absl::AsciiStrToLower(name)).first;
+        if (granted_tables.contains(table)) {
+            continue;
+        }
+        if (!last_tables.contains(table)) {
+            throw Error(
+                ErrorCode::kInvalidArgument,
+                R"(token_id={} has no grant "{:.128}", so this request removed none; pass each name as a separate )"
+                "argument, as `splitplan token list` prints it",
+                record.token_id(), name);
+        }
+        already_removed_tables.insert(table);
+    }
+    if (tables.size() > already_removed_tables.size()) {
+        record.mutable_last_removed_tables()->Assign(tables.begin(), tables.end());
+    }
+    return already_removed_tables;
 }
 
 void LogChange(const Principal& admin, const proto::TokenRecord& record) {
@@ -132,17 +164,22 @@ grpc::Status AdminService::UpdateToken(grpc::ServerContext* context, const proto
                                        proto::TokenRecord* response) {
     return HandleAdminCall(*context, [&](const Principal& admin) {
         CheckTokenId(request->token_id());
+        std::set<std::string> already_removed_tables;
         *response = tokens_.UpdateRecord(request->token_id(), request->lease_id(), [&](proto::TokenRecord& record) {
             if (record.token_id().empty()) {
                 throw Error(ErrorCode::kInvalidArgument, "token_id={} does not exist; see `splitplan token list`",
                             request->token_id());
             }
+            const auto earlier_tables = record.tables();
             UpdateGrants(database_, record, request->added_tables(), request->removed_tables());
+            already_removed_tables = RecordRemoval(record, earlier_tables, request->removed_tables());
             if (request->has_ttl_seconds()) {
                 SetTtl(record, request->ttl_seconds());
             }
             record.set_is_revoked(record.is_revoked() || request->revoke());
         });
+        response->mutable_already_removed_tables()->Assign(already_removed_tables.begin(),
+                                                           already_removed_tables.end());
         LogChange(admin, *response);
     });
 }
