@@ -16,6 +16,8 @@ struct InputColumn {
     duckdb::LogicalType type = duckdb::LogicalTypeId::VARCHAR;  ///< As read.
     /// For a new table. SQLNULL if it is not known, as for a CSV column.
     duckdb::LogicalType default_type = duckdb::LogicalTypeId::SQLNULL;
+    /// For a nested column without a default_type: `type`, but with SQLNULL wherever the file declares only NULLs.
+    duckdb::LogicalType nested_type = duckdb::LogicalTypeId::SQLNULL;
     std::string decoding_sql;    ///< If not empty, the reader returns physical values, which this decodes.
     std::string nanosecond_sql;  ///< If not empty, it decodes them as TIMESTAMP_NS.
 

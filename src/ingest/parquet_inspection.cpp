@@ -281,7 +281,7 @@ struct ColumnDecoder {
                 (child.decoding_sql.empty() ? child_value : child.decoding_sql));
         }
         if (!is_decoded) {
-            return {.type = schema.type};
+            return {.type = schema.type, .nested_type = schema.type};
         }
         if (is_struct) {
             return {.type = LogicalType::STRUCT(child_types),

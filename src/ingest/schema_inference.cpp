@@ -60,6 +60,31 @@ void DetectMixedBooleans(IngestSession& session, const TableOptions& options, st
     }
 }
 
+/// Returns `type` with each SQLNULL, at any depth, replaced by the type that `other` has at the same path.
+duckdb::LogicalType ReplaceNullTypes(const duckdb::LogicalType& type, const duckdb::LogicalType& other) {
+    using enum duckdb::LogicalTypeId;
+    if (type.id() != other.id()) {
+        return type.id() == SQLNULL ? other : type;
+    }
+    if (type.id() == LIST || type.id() == MAP) {
+        const auto child =
+            ReplaceNullTypes(duckdb::ListType::GetChildType(type), duckdb::ListType::GetChildType(other));
+        return type.id() == LIST ? duckdb::LogicalType::LIST(child) : duckdb::LogicalType::MAP(child);
+    }
+    if (type.id() != STRUCT) {
+        return type;
+    }
+    const auto& other_fields = duckdb::StructType::GetChildTypes(other);
+    const duckdb::case_insensitive_map_t<duckdb::LogicalType> other_types(other_fields.begin(), other_fields.end());
+    auto fields = duckdb::StructType::GetChildTypes(type);
+    for (auto& [name, field_type] : fields) {
+        if (const auto match = other_types.find(name); match != other_types.end()) {
+            field_type = ReplaceNullTypes(field_type, match->second);
+        }
+    }
+    return duckdb::LogicalType::STRUCT(std::move(fields));
+}
+
 void ApplyTableOptions(IngestSession& session, const TableOptions& options, proto::TableSchema& table) {
     const auto get_column_id = [&](const std::string& name, std::string_view option_name) {
         const auto* column = FindColumnByName(table, name);
@@ -101,6 +126,12 @@ proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& 
         for (size_t index = 0; const auto& type : types) {
             auto& common_type = common_types.try_emplace(file.columns[index++].name, type).first->second;
             common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, type);
+        }
+    }
+    for (const auto& file : files) {
+        for (const InputColumn& column : file.columns) {
+            auto& common_type = common_types.at(column.name);
+            common_type = ReplaceNullTypes(common_type, column.nested_type);
         }
     }
     proto::TableSchema table;
