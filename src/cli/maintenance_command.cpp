@@ -61,7 +61,7 @@ void AddMaintenanceCommands(CLI::App& app) {
         ->add_option_function<uint32_t>(
             "--batch-id-retention",
             [collection](uint32_t seconds) { collection->set_batch_id_retention_seconds(seconds); },
-            "Seconds to keep batch ids (default: 7 days). A repeated load whose batch id has expired commits again")
+            "Seconds to keep batch ids (default: 7 days). A repeated load whose batch id has expired is refused")
         ->type_name("SECONDS");
 
     AddRequestCommand(app, "pins", "List the pinned snapshots and their holders", &WriteStub::ListPins, FormatPins);

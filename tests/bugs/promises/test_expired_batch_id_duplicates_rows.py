@@ -1,9 +1,11 @@
 """A load that is repeated with its batch id adds nothing, or is refused."""
 
+import subprocess
 import time
 
 from bugs.old_disks_support import load_batch, make_expected_batches, read_batches
 from bugs.operator_support import SMALL_CLUSTER
+from harness.cluster import BINARY_PATH
 
 
 def check_repeated_load(cluster, *collection_options):
@@ -21,3 +23,8 @@ def test_load_after_batch_id_expiry_adds_nothing(start_cluster):
 
 def test_load_without_batch_id_expiry_control(start_cluster):
     check_repeated_load(start_cluster(*SMALL_CLUSTER))
+
+
+def test_help_says_that_expired_batch_is_refused():
+    output = subprocess.run([BINARY_PATH, "gc", "--help"], capture_output=True, text=True, check=True).stdout
+    assert "has expired is refused" in " ".join(output.split())
