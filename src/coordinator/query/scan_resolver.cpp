@@ -76,10 +76,10 @@ proto::TableSchema ScanResolver::GetSchema(const proto::StageScan& scan) {
 const Snapshot& ScanResolver::AuthorizeScan(const proto::StageScan& scan) {
     principal_.RequireTableGrant(scan.table().name());
     const Snapshot& snapshot = GetSnapshot(scan);
-    principal_.RequireSnapshotGrant(scan.table().name(), snapshot.GetReference().snapshot_id());
     if (!ReadsViewParts(scan)) {  // Only the coordinator sets view_id, and it takes that schema from the snapshot.
         CheckSchema(snapshot, scan.table());
     }
+    principal_.RequireSnapshotGrant(scan.table().name(), snapshot.GetReference().snapshot_id());
     return snapshot;
 }
 
