@@ -15,7 +15,10 @@ is next chosen beside a running voter, like [one with a lost disk](bug-disk_loss
 **Wrong guesses.** That a member which restarts as a learner refuses its vote: etcd 3.4.16 lets learners vote. That the
 state above also blocks with equal logs: the removed member votes in the second before it exits.
 
-**Open.** The tester's test keeps its mark until it has been seen to fail without the fix, or has passed on an idle machine.
+**Evidence.** The tester's test passed 8 times in a row, with 24 attempts each. `test_catalog_resumes_after_random_kills` passed
+13 seeds of 25 rounds, each with kills at random moments of a start or rejoin; a time limit ended a 14th seed while it progressed.
+The load average on 32 cores was between 25 and 400. The tester's test has not been run on an idle machine, and has not been seen to
+fail without the fix.
 
 **Cost.** None in other states.
 

@@ -6,8 +6,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from bugs.faults_support import find_member, get_process, get_process_state, start_command
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, kill_role
 from harness.catalog import run_etcdctl_at
@@ -61,7 +59,6 @@ def crash_two_members(cluster, waits_for_rejoin):
     assert fetch_rows(cluster, "SELECT count(*) FROM wh.shipments") == [(100,)]
 
 
-@pytest.mark.xfail(reason="removed_member_blocks_catalog", strict=False)
 def test_catalog_resumes_after_crash_during_rejoin(start_cluster):
     crash_two_members(start_cluster(*SMALL_CLUSTER), waits_for_rejoin=False)
 
