@@ -11,7 +11,11 @@ constexpr uint64_t kMinSequentialBytes = 64 << 10;
 /// Bounds the bytes that are read in vain at the end of a sequence.
 constexpr uint64_t kSequentialBytesPerReadAheadByte = 2;
 
+/// A task that has loaded this much of an image is scanning it.
+constexpr uint64_t kMinScannedBytes = 1 << 20;
+
 constinit thread_local uint64_t thread_page_bytes = 0;
+constinit thread_local uint64_t thread_expected_bytes = 0;
 
 void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
     if (!ranges.empty() && ranges.back().end >= range.begin) {
@@ -25,9 +29,17 @@ void AppendRange(PageRange range, std::vector<PageRange>& ranges) {
 
 uint64_t GetThreadPageBytes() { return thread_page_bytes; }
 
-void ResetThreadPageBytes() { thread_page_bytes = 0; }
+uint64_t GetThreadExpectedPageBytes() { return thread_expected_bytes; }
 
-PageBuffer::~PageBuffer() { thread_page_bytes -= std::min(thread_page_bytes, counted_bytes_); }
+void ResetThreadPageBytes() {
+    thread_page_bytes = 0;
+    thread_expected_bytes = 0;
+}
+
+PageBuffer::~PageBuffer() {
+    thread_page_bytes -= std::min(thread_page_bytes, counted_bytes_);
+    thread_expected_bytes -= std::min(thread_expected_bytes, expected_bytes_);
+}
 
 void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges) {
     if (begin < end) {
@@ -60,6 +72,9 @@ void PageBuffer::LoadPages(absl::FunctionRef<void(std::span<const PageRange>, ch
     if (states_.size() * kImagePageBytes >= kMinLargeLoadBytes) {
         counted_bytes_ += requested_pages_.size() * kImagePageBytes;
         thread_page_bytes += requested_pages_.size() * kImagePageBytes;
+        thread_expected_bytes -= std::min(thread_expected_bytes, expected_bytes_);
+        expected_bytes_ = counted_bytes_ < kMinScannedBytes ? 0 : (states_.size() * kImagePageBytes) - counted_bytes_;
+        thread_expected_bytes += expected_bytes_;
     }
     fill_pages(ranges, image_.get());
     requested_pages_.clear();

@@ -20,6 +20,8 @@ void AppendPages(uint64_t begin, uint64_t end, std::vector<PageRange>& ranges);
 
 /// Returns the loaded bytes of the calling thread's buffers for large images. They are not part of any heap.
 uint64_t GetThreadPageBytes();
+/// Returns the bytes that those buffers have not loaded yet, of the ones that have loaded more than a few pages.
+uint64_t GetThreadExpectedPageBytes();
 /// Forgets the buffers of earlier tasks, which an abandoned call can have kept alive.
 void ResetThreadPageBytes();
 
@@ -60,6 +62,7 @@ private:
     std::vector<PageRange> loaded_ranges_;  ///< Ascending and not adjacent.
     std::shared_ptr<char> image_;
     uint64_t counted_bytes_ = 0;
+    uint64_t expected_bytes_ = 0;
 };
 
 }  // namespace splitplan

@@ -25,6 +25,13 @@ void StringTable::GrowCapacity(const BuildScheduler& scheduler) {
     GrowIfAlmostFull(offsets_, scheduler);
 }
 
+void StringTable::ReserveHeap(uint64_t byte_count) {
+    const uint64_t used_bytes = heap_.size();
+    heap_.reserve(byte_count + (byte_count / 6));
+    heap_.resize(std::max(used_bytes, byte_count));
+    heap_.resize(used_bytes);
+}
+
 uint32_t StringTable::AppendEntry(std::string_view bytes) {
     heap_.append(bytes);
     offsets_.push_back(heap_.size());

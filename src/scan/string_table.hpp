@@ -18,8 +18,9 @@ public:
 
     /// Doubles the arrays that are almost full. Unlike their growth in AppendEntry, this yields while it copies.
     void GrowCapacity(const BuildScheduler& scheduler);
-    /// Prevents the growth of a heap that stays within `byte_count`.
-    void ReserveHeap(uint64_t byte_count) { heap_.reserve(byte_count + (byte_count / 6)); }
+    /// Prevents the growth of a heap that stays within `byte_count`. Makes that much resident, so that a worker's
+    /// measurement of its memory includes it before further allocations are approved.
+    void ReserveHeap(uint64_t byte_count);
     /// Returns the number of a new entry, which is not indexed.
     uint32_t AppendEntry(std::string_view bytes);
     /// Returns the number of the indexed entry that equals `bytes`, after adding it if necessary.

@@ -12,7 +12,14 @@
 
 namespace splitplan {
 
-uint64_t GetAnonymousResidentBytes() {
+namespace {
+
+struct ResidentSize {
+    uint64_t anonymous_bytes = 0;
+    uint64_t file_bytes = 0;
+};
+
+ResidentSize ReadResidentSize() {
     uint64_t virtual_pages = 0;
     uint64_t resident_pages = 0;
     uint64_t file_pages = 0;
@@ -22,8 +29,15 @@ uint64_t GetAnonymousResidentBytes() {
     std::string text(3 * kMaxFieldBytes, '\0');
     text.resize(kStatistics.ReadAt(0, text));
     std::istringstream(text) >> virtual_pages >> resident_pages >> file_pages;
-    return (resident_pages - file_pages) * sysconf(_SC_PAGESIZE);
+    const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+    return {.anonymous_bytes = (resident_pages - file_pages) * page_bytes, .file_bytes = file_pages * page_bytes};
 }
+
+}  // namespace
+
+uint64_t GetAnonymousResidentBytes() { return ReadResidentSize().anonymous_bytes; }
+
+uint64_t GetFileResidentBytes() { return ReadResidentSize().file_bytes; }
 
 void ConfigureMalloc(uint32_t thread_count) {
     ShareHeapArenas(thread_count);

@@ -64,11 +64,21 @@ bool ResidentMemory::WaitForRoom(uint64_t byte_count) {
     return TryMakeRoom(byte_count);
 }
 
+uint64_t ResidentMemory::GetScanReserveBytes() const { return expected_bytes_ + GetFileResidentBytes(); }
+
+void ResidentMemory::WaitForDecoders(const std::function<void()>& check_cancellation) {
+    while (approved_bytes_ > 0 && !TryMakeRoom(approved_bytes_ + GetScanReserveBytes())) {
+        check_cancellation();
+        std::this_thread::sleep_for(kDecoderPollInterval);
+    }
+}
+
 void ResidentMemory::RunDecoder(const std::function<void()>& decode) {
     // A guard leaves a CPU timer on its thread, whose signal would interrupt the system calls of a loader.
     StartAsyncTask([&] {
         uint64_t checked_bytes = 0;
         uint64_t latest_bytes = 0;
+        bool leaves_scan_reserve = true;
         const absl::Cleanup end_approval = [&] { approved_bytes_ -= latest_bytes; };
         ExecutionGuard guard([&](uint64_t decoder_bytes) {
             checked_bytes = std::min(checked_bytes, decoder_bytes);
@@ -76,7 +86,7 @@ void ResidentMemory::RunDecoder(const std::function<void()>& decode) {
             if (decoder_bytes >= kMinLargeLoadBytes && added_bytes >= ExecutionGuard::kMemoryStepBytes) {
                 checked_bytes = decoder_bytes;
                 approved_bytes_ -= std::exchange(latest_bytes, 0);
-                WaitForDecoderRoom(decoder_bytes, added_bytes);
+                leaves_scan_reserve = WaitForDecoderRoom(decoder_bytes, added_bytes, leaves_scan_reserve);
                 approved_bytes_ += latest_bytes = added_bytes;
             }
         });
@@ -84,10 +94,14 @@ void ResidentMemory::RunDecoder(const std::function<void()>& decode) {
     }).get();
 }
 
-void ResidentMemory::WaitForDecoderRoom(uint64_t decoder_bytes, uint64_t added_bytes) {
+bool ResidentMemory::WaitForDecoderRoom(uint64_t decoder_bytes, uint64_t added_bytes, bool leaves_scan_reserve) {
     const auto deadline = std::chrono::steady_clock::now() + kDecoderTimeout;
-    while (!TryMakeRoom(added_bytes + approved_bytes_)) {
+    while (!TryMakeRoom(added_bytes + approved_bytes_ + (leaves_scan_reserve ? GetScanReserveBytes() : 0))) {
         if (decoder_bytes > limit_bytes_ || std::chrono::steady_clock::now() >= deadline) {
+            // The scans can be waiting for this load, or need less than they expect.
+            if (TryMakeRoom(added_bytes + approved_bytes_)) {
+                return false;
+            }
             throw Error(decoder_bytes > limit_bytes_ - (2 * headroom_bytes_) ? ErrorCode::kLimitExceeded
                                                                              : ErrorCode::kOverloaded,
                         "decoding one column of a row group needs byte_count={} or more, which is not free within a "
@@ -96,6 +110,7 @@ void ResidentMemory::WaitForDecoderRoom(uint64_t decoder_bytes, uint64_t added_b
         }
         std::this_thread::sleep_for(kDecoderPollInterval);
     }
+    return leaves_scan_reserve;
 }
 
 }  // namespace splitplan

@@ -24,6 +24,15 @@ TaskLimits::TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task,
     ResetThreadPageBytes();
 }
 
+TaskLimits::~TaskLimits() {
+    ChargeCpuTime();
+    ReportExpectedPageBytes(0);
+}
+
+void TaskLimits::ReportExpectedPageBytes(uint64_t byte_count) {
+    stage_.worker.resident_memory.UpdateExpectedBytes(std::exchange(expected_page_bytes_, byte_count), byte_count);
+}
+
 void TaskLimits::CheckLimits(uint64_t memory_bytes) {
     // A task that must exit keeps its slot, which it may have received only for that purpose.
     CheckCancellation();
@@ -65,6 +74,7 @@ bool TaskLimits::TryReacquireMemory() {
 }
 
 void TaskLimits::WaitForMemory() {
+    ReportExpectedPageBytes(0);
     scheduled_task_.RunBlocking(
         [this] { memory_.WaitForMemory(stop_token_, [this] { scheduled_task_.MarkQueryLarge(); }); });
 }
@@ -97,6 +107,10 @@ void TaskLimits::ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, ui
     if (!memory_.UpdateUsage(std::max(heap_bytes, spillable_bytes) + page_bytes)) {
         WaitForMemory();
         CheckCancellation();
+    }
+    ReportExpectedPageBytes(GetThreadExpectedPageBytes());
+    if (expected_page_bytes_ > 0 && added_bytes >= ExecutionGuard::kMemoryStepBytes) {
+        resident_memory.WaitForDecoders([this] { CheckCancellation(); });
     }
     if (added_bytes >= ExecutionGuard::kMemoryStepBytes && !resident_memory.WaitForRoom(added_bytes) &&
         page_bytes > guaranteed_bytes) {

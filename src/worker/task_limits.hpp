@@ -21,7 +21,7 @@ public:
     TaskLimits(const StageContext& stage, ScheduledTask& scheduled_task, std::function<TaskFootprint()> get_footprint);
     TaskLimits(const TaskLimits&) = delete;
     TaskLimits& operator=(const TaskLimits&) = delete;
-    ~TaskLimits() { ChargeCpuTime(); }
+    ~TaskLimits();
 
     /// An ExecutionGuard::LimitCheck. Blocks while other tasks run or hold the memory. Throws CANCELLED, also if the
     /// task's memory is revoked, and LIMIT_EXCEEDED.
@@ -38,6 +38,7 @@ public:
 private:
     void WaitForMemory();
     void ChargeCpuTime();
+    void ReportExpectedPageBytes(uint64_t byte_count);
     void ReserveMemory(uint64_t heap_bytes, uint64_t spillable_bytes, uint64_t added_bytes);
 
     const StageContext& stage_;
@@ -47,6 +48,7 @@ private:
     OperatorMemory::Reservation memory_;
     DiskReservation disk_;
     uint64_t checked_memory_bytes_ = 0;
+    uint64_t expected_page_bytes_ = 0;  ///< As reported to ResidentMemory.
     std::chrono::nanoseconds charged_cpu_time_;
 };
 
