@@ -49,6 +49,11 @@ IngestResources ChooseEncodingResources(IngestResources resources) {
     return resources;
 }
 
+template <typename Value>
+bool IsFirstReady(const std::deque<std::future<Value>>& futures) {
+    return !futures.empty() && futures.front().wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
 /// Encodes row groups in parallel, appends them to files in order, and stores finished files in parallel.
 class SegmentPipeline {
 public:
@@ -103,21 +108,20 @@ private:
     }
 
     void DrainEncodings(size_t max_pending_count) {
-        while (encodings_.size() > max_pending_count ||
-               (!encodings_.empty() &&
-                encodings_.front().wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
+        while (encodings_.size() > max_pending_count || IsFirstReady(encodings_)) {
             AppendRowGroup(encodings_.front().get());
             encodings_.pop_front();
         }
     }
 
     void DrainUploads(size_t max_pending_count) {
-        for (; uploads_.size() > max_pending_count; uploads_.pop_front()) {
+        for (; uploads_.size() > max_pending_count || IsFirstReady(uploads_); uploads_.pop_front()) {
             stored_segments_.push_back(uploads_.front().get());
         }
     }
 
     void AppendRowGroup(const EncodedRowGroup& row_group) {
+        DrainUploads(kMaxConcurrentUploads);  // Reports a failed upload without waiting for further segments.
         if (!duckdb::Value::NotDistinctFrom(row_group.partition_value, partition_value_)) {
             CloseFile();
             run_id_ = GenerateRandomInteger();  // NULL and 'NULL' have one partition_value, but are sorted separately.

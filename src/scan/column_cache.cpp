@@ -251,11 +251,18 @@ bool ColumnCache::TryLoadFromDisk(const ColumnLoad& load) {
 }
 
 void ColumnCache::SubmitStoreLoad(const ColumnLoad& load, LoadPriority priority) {
-    store_loads_.SubmitLoad(load.GetEntryKey(), priority, [this, load](LoadPriority) {
-        columns_.LoadValue(
-            load.GetEntryKey(), [&] { return LoadFromStore(load); },
-            [&](const CachedColumn& result) { return load.form != RequestedForm::kHead && result.column != nullptr; });
-    });
+    store_loads_.SubmitLoad(load.GetEntryKey(), priority,
+                            [this, load, arrival_time = SharedOutage::Clock::now()](LoadPriority) {
+                                const auto load_column = [&] {
+                                    store_outage_.ThrowFailureSince(arrival_time);
+                                    std::shared_ptr<const CachedColumn> column;
+                                    store_outage_.RunOperation([&] { column = LoadFromStore(load); });
+                                    return column;
+                                };
+                                columns_.LoadValue(load.GetEntryKey(), load_column, [&](const CachedColumn& result) {
+                                    return load.form != RequestedForm::kHead && result.column != nullptr;
+                                });
+                            });
 }
 
 std::shared_ptr<const CachedColumn> ColumnCache::LoadFromStore(const ColumnLoad& load) {

@@ -131,6 +131,7 @@ private:
     MemoryCache<CachedColumn> columns_;
     DiskCache disk_cache_;
     /// Separate, so that a read from disk never waits for the object store or a decoder.
+    SharedOutage store_outage_;  ///< Of `store_loads_`.
     LoadQueue store_loads_;
     LoadQueue disk_loads_;
     LoadQueue index_builds_;
