@@ -3,6 +3,7 @@
 import argparse
 import json
 import random
+import re
 import sys
 import threading
 import time
@@ -19,7 +20,8 @@ from harness.cluster import LocalCluster, connect_plain_duckdb, connect_warehous
 
 MEMORY_LIMIT_BYTES = 1 << 30
 MAX_IDLE_CPU_SECONDS = 0.25
-MAX_CANCEL_SECONDS = 5
+MAX_PEAK_BYTES = MEMORY_LIMIT_BYTES * 6 // 5  # docs/workers.md
+MAX_CANCEL_SECONDS = 1
 MAX_CHECKED_QUERY_SECONDS = 30
 TABLES = {
     "small": "SELECT range AS id, 'k' || range % 50 AS note FROM range(2000)",
@@ -157,9 +159,12 @@ def measure_idle_worker(worker: psutil.Process) -> dict:
     initial_cpu_seconds = sum(worker.cpu_times()[:2])
     time.sleep(1)
     memory = worker.memory_info()
+    kibibytes = dict(re.findall(r"(\w+):\s*(\d+) kB", Path(f"/proc/{worker.pid}/status").read_text()))
+    Path(f"/proc/{worker.pid}/clear_refs").write_text("5")  # Resets VmHWM for the next round.
     return {
         "idle_cpu_seconds": round(sum(worker.cpu_times()[:2]) - initial_cpu_seconds, 2),
         "anonymous_mebibytes": (memory.rss - memory.shared) >> 20,
+        "peak_mebibytes": int(kibibytes["VmHWM"]) >> 10,
         "thread_count": worker.num_threads(),
     }
 
@@ -200,6 +205,8 @@ def run_round(cluster: LocalCluster, token: str, names: list[str], generator: ra
             or summary["anonymous_mebibytes"] << 20 > MEMORY_LIMIT_BYTES
         ):
             violations.append("the idle worker exceeds MAX_IDLE_CPU_SECONDS or MEMORY_LIMIT_BYTES")
+        if summary["peak_mebibytes"] << 20 > MAX_PEAK_BYTES:
+            violations.append("the worker's peak memory exceeds MAX_PEAK_BYTES")
     return summary | {"violations": violations}
 
 
