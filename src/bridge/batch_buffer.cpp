@@ -1,5 +1,7 @@
 #include "bridge/batch_buffer.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/digest.hpp"
 #include "base/error.hpp"
 
@@ -11,14 +13,29 @@ constexpr uint64_t kMaxSmallBufferBytes = 256 << 10;
 
 }  // namespace
 
-BatchStorage::BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes)
-    : spill_directory_(std::move(spill_directory)), memory_capacity_bytes_(memory_capacity_bytes) {
+BatchStorage::BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes,
+                           uint64_t disk_capacity_bytes)
+    : spill_directory_(std::move(spill_directory)),
+      memory_capacity_bytes_(memory_capacity_bytes),
+      disk_capacity_bytes_(disk_capacity_bytes) {
     CreatePrivateDirectory(spill_directory_);
 }
 
+bool BatchStorage::HasSpareCapacity(uint64_t byte_count) const {
+    if (memory_bytes_ + byte_count <= GetMemoryLimitBytes(false)) {
+        return true;
+    }
+    std::error_code error;  // If the directory is missing, `available` is the maximum value.
+    return spilled_bytes_ + byte_count <=
+           std::min<uint64_t>(disk_capacity_bytes_ / 2, std::filesystem::space(spill_directory_, error).available);
+}
+
+uint64_t BatchStorage::GetMemoryLimitBytes(bool is_small_buffer) const {
+    return memory_capacity_bytes_ - (is_small_buffer ? 0 : memory_capacity_bytes_ / 4);
+}
+
 bool BatchStorage::TryReserveMemory(uint64_t byte_count, uint64_t buffer_bytes) {
-    const bool is_small = buffer_bytes + byte_count <= kMaxSmallBufferBytes;
-    const uint64_t limit_bytes = memory_capacity_bytes_ - (is_small ? 0 : memory_capacity_bytes_ / 4);
+    const uint64_t limit_bytes = GetMemoryLimitBytes(buffer_bytes + byte_count <= kMaxSmallBufferBytes);
     if (memory_bytes_.fetch_add(byte_count) + byte_count <= limit_bytes) {
         return true;
     }
@@ -55,6 +72,12 @@ std::string BatchBuffer::ReadBatch(uint64_t batch_index) const {
 }
 
 void BatchBuffer::SpillBatch(std::string_view batch) {
+    const uint64_t other_bytes = storage_.spilled_bytes_.fetch_add(batch.size());
+    absl::Cleanup release_bytes = [&] { storage_.spilled_bytes_ -= batch.size(); };
+    if (other_bytes + batch.size() > storage_.disk_capacity_bytes_) {
+        throw Error(ErrorCode::kOverloaded, "buffered batches fill disk_capacity_bytes={}; run the query again later",
+                    storage_.disk_capacity_bytes_);
+    }
     if (!spill_file_) {
         CreatePrivateDirectory(storage_.spill_directory_);  // A cleaner of temporary files can have removed it.
         const auto path = storage_.spill_directory_ / GenerateRandomId();
@@ -64,7 +87,7 @@ void BatchBuffer::SpillBatch(std::string_view batch) {
     spill_file_->WriteAt(spilled_bytes_, batch);
     batches_.push_back({.file_offset = spilled_bytes_, .file_byte_count = batch.size()});
     spilled_bytes_ += batch.size();
-    storage_.spilled_bytes_ += batch.size();
+    std::move(release_bytes).Cancel();
 }
 
 }  // namespace splitplan

@@ -16,18 +16,24 @@ namespace splitplan {
 class BatchStorage {
 public:
     /// Creates `spill_directory` if it is missing.
-    BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes);
+    BatchStorage(std::filesystem::path spill_directory, uint64_t memory_capacity_bytes,
+                 uint64_t disk_capacity_bytes = UINT64_MAX);
 
     [[nodiscard]] uint64_t GetMemoryBytes() const { return memory_bytes_; }
     [[nodiscard]] uint64_t GetSpilledBytes() const { return spilled_bytes_; }
+    /// Returns true if `byte_count` more bytes fit in memory, or leave half of the disk capacity unused and as much of
+    /// the file system free as is spilled.
+    [[nodiscard]] bool HasSpareCapacity(uint64_t byte_count) const;
 
 private:
     friend class BatchBuffer;
 
+    [[nodiscard]] uint64_t GetMemoryLimitBytes(bool is_small_buffer) const;
     bool TryReserveMemory(uint64_t byte_count, uint64_t buffer_bytes);
 
     std::filesystem::path spill_directory_;
     uint64_t memory_capacity_bytes_;
+    uint64_t disk_capacity_bytes_;
     std::atomic<uint64_t> memory_bytes_ = 0;
     std::atomic<uint64_t> spilled_bytes_ = 0;
 };
@@ -41,7 +47,7 @@ public:
     BatchBuffer& operator=(const BatchBuffer&) = delete;
     ~BatchBuffer();
 
-    /// Throws UNAVAILABLE if the batch must spill and cannot be written.
+    /// If the batch must spill, throws OVERLOADED beyond the disk capacity, and UNAVAILABLE if it cannot be written.
     void AppendBatch(std::string batch);
     [[nodiscard]] std::string ReadBatch(uint64_t batch_index) const;
     [[nodiscard]] uint64_t GetBatchCount() const { return batches_.size(); }

@@ -84,7 +84,8 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                                  .channels = channels,
                                  .worker_pool = worker_pool,
                                  .uploads = upload_service,
-                                 .result_storage = {spill_directory, kResultMemoryBytes}};
+                                 .result_storage = {spill_directory, kResultMemoryBytes,
+                                                    std::max(limits.upload_disk_bytes, limits.max_download_bytes)}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
     HistoryService history_service(config, tokens, environment.history, registry_service.GetCoordinatorDirectory(),

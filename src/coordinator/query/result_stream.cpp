@@ -35,6 +35,12 @@ std::vector<std::string> ReencodeBatches(const duckdb::vector<duckdb::LogicalTyp
     return merged_batches;
 }
 
+void DrainBatches(std::unique_ptr<BatchBuffer> batches, const std::function<void(std::string)>& consume_batch) {
+    for (uint64_t index = 0; index < batches->GetBatchCount(); ++index) {
+        consume_batch(batches->ReadBatch(index));
+    }
+}
+
 }  // namespace
 
 ResultStream::ResultStream(ResultStreamOptions options, BatchStorage& storage,
@@ -66,10 +72,17 @@ void ResultStream::ThrowDownloadLimitExceeded() const {
 void ResultStream::AppendResult(const BatchBuffer& batches) {
     appended_bytes_ += batches.GetByteCount();
     for (uint64_t index = 0; index < batches.GetBatchCount(); ++index) {
+        std::string batch = batches.ReadBatch(index);
+        // Without room to withhold it, the result streams, and a restart fails with a retryable error.
+        if (options_.is_restartable && appended_bytes_ > kMinChunkBytes && !storage_.HasSpareCapacity(batch.size())) {
+            options_.is_restartable = false;
+            DrainBatches(std::exchange(withheld_batches_, std::make_unique<BatchBuffer>(storage_)),
+                         std::bind_front(&ResultStream::AddBatch, this));
+        }
         if (options_.is_restartable) {
-            withheld_batches_->AppendBatch(batches.ReadBatch(index));
+            withheld_batches_->AppendBatch(std::move(batch));
         } else {
-            AddBatch(batches.ReadBatch(index));
+            AddBatch(std::move(batch));
         }
     }
 }
@@ -84,9 +97,8 @@ void ResultStream::RestartResult() {
 }
 
 std::optional<proto::ResultChunk> ResultStream::FinishResult() {
-    for (uint64_t index = 0; index < withheld_batches_->GetBatchCount(); ++index) {
-        AddBatch(withheld_batches_->ReadBatch(index));
-    }
+    DrainBatches(std::exchange(withheld_batches_, std::make_unique<BatchBuffer>(storage_)),
+                 std::bind_front(&ResultStream::AddBatch, this));
     MergePendingBatches();
     auto last_chunk = CreateChunk();
     if (position_.chunk_count() < options_.resume_position.chunk_count()) {
