@@ -9,9 +9,9 @@
 **Fix.** The client ends a call 1 s after the timeout, and limits each call that pins a snapshot or reads schemas to the
 timeout. It does so only if the session has set one, because it does not know the cluster's default.
 
-**Open.** The workers of a paused coordinator still run until their keepalive fails, for up to 30 s. A deadline on each
-task call, passed on by relays, would end them; it has not been tried. The test is expected to fail.
+The workers of a paused coordinator still ran until their keepalive failed, for up to 30 s. Each task call now has a gRPC
+deadline 0.5 s after the timeout. A relay whose call ends cancels the calls that it has made.
 
-**Cost.** None.
+**Cost.** A timer for each task call.
 
 **Tests.** `tests/bugs/promises/test_statement_timeout_needs_coordinator.py`.

@@ -34,6 +34,7 @@ struct RestartState {
     std::vector<std::string> added_variables{std::string(kRestartVariable) + "=1"};
     std::vector<char*> variable_pointers = CreatePointerArray(added_variables, environ);
     pid_t pid = getpid();
+    bool is_restart = false;
 };
 
 RestartState& GetRestartState() {
@@ -64,6 +65,7 @@ void EnableRestartAfterCrash() {
     if (std::getenv(kRestartVariable) != nullptr) {
         unsetenv(kRestartVariable);
         std::this_thread::sleep_for(kRestartDelay);
+        GetRestartState().is_restart = true;
     }
     // NOLINTEND(concurrency-mt-unsafe)
     // The list has the descriptor of its own directory, which is closed by now.
@@ -89,5 +91,7 @@ void EnableRestartAfterCrash() {
     pthread_setattr_default_np(&attributes);
     pthread_attr_destroy(&attributes);
 }
+
+bool IsCrashRestart() { return GetRestartState().is_restart; }
 
 }  // namespace splitplan

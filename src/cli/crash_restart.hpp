@@ -8,4 +8,7 @@ namespace splitplan {
 /// thread started.
 void EnableRestartAfterCrash();
 
+/// Returns true if this process is such a restart. Call EnableRestartAfterCrash first.
+bool IsCrashRestart();
+
 }  // namespace splitplan

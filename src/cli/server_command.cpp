@@ -42,7 +42,8 @@ void AddServerCommand(CLI::App& command, ServerFunction server_function) {
 void AddServerCommands(CLI::App& app) {
     AddServerCommand(*app.add_subcommand("coordinator", "Run a coordinator in the foreground"),
                      [](const proto::NodeConfig& config) { RunCoordinator(config, CountAvailableCores()); });
-    AddServerCommand(*app.add_subcommand("worker", "Run a worker in the foreground"), RunWorker);
+    AddServerCommand(*app.add_subcommand("worker", "Run a worker in the foreground"),
+                     [](const proto::NodeConfig& config) { RunWorker(config, IsCrashRestart()); });
 }
 
 }  // namespace splitplan

@@ -36,7 +36,7 @@ struct TaskCalls::Call {
     grpc::Status status;
 };
 
-TaskCalls::TaskCalls() = default;
+TaskCalls::TaskCalls(SchedulerTime deadline) : deadline_(deadline) {}
 
 TaskCalls::~TaskCalls() {
     for (const auto& [tag, call] : calls_) {
@@ -59,6 +59,10 @@ void TaskCalls::StartCall(const std::shared_ptr<WorkerStatus>& callee, const pro
     for (const proto::Task& task : request.tasks()) {
         call->unfinished_task_indexes.emplace(task.attempt_id(), task.task_index());
         calls_by_attempt_id_.emplace(task.attempt_id(), call);
+    }
+    if (deadline_ != SchedulerTime::max()) {
+        call->context.set_deadline(
+            gpr_time_from_nanos(std::chrono::nanoseconds(deadline_ - call->start_time).count(), GPR_TIMESPAN));
     }
     auto& stub = callee->GetClient().GetStub();
     call->reader = request.tasks(0).worker_address().empty()
@@ -115,6 +119,7 @@ void TaskCalls::AcceptResult(Call& call, std::vector<TaskOutcome>& outcomes) {
     };
     const auto now = SchedulerClock::now();
     call.callee->RecordResponse(now - call.start_time, now);
+    RecordStartCause(call.context, call.start_time, *call.callee);
     bool is_expected =
         call.result.worker_state() == proto::TaskResult::STALLED || finish_attempt(call.result.attempt_id());
     for (const proto::AttemptReference& attempt : call.result.merged_attempts()) {

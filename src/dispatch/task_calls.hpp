@@ -13,7 +13,8 @@ namespace splitplan {
 /// Yields one final TaskOutcome that covers each attempt that is started and not abandoned. Not thread-safe.
 class TaskCalls {
 public:
-    TaskCalls();
+    /// The callees end their calls at `deadline`. A relay then cancels the calls that it has made.
+    explicit TaskCalls(SchedulerTime deadline = SchedulerTime::max());
     TaskCalls(const TaskCalls&) = delete;
     TaskCalls& operator=(const TaskCalls&) = delete;
     /// Cancels the remaining calls.
@@ -35,6 +36,7 @@ private:
     void AcceptResult(Call& call, std::vector<TaskOutcome>& outcomes);
     void FailUnfinishedTasks(Call& call, std::vector<TaskOutcome>& outcomes);
 
+    SchedulerTime deadline_;
     grpc::CompletionQueue completion_queue_;
     std::unordered_map<Call*, std::unique_ptr<Call>> calls_;
     std::unordered_map<uint32_t, Call*> calls_by_attempt_id_;

@@ -18,8 +18,10 @@ public:
     /// Returns the worker to call in order to reach `worker`.
     using RelaySelector = std::function<std::shared_ptr<WorkerStatus>(const std::shared_ptr<WorkerStatus>& worker)>;
 
-    TaskDispatcher(std::string query_id, RelaySelector select_relay)
-        : query_id_(std::move(query_id)), select_relay_(std::move(select_relay)) {}
+    TaskDispatcher(std::string query_id, RelaySelector select_relay, SchedulerTime deadline)
+        : query_id_(std::move(query_id)),
+          select_relay_(std::move(select_relay)),
+          calls_(std::make_unique<TaskCalls>(deadline)) {}
     TaskDispatcher(const TaskDispatcher&) = delete;
     TaskDispatcher& operator=(const TaskDispatcher&) = delete;
     /// Cancels the remaining calls and releases the units that workers retain for the query.
@@ -36,7 +38,7 @@ private:
 
     std::string query_id_;
     RelaySelector select_relay_;
-    std::unique_ptr<TaskCalls> calls_ = std::make_unique<TaskCalls>();
+    std::unique_ptr<TaskCalls> calls_;
     /// By attempt_id, the worker of each attempt that is not known to have ended without retained units.
     std::unordered_map<uint32_t, std::shared_ptr<WorkerStatus>> retaining_workers_;
 };

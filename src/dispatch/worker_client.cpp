@@ -13,7 +13,7 @@ template <typename Request, typename Response>
 void StartCall(const std::shared_ptr<proto::WorkerService::Stub>& stub,
                void (CallbackStub::*method)(grpc::ClientContext*, const Request*, Response*,
                                             std::function<void(grpc::Status)>),
-               Request request, std::function<void(bool is_ok)> on_done) {
+               Request request, WorkerClient::CallHandler on_done) {
     struct Call {
         grpc::ClientContext context;
         Request request;
@@ -22,9 +22,10 @@ void StartCall(const std::shared_ptr<proto::WorkerService::Stub>& stub,
     const auto call = std::make_shared<Call>();
     call->request = std::move(request);
     call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-    (stub->async()->*method)(
-        &call->context, &call->request, &call->response,
-        [call, stub, on_done = std::move(on_done)](const grpc::Status& status) { on_done(status.ok()); });
+    (stub->async()->*method)(&call->context, &call->request, &call->response,
+                             [call, stub, on_done = std::move(on_done)](const grpc::Status& status) {
+                                 on_done(status.ok(), call->context);
+                             });
 }
 
 }  // namespace
@@ -34,12 +35,19 @@ WorkerClient::WorkerClient(ChannelPool& channels, const std::string& address)
 
 bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
 
-void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request, std::function<void(bool is_ok)> on_done) {
+void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request, CallHandler on_done) {
     StartCall(stub_, &CallbackStub::ReleaseQueries, std::move(request), std::move(on_done));
 }
 
 void WorkerClient::WarmCache(proto::WarmCacheRequest request, std::function<void(bool is_ok)> on_done) {
-    StartCall(stub_, &CallbackStub::WarmCache, std::move(request), std::move(on_done));
+    StartCall(stub_, &CallbackStub::WarmCache, std::move(request),
+              [on_done = std::move(on_done)](bool is_ok, const grpc::ClientContext&) { on_done(is_ok); });
+}
+
+void RecordStartCause(const grpc::ClientContext& context, SchedulerTime start_time, WorkerStatus& worker) {
+    if (!context.GetServerInitialMetadata().contains(kCrashRestartMetadataKey)) {
+        worker.RecordCleanProcess(start_time);
+    }
 }
 
 void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker) {
@@ -55,9 +63,13 @@ void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker) {
     } else {
         callee = worker;
     }
-    callee->GetClient().ReleaseQueries(std::move(request), [worker, callee](bool is_ok) {
-        worker->FinishProbe(is_ok, callee->GetClient().IsConnected(), SchedulerClock::now());
-    });
+    callee->GetClient().ReleaseQueries(
+        std::move(request), [worker, callee, now](bool is_ok, const grpc::ClientContext& context) {
+            if (is_ok) {
+                RecordStartCause(context, now, *callee);
+            }
+            worker->FinishProbe(is_ok, callee->GetClient().IsConnected(), SchedulerClock::now());
+        });
 }
 
 }  // namespace splitplan

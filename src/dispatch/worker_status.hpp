@@ -92,6 +92,11 @@ public:
     /// Returns the age of the probe in flight, or zero if there is none or the worker is known to have failed.
     [[nodiscard]] SchedulerDuration GetProbeAge(SchedulerTime now) const;
 
+    /// Records that a process which did not start after a crash has answered a call that began at `start_time`.
+    void RecordCleanProcess(SchedulerTime start_time) { clean_process_time_ = start_time; }
+    /// Returns true if such a process has answered since `time`, so that no crash caused a failure at that time.
+    [[nodiscard]] bool HasCleanProcessSince(SchedulerTime time) const { return clean_process_time_.load() > time; }
+
     /// Records the load that a task's result reports, whether the worker was called directly or by a relay.
     void RecordFinishedTask(uint32_t backlog, bool is_cache_thrashing, SchedulerTime now, bool is_late = false);
     void RecordStartedTask(SchedulerTime now);
@@ -136,6 +141,7 @@ private:
     /// Of tasks. Probes of a busy worker are rarer, and have longer timeouts.
     std::atomic<SchedulerDuration> typical_latency_{};
     std::atomic<SchedulerTime> join_time_;
+    std::atomic<SchedulerTime> clean_process_time_ = SchedulerTime::min();
     std::atomic<SchedulerTime> last_task_time_;
     std::atomic<SchedulerTime> silence_start_time_ = kNever;  ///< The start of the first task since the last result.
     double late_task_share_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kMonitorInterval{25};
 
 }  // namespace
 
-void RunWorker(const proto::NodeConfig& config) {
+void RunWorker(const proto::NodeConfig& config, bool is_crash_restart) {
     const auto object_store = CreateS3ObjectStore(config.object_store());
     WorkerResources worker(config, *object_store);
     const proto::WorkerConfig& limits = worker.config.worker();
@@ -31,7 +31,7 @@ void RunWorker(const proto::NodeConfig& config) {
         ReleaseExpiredHeapPages();
         worker.resident_memory.ResizeCache(worker.column_cache);
     });
-    WorkerService worker_service(worker);
+    WorkerService worker_service(worker, is_crash_restart);
     WorkerExchangeService exchange_service(worker);
     CompactionService compaction_service(worker.config, *object_store, worker.channels, worker.operator_memory);
     TaskUsageService usage_service(config.security());

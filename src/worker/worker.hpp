@@ -6,6 +6,6 @@
 namespace splitplan {
 
 /// Serves until a shutdown signal arrives, then drains and returns.
-void RunWorker(const proto::NodeConfig& config);
+void RunWorker(const proto::NodeConfig& config, bool is_crash_restart);
 
 }  // namespace splitplan

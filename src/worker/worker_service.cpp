@@ -187,6 +187,7 @@ grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::
                                      grpc::ServerWriter<proto::TaskResult>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
+        AddStartCause(*context);
         CheckExchangeVersion("the coordinator", request->exchange_version());
         RunTasksCall call(worker_, *request, block_checksums_);
         const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
@@ -201,6 +202,7 @@ grpc::Status WorkerService::RelayTasks(grpc::ServerContext* context, const proto
                                        grpc::ServerWriter<proto::TaskResult>* writer) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
+        AddStartCause(*context);
         std::stop_source stop_source;
         const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
                                                              [&] { stop_source.request_stop(); });
@@ -214,6 +216,7 @@ grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const p
                                            proto::ReleaseQueriesResponse* response) {
     return HandleCall([&] {
         AuthenticateNode(*context, worker_.config.security());
+        AddStartCause(*context);
         for (const std::string& query_id : request->query_ids()) {
             worker_.units.ReleaseQuery(query_id);
         }
@@ -250,6 +253,12 @@ grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto:
             }
         }
     });
+}
+
+void WorkerService::AddStartCause(grpc::ServerContext& context) const {
+    if (is_crash_restart_) {
+        context.AddInitialMetadata(kCrashRestartMetadataKey, "1");
+    }
 }
 
 grpc::Status WorkerExchangeService::FetchBatches(grpc::ServerContext* context,

@@ -10,8 +10,10 @@ namespace splitplan {
 /// Runs tasks for coordinators. Cancelling a RunTasks call cancels its tasks. Thread-safe.
 class WorkerService final : public proto::WorkerService::Service {
 public:
-    explicit WorkerService(WorkerResources& worker)
-        : worker_(worker), relay_(worker.channels, worker.config.internal_address()) {}
+    explicit WorkerService(WorkerResources& worker, bool is_crash_restart = false)
+        : worker_(worker),
+          is_crash_restart_(is_crash_restart),
+          relay_(worker.channels, worker.config.internal_address()) {}
 
     grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
                           grpc::ServerWriter<proto::TaskResult>* writer) override;
@@ -23,7 +25,10 @@ public:
                            proto::WarmCacheResponse* response) override;
 
 private:
+    void AddStartCause(grpc::ServerContext& context) const;
+
     WorkerResources& worker_;
+    bool is_crash_restart_;
     TaskRelay relay_;
     BlockChecksumCache block_checksums_{worker_.config.worker().memory_limit_bytes()};
     std::atomic<uint32_t> task_call_count_ = 0;

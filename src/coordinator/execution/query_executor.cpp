@@ -44,9 +44,10 @@ QueryExecutor::QueryExecutor(const ExecutableQuery& query, WorkerPool& worker_po
           auto workers = WaitForWorkers(worker_pool, listener);
           return QueryScheduler(query, worker_pool, std::move(workers), *this, SchedulerClock::now());
       }()),
-      dispatcher_(query.request_prototype.query_id(), [this](const auto& worker) {
-          return scheduler_.GetRoutes().SelectRelay(worker, SchedulerClock::now());
-      }) {}
+      dispatcher_(
+          query.request_prototype.query_id(),
+          [this](const auto& worker) { return scheduler_.GetRoutes().SelectRelay(worker, SchedulerClock::now()); },
+          query.task_deadline) {}
 
 proto::QuerySummary QueryExecutor::RunQuery() {
     while (!scheduler_.IsFinished()) {

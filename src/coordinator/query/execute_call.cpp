@@ -23,6 +23,9 @@ constexpr int kRunTimePerPinInterval = 8;
 constexpr std::chrono::nanoseconds kMaxPinInterval = std::chrono::milliseconds(50);
 /// Each revision can repeat all finished stages.
 constexpr int kMaxRevisionCount = 2;
+constexpr std::chrono::milliseconds kTaskDeadlineMargin{500};
+/// A longer timeout could overflow the clock, and gives the tasks no deadline.
+constexpr std::chrono::years kMaxTaskDeadlineDelay{1};
 constexpr uint64_t kMaxWithheldInputBytes = 1 << 20;
 
 /// A broken connection repeats one fragment. The download bound allows more of that as the result grows.
@@ -65,7 +68,7 @@ public:
           context_(context),
           stream_(stream),
           start_(start),
-          registration_(environment.registry, DescribeQuery(), [this] { InterruptStream(); }, GetTimeout()) {}
+          registration_(environment.registry, DescribeQuery(), [this] { InterruptStream(); }, timeout_) {}
 
     void RunQuery() {
         QueryUploads uploads(environment_.uploads, principal_.user, start_);
@@ -170,6 +173,14 @@ private:
         const double seconds = start_.statement_timeout_seconds();
         return {.seconds = seconds > 0 ? seconds : static_cast<double>(environment_.limits.statement_timeout.count()),
                 .initial_age_seconds = std::max(0.0, start_.statement_age_seconds())};
+    }
+
+    /// Follows the timeout, so that a running coordinator reports that instead of a failed task.
+    [[nodiscard]] SchedulerTime GetTaskDeadline() const {
+        const std::chrono::duration<double> delay(timeout_.seconds - timeout_.initial_age_seconds);
+        return delay < kMaxTaskDeadlineDelay
+                   ? timeout_.start_time + std::chrono::duration_cast<SchedulerDuration>(delay) + kTaskDeadlineMargin
+                   : SchedulerTime::max();
     }
 
     void ReceiveUploads(QueryUploads& uploads) {
@@ -340,7 +351,8 @@ private:
                               .batch_segment_count = environment_.limits.scan_batch_segments,
                               .result_cache = start_.uses_result_cache() ? &environment_.result_cache : nullptr,
                               .result_cache_merger = &environment_.result_cache_merger,
-                              .output_mergers = std::move(planned.output_mergers)};
+                              .output_mergers = std::move(planned.output_mergers),
+                              .task_deadline = GetTaskDeadline()};
         // The suffix separates the units of this call from those of any other call with the same query_id.
         query.request_prototype.set_query_id(std::format("{}.{}", start_.query_id(), GenerateRandomId(8)));
         query.request_prototype.set_exchange_version(kExchangeVersion);
@@ -423,6 +435,7 @@ private:
     RedactedPlan redacted_plan_;
     views::ViewDecisions view_decisions_;
     std::atomic<bool> is_waiting_for_client_ = false;
+    StatementTimeout timeout_ = GetTimeout();
     QueryRegistry::Registration registration_;
     proto::ExecuteResponse response_;  ///< The fields of the next message.
     std::unique_ptr<ResultStream> result_;

@@ -1,6 +1,7 @@
 // The input of the stage scheduler.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ struct ExecutableQuery {
     ResultCache* result_cache = nullptr;               ///< Null if the query does not use it.
     ResultCacheMerger* result_cache_merger = nullptr;  ///< Required if there are `output_mergers`.
     std::map<uint32_t, proto::Stage> output_mergers;   ///< By stage_id; see StagePlannerOptions.
+    /// Workers end the tasks at this time, also if the coordinator is paused or unreachable.
+    std::chrono::steady_clock::time_point task_deadline = std::chrono::steady_clock::time_point::max();
 };
 
 }  // namespace splitplan

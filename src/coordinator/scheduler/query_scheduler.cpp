@@ -227,7 +227,9 @@ void QueryScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
     const Error error = Error::Parse(text).value_or(Error(ErrorCode::kInternal, "{}", text));
     const bool is_connection_lost = outcome.result.worker_state() == proto::TaskResult::DISCONNECTED;
     if (is_connection_lost && failed_worker == part.worker) {
-        RecordWorkerCrash(stage, task, *FindAttempt(task, part.attempt_id), error, workers_->size(), now);
+        DiscountExternalLosses(task, RefreshWorkers(), probe_worker_, now);
+        RecordWorkerCrash(stage, task, *FindAttempt(task, part.attempt_id), error, failed_worker->GetDescription().name,
+                          workers_->size(), now);
     }
     std::set<std::string> lost_addresses = ListLostAddresses(graph_, outcome.result, RefreshWorkers());
     if (!RecordLostOutput(graph_, lost_addresses, error, now)) {

@@ -31,16 +31,37 @@ bool IsPreviousCrashUnrelated(const StageState& stage, const TaskState& task, Sc
 
 }  // namespace
 
+void DiscountExternalLosses(TaskState& task, const WorkerList& workers, const ProbeFunction& probe_worker,
+                            SchedulerTime now) {
+    for (WorkerLoss& loss : task.worker_losses) {
+        const auto worker =
+            std::ranges::find(workers, loss.worker_name, [](const auto& item) { return item->GetDescription().name; });
+        if (loss.is_discounted || worker == workers.end()) {
+            continue;
+        }
+        // The interval and `prefers_lost_workers` contain a task that causes a kill, as by the kernel's OOM killer.
+        if (now - loss.time > kUnrelatedCrashInterval && (*worker)->HasCleanProcessSince(loss.time)) {
+            loss.is_discounted = true;
+            --task.crash_count;
+        } else {
+            probe_worker(*worker);
+        }
+    }
+}
+
 void RecordWorkerCrash(const StageState& stage, TaskState& task, const Attempt& attempt, const Error& error,
-                       size_t worker_count, SchedulerTime now) {
+                       const std::string& worker_name, size_t worker_count, SchedulerTime now) {
     if (attempt.start_time < task.crash_window_end_time) {
         return;
     }
     if (IsPreviousCrashUnrelated(stage, task, now)) {
         task.crash_count = 0;
+        task.worker_losses.clear();
     }
     const size_t max_crash_count =
         std::min<size_t>(kMaxCrashCount + (worker_count / kWorkersPerFurtherCrash), kMaxFailureCount);
+    task.worker_losses.push_back({.worker_name = worker_name, .time = now});
+    task.prefers_lost_workers = task.worker_losses.size() >= max_crash_count;
     // The worker may have been silent since an earlier failure, so a running hedge gets the chance to finish.
     if (++task.crash_count >= max_crash_count + (task.running_attempts.size() > 1 ? 1 : 0)) {
         throw Error(ErrorCode::kWorkersCrashed,
@@ -125,6 +146,13 @@ WorkerList ListCandidateWorkers(const TaskState& task, WorkerList workers, Sched
         if (attempt.parts.size() == 1 && !has_stalled_relay) {
             std::erase(workers, part.worker);
         }
+    }
+    const auto was_lost = [&](const auto& worker) {
+        return std::ranges::count(task.worker_losses, worker->GetDescription().name, &WorkerLoss::worker_name) > 0;
+    };
+    if (task.prefers_lost_workers && std::ranges::any_of(workers, was_lost)) {
+        std::erase_if(workers, std::not_fn(was_lost));
+        return workers;
     }
     const auto has_failed = [&](const auto& worker) { return std::ranges::count(task.failed_workers, worker) > 0; };
     if (!task.running_attempts.empty() || !std::ranges::all_of(workers, has_failed)) {

@@ -6,10 +6,15 @@
 
 namespace splitplan {
 
+/// Removes from the crash count of `task` the old losses whose workers have returned without a crash, as after a kill
+/// or a partition, and probes the other lost workers. Call it before RecordWorkerCrash.
+void DiscountExternalLosses(TaskState& task, const WorkerList& workers, const ProbeFunction& probe_worker,
+                            SchedulerTime now);
+
 /// Records that the running `attempt` lost its worker. Throws WORKERS_CRASHED if `task` has lost so many in turn that
 /// it is the likely cause; workers that fail together are not enough. Call RecordTaskFailure next.
 void RecordWorkerCrash(const StageState& stage, TaskState& task, const Attempt& attempt, const Error& error,
-                       size_t worker_count, SchedulerTime now);
+                       const std::string& worker_name, size_t worker_count, SchedulerTime now);
 
 /// Records an `error` that a responsive worker reported for `attempt`. Throws it if it is UNAVAILABLE and such attempts
 /// have used up the task's RetryBudget, as in an outage of the object store. Call RecordTaskFailure next.

@@ -35,6 +35,13 @@ struct RetryCause {
     std::shared_ptr<WorkerStatus> worker;
 };
 
+/// A lost worker that was counted in TaskState::crash_count.
+struct WorkerLoss {
+    std::string worker_name;
+    SchedulerTime time;
+    bool is_discounted = false;  ///< The worker has since shown that it did not crash.
+};
+
 struct TaskState {
     uint32_t task_index = 0;
     std::vector<RowGroupReference> row_groups;
@@ -56,7 +63,9 @@ struct TaskState {
     uint32_t failure_count = 0;
     uint32_t lost_output_count = 0;  ///< How often a consumer could not read its output.
     uint32_t crash_count = 0;
-    RetryBudget retry_budget;  ///< For the failures that responsive workers report.
+    std::vector<WorkerLoss> worker_losses;
+    bool prefers_lost_workers = false;  ///< It has lost as many workers as a task that crashes them may visit.
+    RetryBudget retry_budget;           ///< For the failures that responsive workers report.
     /// The loss of an attempt that started before this time is part of the last counted crash.
     SchedulerTime crash_window_end_time;
     SchedulerTime earliest_start_time;

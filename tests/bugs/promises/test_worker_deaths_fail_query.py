@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import duckdb
 import pytest
 
 from bugs.isolation_support import get_cpu_seconds
@@ -22,8 +23,12 @@ QUERY = """SELECT sum(levenshtein(repeat(first_note, 100), repeat(last_note, 100
 def find_busiest_worker(cluster):
     pids = cluster.get_pids("worker")
     initial_seconds = {pid: get_cpu_seconds(pid) for pid in pids}
-    time.sleep(1)
-    return max(pids, key=lambda pid: get_cpu_seconds(pid) - initial_seconds[pid])
+
+    def get_used_seconds(pid):
+        return get_cpu_seconds(pid) - initial_seconds[pid]
+
+    assert wait_until(lambda: max(map(get_used_seconds, pids)) >= 1, timeout_seconds=60, interval_seconds=0.05)
+    return max(pids, key=get_used_seconds)
 
 
 def restart_worker(cluster, pid):
@@ -38,28 +43,39 @@ def restart_worker(cluster, pid):
     cluster.start(*OPTIONS)
 
 
-def check_query(start_cluster, kill_count):
+def crash_worker(cluster, pid):
+    cluster.expected_crash_count += 1
+    os.kill(pid, signal.SIGSEGV)
+
+
+def check_query(start_cluster, kill_count, end_worker=restart_worker):
     cluster = start_cluster(*OPTIONS)
     cluster.create_table("shipments", "SELECT i % 5000 AS route, md5(i::VARCHAR) AS note FROM range(100000) t(i)")
     connection = connect_uncached(cluster)
-    start_time = time.monotonic()
+    connection.execute(QUERY.format(route_count=1)).fetchall()
+    start_seconds = sum(map(get_cpu_seconds, cluster.get_pids("worker")))
     connection.execute(QUERY.format(route_count=50)).fetchall()
-    # The query takes about 25 s without a fault.
-    route_count = int(50 * 25 / (time.monotonic() - start_time))
+    # The query outlasts the kills even if a hedge survives them.
+    query_cpu_seconds = max(25, kill_count * (KILL_INTERVAL_SECONDS + 2))
+    route_count = int(50 * query_cpu_seconds / (sum(map(get_cpu_seconds, cluster.get_pids("worker"))) - start_seconds))
     with ThreadPoolExecutor(1) as executor:
         start_time = time.monotonic()
         future = executor.submit(lambda: connection.execute(QUERY.format(route_count=route_count)).fetchall())
         for kill_index in range(kill_count):
             time.sleep(KILL_INTERVAL_SECONDS - 2)
             assert not future.done(), f"the query ended after kill_count={kill_index}: {future.result()}"
-            restart_worker(cluster, find_busiest_worker(cluster))
+            end_worker(cluster, find_busiest_worker(cluster))
         assert future.result()[0][0] > 0
         print(f"seconds={time.monotonic() - start_time:.0f}")
 
 
-@pytest.mark.xfail(reason="worker_deaths_fail_query", strict=False)
 def test_query_survives_five_killed_workers(start_cluster):
     check_query(start_cluster, kill_count=5)
+
+
+def test_query_fails_after_repeatedly_crashed_workers(start_cluster):
+    with pytest.raises(duckdb.Error, match="WORKERS_CRASHED"):
+        check_query(start_cluster, kill_count=5, end_worker=crash_worker)
 
 
 def test_query_survives_two_killed_workers_control(start_cluster):

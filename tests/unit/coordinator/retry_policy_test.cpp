@@ -23,7 +23,9 @@ public:
     void LoseOldestAttempt(SchedulerDuration delay = 1ms) {
         now += delay;
         const Error error(ErrorCode::kUnavailable, "connection reset");
-        RecordWorkerCrash(stage, task, task.running_attempts.front(), error, worker_count, now);
+        DiscountExternalLosses(task, workers, [](const auto&) {}, now);
+        RecordWorkerCrash(stage, task, task.running_attempts.front(), error, std::to_string(loss_count++ % 3),
+                          worker_count, now);
         RecordTaskFailure(task, error, now);
         task.running_attempts.erase(task.running_attempts.begin());
     }
@@ -40,6 +42,16 @@ public:
         EXPECT_THAT([&] { CrashWorkersInTurn(1, run_time); }, ThrowsErrorCode(ErrorCode::kWorkersCrashed));
     }
 
+    void RegisterWorkers(SchedulerTime clean_process_time) {
+        for (int index = 0; index < 5; ++index) {
+            workers.push_back(std::make_shared<WorkerStatus>(NodeDescription{.name = std::to_string(index)},
+                                                             std::make_shared<ProbeTimeouts>(1s), now));
+            workers.back()->RecordCleanProcess(clean_process_time);
+        }
+    }
+
+    WorkerList workers;
+    int loss_count = 0;
     StageState stage;
     TaskState task;
     size_t worker_count = 40;
@@ -87,6 +99,24 @@ TEST_F(CrashAttributionTest, CountsDistantCrashesOfAScanWithoutProgress) {
 TEST_F(CrashAttributionTest, CountsDistantCrashesOfAPartitionTask) {
     stage.running_task_indexes = {0};
     ExpectFailureAtCrash(3, 1min);
+}
+
+TEST_F(CrashAttributionTest, DiscountsDistantLossesOfWorkersThatDidNotCrash) {
+    RegisterWorkers(SchedulerTime::max());
+    CrashWorkersInTurn(2, 1min);
+    EXPECT_EQ(ListCandidateWorkers(task, workers, now), workers);
+    CrashWorkersInTurn(4, 1min);
+    EXPECT_EQ(ListCandidateWorkers(task, workers, now), WorkerList(workers.begin(), workers.begin() + 3));
+}
+
+TEST_F(CrashAttributionTest, CountsDistantLossesOfWorkersWithoutALaterCleanProcess) {
+    RegisterWorkers(now);
+    ExpectFailureAtCrash(3, 1min);
+}
+
+TEST_F(CrashAttributionTest, CountsRecentLossesOfWorkersThatDidNotCrash) {
+    RegisterWorkers(SchedulerTime::max());
+    ExpectFailureAtCrash(3, 1s);
 }
 
 TEST_F(CrashAttributionTest, AllowsMoreCrashesInALargeCluster) {
