@@ -16,12 +16,17 @@ using namespace std::chrono_literals;
 constexpr auto kPeerTimeout = 1s;
 /// Each return of a coordinator that is still starved delays some queries.
 constexpr auto kRecoveryDuration = 3s;
+/// A coordinator's own load delays its threads too. The peer that receives its clients then looks starved in turn, and
+/// each move restarts every query. So a coordinator that has recovered keeps its clients for this long.
+constexpr auto kMinServingDuration = 1h;
 
 }  // namespace
 
 bool StarvationDetector::DetectStarvation(std::vector<NodeDescription> coordinators) {
     std::erase_if(coordinators, [&](const NodeDescription& node) { return node.name == config_.name(); });
-    if (!coordinators.empty() && monitor_.IsStarved()) {
+    const auto now = std::chrono::steady_clock::now();
+    const bool has_recovered_recently = recovery_time_ < now && now < recovery_time_ + kMinServingDuration;
+    if (!coordinators.empty() && !has_recovered_recently && monitor_.IsStarved()) {
         const NodeDescription& peer = coordinators[std::random_device()() % coordinators.size()];
         try {
             const auto delay =

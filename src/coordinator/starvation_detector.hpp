@@ -14,7 +14,7 @@ public:
     StarvationDetector(const proto::NodeConfig& config, ChannelPool& channels) : config_(config), channels_(channels) {}
 
     /// Returns true if, in the last seconds, this process was starved compared with one of `coordinators` that accepts
-    /// clients. Performs no I/O while its delay is insignificant.
+    /// clients, unless an earlier starvation has ended recently. Performs no I/O while its delay is insignificant.
     bool DetectStarvation(std::vector<NodeDescription> coordinators);
     void SetServing(bool is_serving) { is_serving_ = is_serving; }
 
@@ -26,7 +26,7 @@ private:
     ChannelPool& channels_;
     StarvationMonitor monitor_;
     std::atomic<bool> is_serving_ = false;
-    std::chrono::steady_clock::time_point recovery_time_;
+    std::chrono::steady_clock::time_point recovery_time_ = std::chrono::steady_clock::time_point::min();
 };
 
 }  // namespace splitplan
