@@ -12,6 +12,7 @@
 #include "ingest/hive_partitions.hpp"
 #include "ingest/input_query.hpp"
 #include "ingest/row_expression.hpp"
+#include "ingest/row_width_monitor.hpp"
 #include "ingest/segment_writer.hpp"
 #include "ingest/table_definition.hpp"
 #include "ingest/type_widening.hpp"
@@ -145,8 +146,7 @@ std::vector<uint32_t> ResolveMergeColumns(const proto::TableSchema& table, const
     return column_ids;
 }
 
-SegmentLimits ChooseSegmentLimits(IngestSession& session, const proto::TableSchema& table,
-                                  const std::string& source_sql) {
+SegmentLimits ChooseSegmentLimits(IngestSession& session, const proto::TableSchema& table) {
     // Row groups are encoded outside the session's memory limit. The default thread count keeps their full size.
     constexpr uint64_t kMemoryBytesPerRowGroupByte = 3;
     constexpr uint64_t kMinRowGroupBytes = 8 << 20;
@@ -156,11 +156,32 @@ SegmentLimits ChooseSegmentLimits(IngestSession& session, const proto::TableSche
         std::clamp(resources.memory_limit_bytes / resources.thread_count / kMemoryBytesPerRowGroupByte,
                    kMinRowGroupBytes, limits.row_group_bytes);
     limits.max_partition_count = std::min(limits.max_partition_count, GetMaxCommitSegmentCount(table));
-    // DuckDB does not count the text of strings in the rows that wait for the encoder.
-    limits.queued_bytes_per_thread =
-        std::min(limits.queued_bytes_per_thread, static_cast<uint64_t>(static_cast<double>(limits.row_group_bytes) *
-                                                                       MeasureFixedSizeShare(session, source_sql)));
     return limits;
+}
+
+/// Sizes the queue of rows that wait for the encoder by the first rows, and starts again if later ones are much wider.
+std::vector<proto::Segment> WriteSegmentsWithinLimit(IngestSession& session, const proto::TableSchema& table,
+                                                     const std::string& source_sql,
+                                                     const StoreSegmentFile& store_file) {
+    constexpr uint64_t kMinQueuedBytes = 16;  // A queue whose capacity rounds to 0 accepts no chunk.
+    SegmentLimits limits = ChooseSegmentLimits(session, table);
+    const auto row_group_bytes = static_cast<double>(limits.row_group_bytes);
+    double share = std::min(MeasureFixedSizeShare(session, source_sql),
+                            static_cast<double>(limits.queued_bytes_per_thread) / row_group_bytes);
+    while (true) {
+        limits.queued_bytes_per_thread =
+            std::max<uint64_t>(static_cast<uint64_t>(row_group_bytes * share), kMinQueuedBytes);
+        RowWidthMonitor monitor(share, limits.row_group_bytes * session.GetResources().thread_count);
+        try {
+            return WriteSegments(session, table, monitor.WrapQuery(session, source_sql), store_file, {}, limits);
+        } catch (const Error&) {
+            const auto required_share = monitor.FindRequiredShare();
+            if (!required_share) {
+                throw;
+            }
+            share = *required_share;
+        }
+    }
 }
 
 /// Stores the rows of `files` as segments.
@@ -192,8 +213,7 @@ proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transac
             stored_bytes += segment.byte_count();
             return segment;
         };
-        for (auto& segment : WriteSegments(session, table, source_sql, store_file, {},
-                                           ChooseSegmentLimits(session, table, source_sql))) {
+        for (auto& segment : WriteSegmentsWithinLimit(session, table, source_sql, store_file)) {
             *request.add_added_segments() = std::move(segment);
         }
         TrimStatistics(request, kMaxCommitBytes);

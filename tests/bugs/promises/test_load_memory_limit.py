@@ -3,8 +3,6 @@
 import subprocess
 import sys
 
-import pytest
-
 from bugs.isolation_support import MIB
 from bugs.saturation_support import write_parquet
 from harness.cluster import BINARY_PATH
@@ -28,6 +26,7 @@ def measure_load_peak_mib(start_cluster, tmp_path, row_bytes, empty_row_count=0)
     options = ["--create", "--cluster-by", "route", "--threads", "2", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"]
     command = [sys.executable, "-c", MEASURING_PROGRAM, BINARY_PATH, "load", "notes", path, *options]
     output = subprocess.run(command, env=cluster.environment, stdout=subprocess.PIPE, check=True).stdout
+    assert cluster.connect().execute("SELECT count(*) FROM wh.notes").fetchall() == [(INPUT_BYTES // row_bytes,)]
     return int(output.split()[-1]) * 1024 // MIB
 
 
@@ -35,9 +34,7 @@ def test_wide_rows_stay_within_twice_the_limit(start_cluster, tmp_path):
     assert measure_load_peak_mib(start_cluster, tmp_path, row_bytes=3_200) <= 2 * MEMORY_LIMIT_MIB
 
 
-@pytest.mark.xfail(reason="load_memory_limit", strict=False)
 def test_wide_rows_after_narrow_rows(start_cluster, tmp_path):
-    """The peak depends on how far the sort runs ahead of the encoder."""
     peak_mib = measure_load_peak_mib(start_cluster, tmp_path, row_bytes=3_200, empty_row_count=3_000)
     assert peak_mib <= 2 * MEMORY_LIMIT_MIB
 
