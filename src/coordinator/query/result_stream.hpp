@@ -21,7 +21,8 @@ struct ResultStreamOptions {
     uint64_t max_download_bytes = 0;
     std::string local_consumer;
     proto::ResultPosition resume_position;
-    /// Sends nothing before FinishResult, so that RestartResult can withdraw any output.
+    /// Sends nothing before FinishResult, so that RestartResult can withdraw any output, unless the storage has no
+    /// spare capacity.
     bool is_restartable = false;
     TableSize table_size;  ///< Zero unless the result is a whole table.
 };
