@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.hpp"
 
+#include <spdlog/spdlog.h>
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/main/config.hpp>
 
@@ -26,6 +27,7 @@ namespace {
 
 constexpr uint64_t kResultMemoryBytes = 256 << 20;
 constexpr std::chrono::milliseconds kPeerComparisonInterval{100};
+constexpr std::chrono::milliseconds kReplacementCheckInterval{100};
 
 /// The tree of a table with 250,000 segments takes about 2 GB.
 uint64_t ChooseMetadataCacheBytes() {
@@ -33,8 +35,8 @@ uint64_t ChooseMetadataCacheBytes() {
     return std::max(duckdb::DBConfig::GetSystemAvailableMemory(file_system) / 8, kMinMetadataCacheBytes);
 }
 
-/// Returns after a shutdown signal, once the running calls have drained.
-void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> services,
+/// Returns after a shutdown signal or the replacement of `database`, once the running calls have drained.
+void ServeClients(const proto::NodeConfig& config, const Database& database, std::vector<grpc::Service*> services,
                   PartitionDetector& partition_detector, StarvationDetector& starvation_detector,
                   const NodeDirectory& coordinators) {
     ClientEndpoint endpoint(config, std::move(services));
@@ -49,12 +51,16 @@ void ServeClients(const proto::NodeConfig& config, std::vector<grpc::Service*> s
         }
         starvation_detector.SetServing(endpoint.IsServing());
     });
-    WaitForShutdownSignal();
+    while (!WaitForShutdownSignal(kReplacementCheckInterval)) {
+        if (database.IsReplaced()) {
+            spdlog::warn("the catalog and the bucket hold another database; restarting every service");
+            return;
+        }
+    }
 }
 
-}  // namespace
-
-void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
+/// Owns all of a coordinator's state, so that none of it outlives its database.
+void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
     ChannelPool channels(config.security());
     const auto object_store = CreateS3ObjectStore(config.object_store());
     Database database(config.catalog(), channels, *object_store, config.name(),
@@ -116,10 +122,19 @@ void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
                             {&upload_service, &registry_service, &membership_service, &partition_detector,
                              &starvation_detector, &manifest_service, &history_peer_service});
     ServeClients(
-        config, {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
+        config, database,
+        {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
         partition_detector, starvation_detector, registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
+}
+
+}  // namespace
+
+void RunCoordinator(const proto::NodeConfig& config, uint32_t core_count) {
+    while (!HasReceivedShutdownSignal()) {
+        ServeDatabase(config, core_count);
+    }
 }
 
 }  // namespace splitplan

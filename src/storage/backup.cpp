@@ -239,11 +239,14 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
     BackupResult result = MakeResult(backup_id, backup.head(), objects);
     CopyObjects(objects, repository, object_store, result);
     const auto& fingerprints = backup.expired_batch_fingerprints();
-    WriteExpiredBatches(object_store, std::vector(fingerprints.begin(), fingerprints.end()));
+    // An interrupted restore of a later backup leaves fingerprints of batches that this one lacks, and its horizon.
+    ReplaceExpiredBatches(object_store, std::vector(fingerprints.begin(), fingerprints.end()));
     // With this horizon, RestoreCatalog refuses the log until it has the head's record.
     commit_log.WriteHorizon(result.snapshot_id);
     RunParallelLoop(backup.earlier_batches_size(), kCopyThreadCount,
                     [&](size_t index) { commit_log.WriteRecord(backup.earlier_batches(static_cast<int>(index))); });
+    commit_log.DeleteHorizonsAbove(result.snapshot_id);
+    InitializeDatabaseId(object_store);
     ReachFaultPoint("backup.before_restored_head");
     commit_log.WriteRecord(backup.head());
     RestoreCatalog(catalog, object_store, {}, TokenPolicy::kKeep);

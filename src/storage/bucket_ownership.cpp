@@ -124,7 +124,7 @@ void CheckBucketOwner(Catalog& catalog, ObjectStore& object_store, const proto::
     ReadMatchingIds(catalog, object_store, head);
 }
 
-void ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head) {
+std::string ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head) {
     DatabaseIds ids = ReadMatchingIds(catalog, object_store, head);
     if (!ids.in_catalog) {
         WriteCatalogOrigin(catalog, object_store);
@@ -135,9 +135,30 @@ void ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::Commi
                                                .PutValue(kCatalogIdKey, ids.in_bucket.value_or(GenerateRandomId())));
         ids.in_catalog = catalog.GetClient().GetValue(kCatalogIdKey);
     }
-    if (ids.in_catalog && ids.in_catalog != ids.in_bucket) {
+    if (!ids.in_catalog) {
+        throw Error(ErrorCode::kUnavailable, "the catalog lost its head at snapshot_id={} during a check of the bucket",
+                    head.snapshot().snapshot_id());
+    }
+    if (ids.in_catalog != ids.in_bucket) {
         object_store.PutObject(kIdPrefix + *ids.in_catalog, "");
     }
+    return *ids.in_catalog;
+}
+
+bool HasDatabaseId(ObjectStore& object_store, const std::string& database_id) {
+    const std::string key = kIdPrefix + database_id;
+    return (!database_id.empty() && object_store.HasObject(key)) ||
+           !object_store.ListObjectsAtAllEndpoints(key).empty();
+}
+
+void InitializeDatabaseId(ObjectStore& object_store) {
+    if (!HasDatabaseId(object_store)) {
+        object_store.PutObject(kIdPrefix + GenerateRandomId(), "");
+    }
+}
+
+EtcdTransaction MakeDatabaseTransaction(const std::string& database_id) {
+    return EtcdTransaction().RequireValue(kCatalogIdKey, etcdserverpb::Compare::EQUAL, database_id);
 }
 
 void RequireNoBackups(ObjectStore& object_store) {

@@ -12,8 +12,17 @@ inline constexpr const char* kBackupPrefix = "backups/";
 /// OBJECT_NOT_FOUND if it holds no database. `head` must be a commit. Changes nothing.
 void CheckBucketOwner(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head);
 
-/// Like CheckBucketOwner, and then stores the database's id wherever it is missing.
-void ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head);
+/// Like CheckBucketOwner, and then stores the database's id wherever it is missing. Returns the id.
+std::string ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head);
+
+/// Returns true if an endpoint has `database_id`. The empty string matches any id.
+bool HasDatabaseId(ObjectStore& object_store, const std::string& database_id = "");
+
+/// Gives the bucket a new id, unless it has one. A catalog that is restored from the bucket takes that id.
+void InitializeDatabaseId(ObjectStore& object_store);
+
+/// Returns a transaction that applies only to a catalog with `database_id`.
+EtcdTransaction MakeDatabaseTransaction(const std::string& database_id);
 
 /// Throws INVALID_ARGUMENT if the bucket is a location of backups, which a database's collection would delete.
 void RequireNoBackups(ObjectStore& object_store);

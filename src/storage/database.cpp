@@ -128,7 +128,8 @@ void Database::LoadHeadTimeline() {
 
 void Database::SaveHeadTimeline() {
     LoadHeadTimeline();
-    catalog_.GetClient().PutValue(kHeadAgesKey, head_timeline_.FormatAges());
+    catalog_.GetClient().RunTransaction(
+        verifier_.MakeTransaction().PutValue(kHeadAgesKey, head_timeline_.FormatAges()));
 }
 
 void Database::CheckRetained(uint64_t snapshot_id) {

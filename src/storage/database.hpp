@@ -76,6 +76,9 @@ public:
     void VerifyHead(const proto::CommitRecord& head) { verifier_.VerifyHead(head); }
     /// Returns false until a check has shown that the bucket is this database's, and while the catalog is refused.
     bool IsBucketVerified() { return GetKnownHead().snapshot && !verifier_.HasRefusedCatalog(); }
+    /// Returns true once the catalog and the bucket hold another database, as after `backup restore`. This object then
+    /// fails every read of the head. The caller must discard it, and all state that it derived from it.
+    [[nodiscard]] bool IsReplaced() const { return verifier_.IsDatabaseReplaced(); }
 
     /// Returns a lower bound on the format_version of this process's later commits: that of the head, or the latest
     /// that all registered nodes support. It never decreases, and needs no I/O once it is kStorageFormatVersion.

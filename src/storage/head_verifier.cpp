@@ -33,6 +33,11 @@ void HeadVerifier::VerifyHead(const proto::CommitRecord& head) {
     CheckPositions(head, positions);
     if (position.snapshot_id > 0) {
         if (positions.empty() || positions.front() != position) {
+            // The bucket can have been emptied or replaced since CheckBucket read its id.
+            if (!HasDatabaseId(object_store_, GetDatabaseId())) {
+                owns_bucket_ = false;
+                CheckBucket(head);
+            }
             commit_log_.WriteRecord(head, listing_time);
             // A restore writes its fence and then lists the records, so it sees this record or is seen here.
             CheckPositions(head, commit_log_.ListPositions(position));
@@ -78,13 +83,36 @@ void HeadVerifier::VerifyCatalog() {
 
 proto::CommitRecord HeadVerifier::ReadCatalogHead() { return catalog_.ReadHead().head.value_or(MakeInitialRecord()); }
 
+EtcdTransaction HeadVerifier::MakeTransaction() { return MakeDatabaseTransaction(GetDatabaseId()); }
+
+std::string HeadVerifier::GetDatabaseId() {
+    const std::scoped_lock lock(mutex_);
+    return database_id_;
+}
+
+void HeadVerifier::RecordDatabaseId(const std::string& database_id) {
+    const std::scoped_lock lock(mutex_);
+    if (database_id_.empty()) {
+        database_id_ = database_id;
+    }
+    if (database_id != database_id_) {
+        is_database_replaced_ = true;
+    }
+}
+
 void HeadVerifier::CheckBucket(const proto::CommitRecord& head) {
     try {
         // A database without a commit claims nothing, so its bucket can become a location of backups at any time.
         if (head.snapshot().snapshot_id() == 0) {
             RequireNoBackups(object_store_);
         } else if (!owns_bucket_) {
-            ClaimBucket(catalog_, object_store_, head);
+            const std::string database_id = GetDatabaseId();
+            // Disks from before the database had an id must not receive a new one, which would pass for a replacement.
+            if (!database_id.empty() && !HasDatabaseId(object_store_, database_id) && !HasDatabaseId(object_store_)) {
+                CheckBucketOwner(catalog_, object_store_, head);
+                CheckPositions(head, {});
+            }
+            RecordDatabaseId(ClaimBucket(catalog_, object_store_, head));
             owns_bucket_ = true;
         }
     } catch (const Error& error) {
@@ -92,6 +120,12 @@ void HeadVerifier::CheckBucket(const proto::CommitRecord& head) {
             has_refused_catalog_ = true;
         }
         throw;
+    }
+    if (is_database_replaced_) {
+        throw Error(
+            ErrorCode::kUnavailable,
+            "the catalog and the bucket no longer hold database_id={}, but another database; repeat the request",
+            GetDatabaseId());
     }
 }
 
@@ -102,7 +136,8 @@ void HeadVerifier::CheckPositions(const proto::CommitRecord& head, const std::ve
         has_refused_catalog_ = true;
         // An empty catalog does not own the bucket, and must stay usable with another.
         if (position.snapshot_id > 0 && ReadFenceEpoch(catalog_.GetClient()) < last_position.catalog_epoch) {
-            catalog_.GetClient().PutValue(kFenceKey, std::to_string(last_position.catalog_epoch));
+            catalog_.GetClient().RunTransaction(
+                MakeTransaction().PutValue(kFenceKey, std::to_string(last_position.catalog_epoch)));
         }
         throw Error(ErrorCode::kUnavailable,
                     "catalog_epoch={} was fenced by a restore to catalog_epoch={}; use the restored catalog, or run "

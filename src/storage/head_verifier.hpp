@@ -9,7 +9,8 @@
 
 namespace splitplan {
 
-/// Methods throw UNAVAILABLE for an outdated or fenced catalog, and the errors of CheckBucketOwner. Thread-safe.
+/// Belongs to the first database whose id it finds. Methods throw UNAVAILABLE for an outdated or fenced catalog and
+/// for another database, and the errors of CheckBucketOwner. Thread-safe.
 class HeadVerifier {
 public:
     HeadVerifier(Catalog& catalog, ObjectStore& object_store, CommitLog& commit_log)
@@ -26,12 +27,19 @@ public:
         return verification_time_.load() > CommitLog::Clock::now() - age;
     }
     /// Returns true from a check that refused the catalog until ClearRefusal.
-    [[nodiscard]] bool HasRefusedCatalog() const { return has_refused_catalog_; }
+    [[nodiscard]] bool HasRefusedCatalog() const { return has_refused_catalog_ || is_database_replaced_; }
     void ClearRefusal() { has_refused_catalog_ = false; }
+    /// Returns true once the catalog and the bucket have both held another database. Every later check then fails.
+    [[nodiscard]] bool IsDatabaseReplaced() const { return is_database_replaced_; }
+    /// Returns a transaction that applies only to a catalog of this verifier's database.
+    EtcdTransaction MakeTransaction();
 
 private:
     proto::CommitRecord ReadCatalogHead();
+    std::string GetDatabaseId();
     void CheckBucket(const proto::CommitRecord& head);
+    /// Keeps the first `database_id`. A different one sets `is_database_replaced_`.
+    void RecordDatabaseId(const std::string& database_id);
     /// Compares `head` with `positions`, which are ascending, and with every position that earlier checks found.
     void CheckPositions(const proto::CommitRecord& head, const std::vector<LogPosition>& positions);
     /// Returns the new value of `last_position_`.
@@ -41,9 +49,11 @@ private:
     ObjectStore& object_store_;
     CommitLog& commit_log_;
     std::atomic<bool> has_refused_catalog_ = false;
+    std::atomic<bool> is_database_replaced_ = false;
     std::atomic<bool> owns_bucket_ = false;
     std::atomic<CommitLog::Clock::time_point> verification_time_ = CommitLog::Clock::time_point::min();
     std::mutex mutex_;
+    std::string database_id_;    ///< Empty until a commit has been seen.
     LogPosition last_position_;  ///< Of any record or fence seen. Replicas with old disks can deny it later.
 };
 

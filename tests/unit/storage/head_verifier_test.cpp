@@ -59,5 +59,53 @@ TEST_F(HeadVerifierTest, RefusesHeadWhoseRecordAnotherNodeStoresAfterARestore) {
     EXPECT_EQ(new_node.CountRows(), 1);
 }
 
+/// The node has committed snapshots 1 and 2.
+struct DatabaseReplacementTest : DatabaseFixture {
+    DatabaseReplacementTest() {
+        node.AppendRows("a", 1);
+        first_head = node.database.PinHead()->GetRecord();
+        node.AppendRows("b", 2);
+    }
+
+    proto::CommitRecord first_head;
+};
+
+TEST_F(DatabaseReplacementTest, WritesNoRecordToEmptiedBucket) {
+    const proto::CommitRecord head = node.database.PinHead()->GetRecord();
+    store.DeleteObjects(store.ListObjects("", ""));
+    EXPECT_THAT([&] { node.database.VerifyHead(head); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+    EXPECT_THAT(store.ListObjects("", ""), testing::IsEmpty());
+}
+
+TEST_F(DatabaseReplacementTest, RefusesAnotherDatabaseWithoutChangingIt) {
+    const proto::CommitRecord head = node.database.PinHead()->GetRecord();
+    node.database.AdvancePin();
+    store.DeleteObjects(store.ListObjects("", ""));
+    node.database.GetCatalog().ClearDatabase();
+    TestNode new_node(server, store);
+    new_node.AppendRows("c", 4);
+
+    EXPECT_THAT([&] { node.database.VerifyHead(head); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    EXPECT_TRUE(node.database.IsReplaced());
+    EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    node.database.SaveHeadTimeline();
+    EXPECT_EQ(node.client.GetValue("database/head_ages"), std::nullopt);
+    EXPECT_EQ(new_node.AppendRows("d", 8), 2);
+}
+
+TEST_F(DatabaseReplacementTest, RefusesOldDisksFromBeforeTheDatabaseId) {
+    EXPECT_EQ(node.CountRows(), 3);
+    store.DeleteObjects(store.ListObjects("database_id/", ""));
+    store.DeleteObjects({store.ListObjects("commits/", "").back()});
+    node.database.GetCatalog().ClearDatabase();
+    node.database.GetCatalog().InitializeHead(first_head, 0);
+
+    // The first refusal makes the second read check the ids, as a restart of the catalog would.
+    for (int attempt = 0; attempt < 2; ++attempt) {
+        EXPECT_THAT([&] { node.CountRows(); }, ThrowsErrorCode(ErrorCode::kUnavailable));
+    }
+    EXPECT_FALSE(node.database.IsReplaced());
+}
+
 }  // namespace
 }  // namespace splitplan

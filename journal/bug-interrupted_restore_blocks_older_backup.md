@@ -1,0 +1,15 @@
+# interrupted_restore_blocks_older_backup
+
+**Found by.** An independent tester (a model) of the operator's tools, as a lead from reading the code.
+
+**Symptom.** After an interrupted `backup restore`, the restore of an older backup failed with `the commit record of snapshot_id=3 is missing`.
+
+**Cause.** The first restore left its horizon, and the highest horizon counts. It also left its fingerprints of expired batches, which
+would have refused batches that the older backup lacks as already committed.
+
+**Fix.** A restore deletes the horizons above its snapshot and the fingerprints that its backup lacks. If the first restore left commit
+records that the older backup lacks, the cluster is still refused as not empty, before any change.
+
+**Cost.** Two more listings in a restore.
+
+**Test.** `tests/bugs/promises/test_interrupted_restore_blocks_older_backup.py`
