@@ -2,13 +2,19 @@
 
 **Found by** an independent tester, a model.
 
-**Symptom.** `SELECT count(*) FROM (FROM drafts UNION ALL BY NAME FROM wh.trips)` uploads the values of the first local column. As a
-shared CTE, that union uploads every common column. A local column that is only output is uploaded as values if it follows a nested
-union of constants. `EXPLAIN` lists each `value`.
+**Symptom.** `SELECT count(*) FROM (FROM drafts UNION ALL BY NAME FROM wh.trips)` uploaded the values of the first local column. As a shared
+CTE, that union uploaded every common column. A local column that was only output was uploaded as values if it followed a nested union of
+constants.
 
-**Cause.** From the code: `ExposureAnalysis::VisitSetOperation` exposes a local operand beside a remote one, whether or not anything reads
-the result. DuckDB keeps one column for `count(*)`, and all columns of a materialized CTE. Constants get ids only in a branch that is a projection.
+**Cause.** `ExposureAnalysis::VisitSetOperation` exposes a local operand beside a remote one, whether or not anything reads the result.
+DuckDB keeps one column for `count(*)`, and all columns of a materialized CTE. Constants got ids only in a branch that was a projection.
 
-**Fix.** None has been tried. It needs the analysis to know which columns of a union or a CTE are read.
+**Fix.** `ClearUnreadUploads` replaces the unread columns of unions and of projections in CTEs with NULL, if they could come from an upload.
+The analysis follows nested `UNION ALL` branches to their constants.
+
+**Cost.** An unread expression of such a CTE no longer raises its errors.
+
+**Still open.** An unread window or aggregate call in a shared CTE still uploads its operands. Removing one changes the column numbers of
+its operator, which has not been tried.
 
 **Test.** `tests/bugs/security/test_union_uploads_unused_values.py`

@@ -162,16 +162,28 @@ private:
         }
     }
 
+    /// Appends column `index` of `branch`, or its sources if `branch` is a UNION ALL that may yield only constants.
+    void AppendOperands(LogicalOperator& branch, size_t index, bool can_replace_constants,
+                        std::vector<ValueDomains::Operand>& operands) {
+        auto* domain = domains_.FindDomain(branch.GetColumnBindings()[index]);
+        if (domain == nullptr && can_replace_constants && branch.type == LOGICAL_UNION &&
+            branch.Cast<duckdb::LogicalSetOperation>().setop_all) {
+            for (auto& child : branch.children) {
+                AppendOperands(*child, index, true, operands);
+            }
+            return;
+        }
+        const bool has_expression = can_replace_constants && branch.type == LOGICAL_PROJECTION;
+        operands.push_back(
+            {.domain = domain, .expression = has_expression ? branch.expressions[index].get() : nullptr});
+    }
+
     void VisitSetOperation(LogicalOperator& node, bool keeps_duplicates) {
         std::vector<std::vector<ValueDomains::Operand>> columns(node.GetColumnBindings().size());
         for (auto& child : node.children) {
-            // The first child of a recursive CTE has further readers, which expect the values of its constants.
-            const bool can_replace_constants = child->type == LOGICAL_PROJECTION && node.type != LOGICAL_RECURSIVE_CTE;
-            const auto domains = GetOutputDomains(*child);
             for (size_t index = 0; index < columns.size(); ++index) {
-                columns[index].push_back(
-                    {.domain = domains[index],
-                     .expression = can_replace_constants ? child->expressions[index].get() : nullptr});
+                // The first child of a recursive CTE has further readers, which expect the values of its constants.
+                AppendOperands(*child, index, node.type != LOGICAL_RECURSIVE_CTE, columns[index]);
             }
         }
         const bool is_join = node.type == LOGICAL_EXCEPT || node.type == LOGICAL_INTERSECT;

@@ -177,6 +177,9 @@ private:
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
         parts.fragment.plan = is_deduplicated ? MakeDistinctRows(std::move(plan)) : std::move(plan);
+        if (!parts.local_inputs.empty()) {
+            ClearUnreadUploads(binder_, *parts.fragment.plan);
+        }
         ComputeExpressionsLocally(binder_, parts.fragment, parts.local_inputs, options_.can_upload_values);
         AssignOpaqueIds(binder_.context, parts.fragment);
 

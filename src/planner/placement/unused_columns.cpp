@@ -1,12 +1,17 @@
 #include "planner/placement/unused_columns.hpp"
 
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
+#include <map>
 #include <set>
 
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/site_assignment.hpp"
+#include "planner/plan_leaves.hpp"
 #include "planner/staging/join_properties.hpp"
 
 namespace splitplan {
@@ -22,8 +27,8 @@ BindingList IntersectColumns(const BindingList& columns, const BindingList& sele
     return result.empty() && !columns.empty() ? BindingList{columns[0]} : result;
 }
 
-/// Returns the columns of a child that `node` reads to produce `used_outputs`.
-BindingList ListUsedInputs(LogicalOperator& node, size_t child_index, BindingList used_outputs) {
+/// Returns the columns of a child that `node` reads to produce `used_outputs`, which can be none.
+BindingList ListReadInputs(LogicalOperator& node, size_t child_index, BindingList used_outputs) {
     static const std::set kTypesThatReadByBinding = {
         LOGICAL_PROJECTION, LOGICAL_FILTER,    LOGICAL_AGGREGATE_AND_GROUP_BY,
         LOGICAL_ORDER_BY,   LOGICAL_TOP_N,     LOGICAL_LIMIT,
@@ -43,7 +48,8 @@ BindingList ListUsedInputs(LogicalOperator& node, size_t child_index, BindingLis
             used_outputs.push_back(*column);
         }
     });
-    return IntersectColumns(inputs, used_outputs);
+    std::erase_if(inputs, [&](auto column) { return !FindBinding(used_outputs, column); });
+    return inputs;
 }
 
 void PruneSubtree(const SiteAssignment& sites, LogicalOperator& node, const BindingList& used_outputs) {
@@ -56,9 +62,10 @@ void PruneSubtree(const SiteAssignment& sites, LogicalOperator& node, const Bind
         auto& child = node.children[index];
         // A union reads by position, so only a projection, which keeps its width, can omit columns below it.
         const bool keeps_width = node.type == LOGICAL_UNION;
-        const auto used_inputs = keeps_width && child->type != LOGICAL_PROJECTION
-                                     ? child->GetColumnBindings()
-                                     : ListUsedInputs(node, index, used_outputs);
+        const auto used_inputs =
+            keeps_width && child->type != LOGICAL_PROJECTION
+                ? child->GetColumnBindings()
+                : IntersectColumns(child->GetColumnBindings(), ListReadInputs(node, index, used_outputs));
         auto* map = FindProjectionMap(node, index);
         const auto forwarded_inputs = IntersectColumns(node.GetColumnBindings(), used_outputs);
         PruneSubtree(sites, *child, used_inputs);
@@ -77,10 +84,90 @@ void PruneSubtree(const SiteAssignment& sites, LogicalOperator& node, const Bind
     }
 }
 
+class UnreadUploadClearer {
+public:
+    explicit UnreadUploadClearer(duckdb::Binder& binder) : binder_(binder) {}
+
+    /// `is_retained` is true below a union or a CTE, where DuckDB leaves unread columns.
+    void VisitOperator(LogicalOperator& node, const BindingList& read_outputs, bool is_retained) {
+        if (const auto* reference = dynamic_cast<duckdb::LogicalCTERef*>(&node)) {
+            for (const auto& column : read_outputs) {
+                read_cte_columns_[reference->cte_index].insert(column.column_index);
+            }
+        } else if (node.type == LOGICAL_MATERIALIZED_CTE) {
+            VisitCte(node, read_outputs);
+            return;
+        } else if (node.type == LOGICAL_PROJECTION && is_retained && ReadsUpload(node)) {
+            ClearProjection(node, read_outputs);
+        }
+        const bool is_union = node.type == LOGICAL_UNION && node.Cast<duckdb::LogicalSetOperation>().setop_all;
+        if (is_union && read_outputs.size() < node.GetColumnBindings().size() && ReadsUpload(node)) {
+            ClearUnion(node, read_outputs);
+        }
+        for (size_t index = 0; index < node.children.size(); ++index) {
+            VisitOperator(*node.children[index], ListReadInputs(node, index, read_outputs), is_retained || is_union);
+        }
+    }
+
+private:
+    bool ReadsUpload(LogicalOperator& plan) const {
+        return ContainsOperator(plan, [&](LogicalOperator& node) {
+            const auto* reference = dynamic_cast<duckdb::LogicalCTERef*>(&node);
+            return dynamic_cast<LogicalInput*>(&node) != nullptr ||
+                   (reference != nullptr && ctes_with_uploads_.contains(reference->cte_index));
+        });
+    }
+
+    static void ClearProjection(LogicalOperator& projection, const BindingList& read_outputs) {
+        for (size_t index = 0; index < projection.expressions.size(); ++index) {
+            auto& expression = projection.expressions[index];
+            if (!FindBinding(read_outputs, {projection.GetTableIndex()[0], index}) && !expression->IsVolatile()) {
+                expression = MakeConstant(duckdb::Value(expression->return_type));
+            }
+        }
+    }
+
+    void ClearUnion(LogicalOperator& node, const BindingList& read_outputs) {
+        for (size_t index = 0; index < node.children.size(); ++index) {
+            auto& child = node.children[index];
+            if (child->type != LOGICAL_PROJECTION) {
+                auto columns = MakeOutputReferences(*child);
+                const auto row_count = child->estimated_cardinality;
+                child = MakeProjection(binder_.GenerateTableIndex(), std::move(columns), std::move(child));
+                child->SetEstimatedCardinality(row_count);
+            }
+            ClearProjection(*child, ListReadInputs(node, index, read_outputs));
+        }
+    }
+
+    /// Visits the readers first, which determine the read columns of the definition.
+    void VisitCte(LogicalOperator& node, const BindingList& read_outputs) {
+        const auto cte_index = node.Cast<duckdb::LogicalMaterializedCTE>().table_index;
+        if (ReadsUpload(*node.children[0])) {
+            ctes_with_uploads_.insert(cte_index);
+        }
+        VisitOperator(*node.children[1], read_outputs, true);
+        const auto columns = node.children[0]->GetColumnBindings();
+        BindingList read_columns;
+        for (const auto index : read_cte_columns_[cte_index]) {
+            read_columns.push_back(columns[index]);
+        }
+        VisitOperator(*node.children[0], read_columns, true);
+    }
+
+    duckdb::Binder& binder_;
+    std::set<duckdb::idx_t> ctes_with_uploads_;
+    std::map<duckdb::idx_t, std::set<duckdb::idx_t>> read_cte_columns_;  ///< By CTE index.
+};
+
 }  // namespace
 
 void PruneUnusedColumns(duckdb::ClientContext& context, LogicalOperator& plan) {
     PruneSubtree(SiteAssignment(context, plan), plan, plan.GetColumnBindings());
+}
+
+void ClearUnreadUploads(duckdb::Binder& binder, LogicalOperator& fragment) {
+    UnreadUploadClearer(binder).VisitOperator(fragment, fragment.GetColumnBindings(), false);
 }
 
 }  // namespace splitplan

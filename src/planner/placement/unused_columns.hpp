@@ -1,4 +1,4 @@
-// Removes the columns that placement's rewrites have left without a reader.
+// Removes the columns that have no reader.
 #pragma once
 
 #include "planner/plan_builder.hpp"
@@ -7,5 +7,9 @@ namespace splitplan {
 
 /// Makes each download carry only the columns that are read above it, and replaces unread computations with NULL.
 void PruneUnusedColumns(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
+/// DuckDB keeps one column of a UNION ALL and all columns of a shared CTE, even if nothing reads them. This replaces
+/// such columns of a remote fragment with NULL where they could come from an upload, which then omits their values.
+void ClearUnreadUploads(duckdb::Binder& binder, duckdb::LogicalOperator& fragment);
 
 }  // namespace splitplan
