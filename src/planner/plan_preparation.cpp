@@ -6,8 +6,10 @@
 #include "planner/corrections/asof_predicates.hpp"
 #include "planner/corrections/collations.hpp"
 #include "planner/corrections/constant_groups.hpp"
+#include "planner/corrections/correlated_asof_joins.hpp"
 #include "planner/corrections/correlated_ctes.hpp"
 #include "planner/corrections/date_truncation.hpp"
+#include "planner/corrections/empty_grouping_sets.hpp"
 #include "planner/corrections/expressions.hpp"
 #include "planner/corrections/function_calls.hpp"
 #include "planner/corrections/joins.hpp"
@@ -22,6 +24,7 @@
 #include "planner/corrections/subquery_operands.hpp"
 #include "planner/corrections/volatile_operands.hpp"
 #include "planner/corrections/window_frames.hpp"
+#include "planner/corrections/window_strings.hpp"
 #include "planner/joins/one_sided_predicates.hpp"
 #include "planner/pruning/list_membership.hpp"
 
@@ -38,10 +41,12 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = RebindTimeZoneCasts},
     {.phase = PlanPhase::kBound, .run = CheckFloatCasts},
     {.phase = PlanPhase::kBound, .run = RejoinCorrelatedCtes},
+    {.phase = PlanPhase::kBound, .run = CorrelateAsofJoins},
     {.phase = PlanPhase::kBound, .run = RewriteListMembership},
     {.phase = PlanPhase::kBound, .run = RewriteAsofPredicates},
     {.phase = PlanPhase::kBound, .run = RewriteStructUpdates},
     {.phase = PlanPhase::kBound, .run = RestoreEmptyAggregates},
+    {.phase = PlanPhase::kBound, .run = CountEmptyGroupingSets},
     {.phase = PlanPhase::kBound, .run = RewriteScalarCalls},
     {.phase = PlanPhase::kBound, .run = CorrectTextCasts},
     {.phase = PlanPhase::kBound, .run = CompleteUnionCasts},
@@ -78,6 +83,9 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kExecutable, .run = CorrectTextCasts},
     {.phase = PlanPhase::kExecutable, .run = IsolateSlowCalendarRows},
     {.phase = PlanPhase::kFinal, .run = FlattenSingleRowGroups},
+    {.phase = PlanPhase::kFinal, .run = FlattenNestedJoinKeys},
+    {.phase = PlanPhase::kFinal, .run = ProtectWindowStrings},
+    {.phase = PlanPhase::kFinal, .run = DisableRestartedStreaming},
     {.phase = PlanPhase::kFinal, .run = ResolveRowMarks},
     {.phase = PlanPhase::kFinal, .run = SeparateWindows},
     {.phase = PlanPhase::kFinal, .run = PreserveSortedValues},

@@ -1,7 +1,9 @@
 #include "planner/corrections/constant_groups.hpp"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
@@ -56,6 +58,32 @@ void FlattenDistinctKey(duckdb::LogicalDistinct& distinct) {
     }
 }
 
+bool FlattenAllRows(duckdb::Vector& source, duckdb::Vector& result, duckdb::idx_t row_count,
+                    duckdb::CastParameters& /*parameters*/) {
+    result.Reference(source);
+    result.Flatten(row_count);
+    return true;
+}
+
+bool HasListKey(const duckdb::JoinCondition& condition) {
+    return duckdb::TypeVisitor::Contains(condition.left->return_type, [](const duckdb::LogicalType& part) {
+        return part.InternalType() == duckdb::PhysicalType::LIST || part.InternalType() == duckdb::PhysicalType::ARRAY;
+    });
+}
+
+void FlattenJoinKeys(duckdb::LogicalComparisonJoin& join) {
+    for (auto& condition : join.conditions) {
+        if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL &&
+            condition.comparison != duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
+            continue;
+        }
+        for (auto* key : {&condition.left, &condition.right}) {
+            const auto type = (*key)->return_type;
+            *key = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(*key), type, FlattenAllRows);
+        }
+    }
+}
+
 }  // namespace
 
 void FlattenSingleRowGroups(const PassContext& /*context*/, OperatorPointer& plan) {
@@ -67,6 +95,15 @@ void FlattenSingleRowGroups(const PassContext& /*context*/, OperatorPointer& pla
         } else if (auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node);
                    operation != nullptr && !operation->setop_all) {
             FlattenColumn(node, 0);
+        }
+    });
+}
+
+void FlattenNestedJoinKeys(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
+        if ((node.type == LOGICAL_COMPARISON_JOIN || node.type == LOGICAL_DELIM_JOIN) &&
+            std::ranges::any_of(node.Cast<duckdb::LogicalComparisonJoin>().conditions, HasListKey)) {
+            FlattenJoinKeys(node.Cast<duckdb::LogicalComparisonJoin>());
         }
     });
 }

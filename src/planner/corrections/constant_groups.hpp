@@ -1,4 +1,4 @@
-// Keeps DuckDB 1.4.3's hash aggregate from returning a group twice. See journal/duckdb-corrections.md.
+// Keeps constant vectors from DuckDB 1.4.3's hash tables where they are wrong. See journal/duckdb-corrections.md.
 #pragma once
 
 #include "planner/corrections/pass_context.hpp"
@@ -9,5 +9,9 @@ namespace splitplan {
 /// partition, so equal keys of different threads or spilled runs never meet. This flattens the keys of such chunks.
 /// Serialization undoes it.
 void FlattenSingleRowGroups(const PassContext& context, OperatorPointer& plan);
+
+/// If a chunk has NULL keys, and a list or an array follows constant keys, a hash join leaves the hashes of the last
+/// rows uninitialized. This flattens the keys of joins with such a type. Serialization undoes it.
+void FlattenNestedJoinKeys(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

@@ -8,6 +8,7 @@
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_delim_get.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_materialized_cte.hpp>
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include <map>
@@ -51,6 +52,13 @@ bool IsCteJoin(LogicalOperator& node, duckdb::idx_t cte_index) {
            node.children[1]->type == LOGICAL_DELIM_GET;
 }
 
+/// Returns the condition of a CTE join for `cte_column`. A join that replaced a cross product starts without
+/// conditions. The columns are corrected in order, so a missing condition is the next one.
+duckdb::JoinCondition& GetCteCondition(Join& join, const CteColumn& cte_column) {
+    return cte_column.index < join.conditions.size() ? join.conditions[cte_column.index]
+                                                     : join.conditions.emplace_back();
+}
+
 ExpressionPointer AddCorrelatedColumn(OperatorPointer& plan, const CteColumn& cte_column);
 
 ExpressionPointer AddCorrelatedJoinColumn(OperatorPointer& plan, const CteColumn& cte_column) {
@@ -72,8 +80,9 @@ ExpressionPointer AddCorrelatedJoinColumn(OperatorPointer& plan, const CteColumn
         plan = std::move(join);
     }
     RequireSupport(plan->type == LOGICAL_COMPARISON_JOIN && join_type != duckdb::JoinType::MARK);
-    auto& conditions = plan->Cast<Join>().conditions;
-    auto& condition = IsCteJoin(*plan, cte_column.cte_index) ? conditions[cte_column.index] : conditions.emplace_back();
+    auto& join = plan->Cast<Join>();
+    auto& condition =
+        IsCteJoin(join, cte_column.cte_index) ? GetCteCondition(join, cte_column) : join.conditions.emplace_back();
     condition = staging::MakeJoinCondition(COMPARE_NOT_DISTINCT_FROM, left->Copy(), std::move(right));
     return left;
 }
@@ -131,7 +140,8 @@ public:
     void VisitOperator(LogicalOperator& node, Join* subquery) {
         const bool is_cte = node.type == LOGICAL_MATERIALIZED_CTE || node.type == LOGICAL_RECURSIVE_CTE;
         if (is_cte) {
-            ctes_[node.GetTableIndex()[0]] = {.subquery = subquery, .is_recursive = node.type == LOGICAL_RECURSIVE_CTE};
+            ctes_[node.GetTableIndex()[0]] = {
+                .node = &node, .subquery = subquery, .is_recursive = node.type == LOGICAL_RECURSIVE_CTE};
         }
         for (size_t index = 0; index < node.children.size(); ++index) {
             const bool is_subquery = node.type == LOGICAL_DELIM_JOIN && index == staging::kRightSide;
@@ -153,6 +163,7 @@ public:
 
 private:
     struct Cte {
+        LogicalOperator* node = nullptr;
         Join* subquery = nullptr;
         bool is_recursive = false;
     };
@@ -227,9 +238,9 @@ private:
         if (!copy) {
             return false;
         }
-        auto& condition = reader.Cast<Join>().conditions[cte_column.index];
-        condition.left->return_type = cte_column.type;
-        condition.right = std::move(copy);
+        const auto binding = GetBinding(reader.children[0]->Cast<duckdb::LogicalCTERef>(), cte_column.index);
+        GetCteCondition(reader.Cast<Join>(), cte_column) = staging::MakeJoinCondition(
+            COMPARE_NOT_DISTINCT_FROM, MakeColumnReference(cte_column.type, binding), std::move(copy));
         return true;
     }
 
@@ -254,6 +265,11 @@ private:
                 .cte_index = cte_index, .index = index, .type = outer_columns[index]->return_type};
             std::vector<LogicalOperator*> readers;
             ListReaders(*subquery.children[staging::kRightSide], cte_index, readers);
+            if (!readers.empty()) {
+                // Once inlined, the definition would read the correlated columns of `subquery` instead of its own.
+                ctes_.at(cte_index).node->Cast<duckdb::LogicalMaterializedCTE>().materialize =
+                    duckdb::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
+            }
             if (!std::ranges::all_of(readers, [&](LogicalOperator* reader) {
                     return TryCorrectCondition(*reader, cte_column, *outer_columns[index]);
                 })) {

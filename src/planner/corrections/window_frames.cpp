@@ -7,6 +7,10 @@
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 
+#include <duckdb/planner/operator/logical_join.hpp>
+
+#include <algorithm>
+
 #include <duckdb/execution/expression_executor.hpp>
 #include "planner/corrections/fill_results.hpp"
 #include "planner/placement/subexpressions.hpp"
@@ -143,6 +147,33 @@ void CorrectAggregate(BoundWindowExpression& call) {
     }
 }
 
+void ConvertToNthValue(BoundWindowExpression& call) {
+    call.type = ExpressionType::WINDOW_NTH_VALUE;
+    call.children.push_back(MakeConstant(Value::BIGINT(1)));
+}
+
+/// Returns true if the rows of `node` can reach its parent through more than one pipeline.
+bool HasSeveralPipelines(const duckdb::LogicalOperator& node) {
+    using enum duckdb::LogicalOperatorType;
+    if (node.type == LOGICAL_ORDER_BY || node.type == LOGICAL_TOP_N || node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+        return false;
+    }
+    const auto* join = dynamic_cast<const duckdb::LogicalJoin*>(&node);
+    return node.type == LOGICAL_UNION || (join != nullptr && duckdb::IsRightOuterJoin(join->join_type)) ||
+           std::ranges::any_of(node.children, [](const auto& child) { return HasSeveralPipelines(*child); });
+}
+
+/// The streaming operator accepts neither nth_value nor these options, which have no effect on their calls.
+void DisableStreaming(BoundWindowExpression& call) {
+    if (call.type == ExpressionType::WINDOW_FIRST_VALUE) {
+        ConvertToNthValue(call);
+    } else if (call.type == ExpressionType::WINDOW_LAG || call.type == ExpressionType::WINDOW_LEAD) {
+        call.exclude_clause = duckdb::WindowExcludeMode::CURRENT_ROW;
+    } else if (call.type == ExpressionType::WINDOW_AGGREGATE && call.end == CURRENT_ROW_ROWS) {
+        call.ignore_nulls = true;
+    }
+}
+
 void CorrectCall(duckdb::ClientContext& context, BoundWindowExpression& call) {
     if (call.aggregate) {
         CorrectAggregate(call);
@@ -159,8 +190,7 @@ void CorrectCall(duckdb::ClientContext& context, BoundWindowExpression& call) {
     }
     if (call.type == ExpressionType::WINDOW_FIRST_VALUE && call.partitions.empty() && call.orders.empty() &&
         call.arg_orders.empty() && (call.start != UNBOUNDED_PRECEDING || call.end_expr)) {
-        call.type = ExpressionType::WINDOW_NTH_VALUE;
-        call.children.push_back(MakeConstant(Value::BIGINT(1)));
+        ConvertToNthValue(call);
     }
 }
 
@@ -206,6 +236,15 @@ void EmptyInvertedRangeFrames(const PassContext& context, OperatorPointer& plan)
             }
         });
     ReplaceResults(*plan, results);
+}
+
+void DisableRestartedStreaming(const PassContext& /*context*/, OperatorPointer& plan) {
+    VisitWindowCalls(*plan, [](duckdb::LogicalOperator& window, duckdb::ColumnBinding, BoundWindowExpression& call) {
+        if (call.partitions.empty() && call.orders.empty() && call.arg_orders.empty() &&
+            HasSeveralPipelines(*window.children[0])) {
+            DisableStreaming(call);
+        }
+    });
 }
 
 void CorrectFillCalls(const PassContext& context, OperatorPointer& plan) {

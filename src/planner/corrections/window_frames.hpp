@@ -16,6 +16,10 @@ void CorrectWindowFrames(const PassContext& context, OperatorPointer& plan);
 /// result of a second call with an empty ROWS frame.
 void EmptyInvertedRangeFrames(const PassContext& context, OperatorPointer& plan);
 
+/// The streaming operator starts anew for each branch of a union, and for the unmatched rows of a right or full join.
+/// This makes the calls above such an input ineligible for it.
+void DisableRestartedStreaming(const PassContext& context, OperatorPointer& plan);
+
 /// Applies BuildFillResult.
 void CorrectFillCalls(const PassContext& context, OperatorPointer& plan);
 
