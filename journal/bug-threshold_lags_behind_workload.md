@@ -9,12 +9,13 @@ before, and that was wrongly attributed to the machine's load.
 queries per second it needed more than a minute to reach the workload's level. Until then, queries that were smaller than the
 mean counted as large, with a delay factor of up to 300. The same lag follows any change from light to heavy queries.
 
-**Fix.** The average spans the queries of the last 5 s, at least 32 and at most 512. Above 100 queries per second nothing changes.
+**Fix.** A second average, over about 32 completed queries, is a lower bound on the threshold, up to 250 ms. Cancelled queries do not count.
 
-A higher minimum threshold was rejected without a run: it would also delay the moment at which a runaway query becomes background.
+**Failed attempt.** Shortening the one average to 5 s [let running queries inflate it](bug-long_queries_inflate_threshold.md). A higher minimum
+threshold was rejected without a run: it would delay the moment at which every runaway query becomes background.
 
-**Cost.** The smallest of those queries no longer overtake the misclassified ones. In the test, on a machine with a load average of 60, the
-slowest short query took 7 s, and the median rose to 3 s. The benchmarks were not repeated.
+**Cost.** The smallest of those queries no longer overtake the misclassified ones. In the test, on a machine with a load average of 270, the
+slowest short query took 8.5 s, and the median rose to 6 s. The benchmarks were not repeated.
 
-**Test.** `FollowsHeavierWorkloadWithinFewQueriesIfTheyArriveSlowly` in `tests/unit/worker/run_queue_test.cpp`, and the unchanged
+**Test.** `FollowsCompletedQueriesButNotRunningOnes` in `tests/unit/worker/run_queue_test.cpp`, and the unchanged
 control in `tests/bugs/promises/test_short_query_waits_for_memory.py`.

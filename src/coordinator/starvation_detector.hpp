@@ -14,7 +14,8 @@ public:
     StarvationDetector(const proto::NodeConfig& config, ChannelPool& channels) : config_(config), channels_(channels) {}
 
     /// Returns true if, in the last seconds, this process was starved compared with one of `coordinators` that accepts
-    /// clients, unless an earlier starvation has ended recently. Performs no I/O while its delay is insignificant.
+    /// clients, unless it is busy and an earlier starvation has ended recently. Performs no I/O while its delay is
+    /// insignificant.
     bool DetectStarvation(std::vector<NodeDescription> coordinators);
     void SetServing(bool is_serving) { is_serving_ = is_serving; }
 
@@ -22,11 +23,16 @@ public:
                                     proto::SchedulingDelay* response) override;
 
 private:
+    /// Returns true if the process has been starved for a while, and has used too little CPU time to be the cause.
+    bool DetectIdleStarvation(std::chrono::steady_clock::time_point now);
+
     const proto::NodeConfig& config_;
     ChannelPool& channels_;
     StarvationMonitor monitor_;
     std::atomic<bool> is_serving_ = false;
     std::chrono::steady_clock::time_point recovery_time_ = std::chrono::steady_clock::time_point::min();
+    std::chrono::steady_clock::time_point starvation_start_time_;
+    double initial_cpu_seconds_ = 0;  ///< Of the process, at `starvation_start_time_`.
 };
 
 }  // namespace splitplan

@@ -189,6 +189,7 @@ void CpuScheduler::RunThread(Thread& thread) {
             run_queue_.RestartTask(*task.group_, task);
             QueuePromotedTasks();  // The call can have been cancelled since TryRestart.
         } else {
+            task.group_->can_record_completion &= !task.call_stop_token_.stop_requested();
             run_queue_.FinishTask(*task.group_, steady_clock::now());
             tasks_.erase(task.position_);
         }

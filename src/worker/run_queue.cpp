@@ -13,12 +13,14 @@ namespace {
 constexpr std::chrono::seconds kIdleGroupTtl{10};
 /// An update visits every group.
 constexpr std::chrono::milliseconds kUpdateInterval{250};
-/// The threshold is a moving average over the queries of about this duration. If it lags behind a heavier workload,
-/// ordinary queries count as large, and wait for as long as it lags.
-constexpr std::chrono::duration<double> kAveragedDuration = std::chrono::seconds(5);
-/// Over few queries the average oscillates, because it falls while large queries wait, which delays them further.
-constexpr double kMinAveragedQueryCount = 32;
-constexpr double kMaxAveragedQueryCount = 512;
+/// The threshold is a moving average over about this many queries. Over a shorter span it oscillates, because it falls
+/// while large queries wait, which delays them further.
+constexpr double kAveragedQueryCount = 512;
+/// At a few queries per second that average needs minutes to follow a heavier workload, during which ordinary queries
+/// would count as large. A second one, over about this many completed queries, therefore sets a lower bound.
+constexpr double kRecentQueryCount = 32;
+/// Limits the time for which a burst of long queries can stay typical because of that bound.
+constexpr std::chrono::duration<double> kMaxRecentThreshold = std::chrono::milliseconds(250);
 /// The threshold is this multiple of the mean service, in which a query counts at most the threshold. So fewer than one
 /// query in this many exceeds it, and how far they exceed it has no effect.
 constexpr double kThresholdPerMean = 4;
@@ -50,7 +52,7 @@ RunQueue::SizeClass ClassifyService(double relative_service) {
 }  // namespace
 
 RunQueue::RunQueue(const SchedulerOptions& options)
-    : options_(options), threshold_(kMinThreshold), averaged_query_count_(kMinAveragedQueryCount) {}
+    : options_(options), threshold_(kMinThreshold), recent_threshold_(kMinThreshold) {}
 
 RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& group_id, ScheduledTask& task,
                                    const QueryProfile& profile, TimePoint now) {
@@ -59,10 +61,7 @@ RunQueue::Group& RunQueue::AddTask(const std::string& user, const std::string& g
     Group& group = position->second;
     if (is_new) {
         group.start_time = now - profile.age;
-        const double decay = std::exp((std::exchange(last_arrival_time_, now) - now) / kAveragedDuration);
-        averaged_query_count_ =
-            std::clamp((averaged_query_count_ * decay) + 1, kMinAveragedQueryCount, kMaxAveragedQueryCount);
-        threshold_ = std::max(threshold_ * (1 - (1 / averaged_query_count_)), kMinThreshold);
+        threshold_ = std::max(threshold_ * (1 - (1 / kAveragedQueryCount)), kMinThreshold);
     }
     RaiseService(group, profile.attained_service);
     if (group.unfinished_task_count++ == 0) {
@@ -160,12 +159,14 @@ std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_t
 }
 
 double RunQueue::ComputeDelayFactor(const Group& group) const {
-    const double service = std::max(group.attained_service, options_.time_slice) / threshold_;
+    const double service = std::max(group.attained_service, options_.time_slice) / GetThreshold();
     const double largeness = std::clamp(service - 1, 0.0, 1.0);
     // A query that runs far longer than others also becomes far older, so a constant factor would not limit its share.
     return std::min(1.0, service / kMinTypicalService) * std::pow(options_.large_query_delay_factor, largeness) *
            std::max(1.0, service / kMaxLargeService);
 }
+
+std::chrono::duration<double> RunQueue::GetThreshold() const { return std::max(threshold_, recent_threshold_); }
 
 uint32_t RunQueue::CountStartedTasks() const {
     return std::reduce(started_task_counts_.begin(), started_task_counts_.end());
@@ -203,7 +204,7 @@ RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
 
 bool RunQueue::UpdateGroup(Group& group) {
     started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
-    group.size_class = std::max(ClassifyService(group.attained_service / threshold_), group.min_size_class);
+    group.size_class = std::max(ClassifyService(group.attained_service / GetThreshold()), group.min_size_class);
     started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
 
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
@@ -275,9 +276,15 @@ RunQueue::Group* RunQueue::SelectGroup(TimePoint now, bool can_start_task) const
 void RunQueue::RaiseService(Group& group, std::chrono::nanoseconds service) {
     const auto counted_service = std::min<std::chrono::duration<double>>(service, threshold_);
     if (counted_service > group.attained_service) {
-        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / averaged_query_count_;
+        threshold_ += (counted_service - group.attained_service) * kThresholdPerMean / kAveragedQueryCount;
     }
     group.attained_service = std::max(group.attained_service, service);
+}
+
+void RunQueue::RecordCompletion(const Group& group) {
+    const auto counted_service = std::min<std::chrono::duration<double>>(group.attained_service, GetThreshold());
+    recent_threshold_ += ((counted_service * kThresholdPerMean) - recent_threshold_) / kRecentQueryCount;
+    recent_threshold_ = std::min(recent_threshold_, kMaxRecentThreshold);
 }
 
 void RunQueue::AddBackgroundDebt(std::chrono::nanoseconds service) {
@@ -289,6 +296,12 @@ void RunQueue::UpdateAllGroups(TimePoint now) {
         return;
     }
     next_update_time_ = now + kUpdateInterval;
+    for (Group& group : std::views::values(groups_)) {
+        if (group.unfinished_task_count == 0 && now - group.last_finish_time >= kUpdateInterval &&
+            std::exchange(group.can_record_completion, false)) {
+            RecordCompletion(group);
+        }
+    }
     std::erase_if(groups_, [&](const auto& entry) {
         return entry.second.unfinished_task_count == 0 && now - entry.second.last_finish_time >= kIdleGroupTtl;
     });

@@ -72,7 +72,8 @@ public:
         std::chrono::nanoseconds attained_service{0};  ///< Per slot.
         SizeClass size_class = SizeClass::kTypical;
         SizeClass min_size_class = SizeClass::kTypical;
-        bool uses_large_share = false;  ///< For its latest slice.
+        bool uses_large_share = false;      ///< For its latest slice.
+        bool can_record_completion = true;  ///< False once it is recorded, or if a task was cancelled.
         TimePoint last_finish_time;
         std::map<std::string, uint32_t>::iterator user;  ///< Valid while the group has unfinished tasks.
         /// Set while the group has waiting tasks.
@@ -104,6 +105,7 @@ public:
     [[nodiscard]] double ComputeDelayFactor(const Group& group) const;
 
 private:
+    [[nodiscard]] std::chrono::duration<double> GetThreshold() const;
     [[nodiscard]] uint32_t CountStartedTasks() const;
     [[nodiscard]] uint32_t GetQuota(SizeClass size_class) const;
     [[nodiscard]] bool CanStartTask(const PriorityClass& priority_class) const;
@@ -117,6 +119,7 @@ private:
     [[nodiscard]] Group* SelectGroup(TimePoint now, bool can_start_task) const;
     /// Does nothing if the group has already attained `service`.
     void RaiseService(Group& group, std::chrono::nanoseconds service);
+    void RecordCompletion(const Group& group);
     void AddBackgroundDebt(std::chrono::nanoseconds service);
     /// Does nothing before `next_update_time_`.
     void UpdateAllGroups(TimePoint now);
@@ -132,9 +135,8 @@ private:
     std::chrono::duration<double> background_debt_{0};
     /// The part of `large_share` that has accrued while large groups waited, and that they have not used.
     std::chrono::duration<double> large_credit_{0};
-    std::chrono::duration<double> threshold_;  ///< The service above which a query is large.
-    double averaged_query_count_;              ///< The number of queries that the threshold averages.
-    TimePoint last_arrival_time_;
+    std::chrono::duration<double> threshold_;         ///< The service above which a query is large.
+    std::chrono::duration<double> recent_threshold_;  ///< A lower bound on it, from the latest completed queries.
     TimePoint next_update_time_;
 };
 

@@ -126,14 +126,23 @@ TEST_P(RunQueueTest, FrequentLargeQueriesDoNotMakeSmallerOnesTypical) {
     EXPECT_THAT(PopAllQueries(), ElementsAre("small", "large"));
 }
 
-TEST_P(RunQueueTest, FollowsHeavierWorkloadWithinFewQueriesIfTheyArriveSlowly) {
-    for (int index = 0; index < 40; ++index) {
-        queue_.FinishTask(StartTasks("heavy " + std::to_string(index), 1, /*service=*/10), now_);
-        now_ += 200ms;
+TEST(RunQueueThresholdTest, FollowsCompletedQueriesButNotRunningOnes) {
+    for (const bool completes_queries : {false, true}) {
+        RunQueue queue({});
+        RunQueue::TimePoint now;
+        ScheduledTask task;
+        const QueryProfile profile{.attained_service = 100ms};
+        for (int index = 0; index < 60; ++index, now += 200ms) {
+            RunQueue::Group& group = queue.AddTask("user", std::to_string(index), task, profile, now);
+            if (completes_queries) {
+                queue.PopTask(now);
+                queue.StartTask(group);
+                queue.FinishTask(group, now);
+            }
+        }
+        EXPECT_EQ(queue.AddTask("user", "last", task, profile, now).size_class,
+                  completes_queries ? RunQueue::SizeClass::kTypical : RunQueue::SizeClass::kLarge);
     }
-    AddQuery("older", /*age=*/20, /*service=*/10);
-    AddQuery("newer", /*age=*/10, /*service=*/2);
-    EXPECT_THAT(PopAllQueries(), ElementsAre("older", "newer"));
 }
 
 TEST_P(RunQueueTest, DelaysLargeQueryFurtherAsItApproachesTheBackground) {
