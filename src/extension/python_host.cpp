@@ -15,9 +15,9 @@ extern "C" {
 namespace splitplan {
 namespace {
 
-/// It runs in `__main__`, so it must define no variable.
+/// It runs in `__main__`, so it must neither define nor read a variable.
 constexpr const char* kCorrectionCommand =
-    "if '_duckdb' in __import__('sys').modules: exec(r'''"
+    "if '_duckdb' in __import__('sys').modules: __import__('builtins').exec(r'''"
 #include "decimal_correction.inc"
     "''', {'__name__': 'splitplan_decimal_correction'})";
 

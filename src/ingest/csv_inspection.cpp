@@ -175,18 +175,21 @@ void DetectMissedTypes(IngestSession& session, const InputFile& file, const CsvO
 /// such as "100234-1-2", "4711 10 12" or "4711/1/2", for dates.
 void DetectCodes(IngestSession& session, const InputFile& file, const CsvOptions& options,
                  std::vector<duckdb::LogicalType>& types) {
-    constexpr std::string_view kCodePattern =
-        R"(\s*(\d{5,}\D\d+\D\d+|\d+[ \\]\d+[ \\]\d+|(0\d|1[0-7]|2[2-9]|[3-9]\d)\d\d\D(\d\D\d+|\d+\D\d))\s*)";
+    constexpr std::string_view kCodePattern = R"(\s*(\d{5,}\D\d+\D\d+|\d+[ \\]\d+[ \\]\d+)\s*)";
+    // Unpadded, and outside the years 1800 to 2199. Real dates can have two such sentinels, as 0001-1-1 and 9999-1-1.
+    constexpr std::string_view kDistantDatePattern = R"(\s*(0\d|1[0-7]|2[2-9]|[3-9]\d)\d\d\D(\d\D\d+|\d+\D\d)\s*)";
     std::vector<std::string> indexes;
     for (size_t index = 0; index < types.size(); ++index) {
         if (types[index].id() == duckdb::LogicalTypeId::BOOLEAN) {
             indexes.push_back(
                 std::format("if(min({0}) = max({0}) AND lower(min({0})) NOT IN ('true', 'false'), {1}, NULL)",
                             GetInputColumnAlias(index), index));
-        } else if (types[index].IsTemporal() && !file.date_formats.contains(index) &&
-                   !options.date_format.starts_with("%Y") && !options.timestamp_format.starts_with("%Y")) {
-            indexes.push_back(std::format("if(bool_or(regexp_full_match({}, '{}')), {}, NULL)",
-                                          GetInputColumnAlias(index), kCodePattern, index));
+        } else if (types[index].IsTemporal() && !file.date_formats.contains(index) && options.date_format.empty() &&
+                   options.timestamp_format.empty()) {
+            indexes.push_back(
+                std::format("if(bool_or(regexp_full_match({0}, '{1}')) OR count(DISTINCT {0}) FILTER "
+                            "(regexp_full_match({0}, '{2}')) >= least(3, count(DISTINCT {0})), {3}, NULL)",
+                            GetInputColumnAlias(index), kCodePattern, kDistantDatePattern, index));
         }
     }
     if (indexes.empty()) {

@@ -26,7 +26,7 @@ def test_codes_are_stored_exactly(small_cluster, tmp_path, codes, first_field):
 
 def test_unpadded_dates_and_distant_years_remain_dates_control(small_cluster, tmp_path):
     table_name, path = generate_table_name(), tmp_path / "contracts.csv"
-    path.write_text("start_date,end_date\n2026-3-4,9999-12-31\n1999-12-1,0001-01-01\n")
+    path.write_text("start_date,end_date\n2026-3-4,9999-12-31\n1999-12-1,0001-01-01\n9999-1-1,\n")
     small_cluster.run_command("load", table_name, path, "--create")
     sql = f"SELECT DISTINCT typeof(start_date), typeof(end_date) FROM wh.{table_name}"
     assert fetch_rows(small_cluster, sql) == [("DATE", "DATE")]
