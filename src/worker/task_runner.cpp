@@ -11,6 +11,7 @@
 #include "storage/fault_point.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
+#include "worker/operators/distinct_counts.hpp"
 #include "worker/operators/indexed_join.hpp"
 #include "worker/operators/ordered_aggregates.hpp"
 #include "worker/operators/rank_filter.hpp"
@@ -198,6 +199,7 @@ private:
         BindInputs(plan, open_input);
         ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu}, spill_mode_ == SpillMode::kMinimalMemory);
         SortAggregateInputs(context, *plan);
+        SplitDistinctCounts(*plan);
         AddRankFilters(context, plan, stage_.request.stage().is_partial());
         return plan;
     }
