@@ -236,7 +236,7 @@ def main() -> int:
         campaign.run_backup(generator)
         campaign.read_tables(cluster, "final read", sys.maxsize)
     last_backup = campaign.backups.pop()
-    earlier_backups = generator.sample(campaign.backups, min(arguments.restore_count, len(campaign.backups)))
+    earlier_backups = generator.sample(campaign.backups, arguments.restore_count)
     for index, backup in enumerate([last_backup, *earlier_backups]):
         with run_cluster(directory / f"target-{index}", "--workers", 1, *worker_options) as cluster:
             backup_options = campaign.get_backup_options(cluster)
