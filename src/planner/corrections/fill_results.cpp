@@ -61,22 +61,46 @@ private:
         const auto backward = AddFillCall(signed_count->Copy());
         ReverseSortKey(window_.expressions.back()->Cast<BoundWindowExpression>());
         // Only an interpolation commutes with the bitwise complement.
-        auto is_interpolated = MakeComparison(ExpressionType::COMPARE_EQUAL, forward->Copy(),
-                                              BindCall("~", AddFillCall(BindCall("~", signed_count->Copy()))));
+        const auto complement = BindCall("~", AddFillCall(BindCall("~", signed_count->Copy())));
+        auto is_interpolated = MakeComparison(ExpressionType::COMPARE_EQUAL, forward->Copy(), complement->Copy());
         auto signed_result = MakeCase(std::move(is_interpolated), forward->Copy(),
                                       BindCall("greatest", forward->Copy(), backward->Copy()));
         auto candidate = BindCall("-", AddCast(std::move(signed_result), LogicalTypeId::HUGEINT), offset->Copy());
 
         // The estimate applies if 64 bits overflow, or if the two sorts order equal keys differently.
-        constexpr double kRelativeError = 0x1p-48;
         const auto estimate = AddFillCall(AddCast(count.Copy(), LogicalTypeId::DOUBLE));
-        auto tolerance = BindCall("*", BindCall("abs", estimate->Copy()), MakeConstant(Value::DOUBLE(kRelativeError)));
-        auto is_plausible = MakeComparison(ExpressionType::COMPARE_LESSTHAN,
-                                           BindCall("abs", BindCall("-", candidate->Copy(), estimate->Copy())),
-                                           BindCall("+", std::move(tolerance), MakeConstant(Value::DOUBLE(2))));
+        auto tolerance = BuildTolerance(*estimate, *SubtractCounts(*complement, *forward),
+                                        BindCall("abs", SubtractCounts(*backward, *forward)));
+        auto is_plausible =
+            MakeComparison(ExpressionType::COMPARE_LESSTHAN,
+                           BindCall("abs", BindCall("-", candidate->Copy(), estimate->Copy())), std::move(tolerance));
         return MakeCase(std::move(is_plausible), std::move(candidate),
                         duckdb::BoundCastExpression::AddCastToType(context_, estimate->Copy(), LogicalTypeId::HUGEINT,
                                                                    /*try_cast=*/true));
+    }
+
+    /// Returns the largest plausible distance of a result from `estimate`, whose rounding error grows with the
+    /// extrapolation distance. `step` and `backward_step` are the difference of the two known values in each sort
+    /// order. If they agree, the tolerance allows for a long extrapolation.
+    [[nodiscard]] ExpressionPointer BuildTolerance(const duckdb::Expression& estimate, const duckdb::Expression& step,
+                                                   ExpressionPointer backward_step) const {
+        const auto scale_value = [&](ExpressionPointer value, double factor) {
+            return BindCall("+", BindCall("*", std::move(value), MakeConstant(Value::DOUBLE(factor))),
+                            MakeConstant(Value::DOUBLE(2)));
+        };
+        auto are_steps_equal = MakeComparison(ExpressionType::COMPARE_LESSTHANOREQUALTO,
+                                              BindCall("abs", BindCall("-", std::move(backward_step), step.Copy())),
+                                              scale_value(step.Copy(), 0x1p-20));
+        auto magnitude = BindCall("+", BindCall("abs", estimate.Copy()), scale_value(step.Copy(), 0x1p16));
+        return MakeCase(std::move(are_steps_equal), scale_value(std::move(magnitude), 0x1p-24),
+                        scale_value(BindCall("abs", estimate.Copy()), 0x1p-48));
+    }
+
+    /// Returns the difference of two BIGINT values as a DOUBLE.
+    [[nodiscard]] ExpressionPointer SubtractCounts(const duckdb::Expression& left,
+                                                   const duckdb::Expression& right) const {
+        return AddCast(BindCall("-", AddCast(left.Copy(), LogicalTypeId::HUGEINT), right.Copy()),
+                       LogicalTypeId::DOUBLE);
     }
 
     ExpressionPointer AddFillCall(ExpressionPointer argument) {
