@@ -98,6 +98,12 @@ void GuardExpression(ExpressionPointer& expression) {
     expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
 }
 
+/// Returns true if GROUP BY names `selected` by its position or alias. The binder then replaces its name with its
+/// index.
+bool IsGroupedByReference(const duckdb::Expression& selected) {
+    return !selected.alias.empty() && std::ranges::all_of(selected.alias, duckdb::StringUtil::CharacterIsDigit);
+}
+
 /// The binder makes two keys of `t.k` and `k`, and the select list reads only one. Adds both to each set that has
 /// either. Two keys in `selected_columns` stay apart: they differ in a cast that the binder has removed.
 void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate, const duckdb::column_binding_set_t& selected_columns) {
@@ -337,7 +343,9 @@ void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
             GuardCorrelatedComparisons(node.Cast<duckdb::LogicalComparisonJoin>(), tested_table_indexes);
         } else if (node.type == LOGICAL_PROJECTION) {
             for (const auto& expression : node.expressions) {
-                selected_columns.insert(GetReferencedBinding(*expression).value_or(duckdb::ColumnBinding()));
+                if (!IsGroupedByReference(*expression)) {
+                    selected_columns.insert(GetReferencedBinding(*expression).value_or(duckdb::ColumnBinding()));
+                }
             }
         } else if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
             CompleteGroupingSets(node.Cast<duckdb::LogicalAggregate>(), selected_columns);
