@@ -10,20 +10,19 @@ unmatched local row, and a guarded `chr` in `--replace-where` failed. Four more 
 | Case | Cause | Fix |
 |---|---|---|
 | `ORDER BY ... LIMIT` | DuckDB's late materialization computes the select list for the result only. A remote scan has none. | `DeferFallibleProjections` moves the projections above the top-n, under DuckDB's conditions: one table, and up to `late_materialization_max_rows` (50) rows. It skips a select list with a client-only function. |
-| An overflow behind a UDF guard | The cluster applied arithmetic before the guard. | As for a cast, it keeps the rows on which a predicate on one relation fails, and the client repeats the predicate. |
 | `LIKE ... ESCAPE` | The client computes the call under `TRY`, which does not catch its `SyntaxException`. | Under `TRY`, the call raises an `InvalidInputException`. |
 | `--replace-where` | `predicate IS TRUE` evaluates every operand of `AND` for every row. | The predicate is a `WHEN` condition. Its fallible functions are marked, or DuckDB would reorder the operands after some chunks. |
 
 **Open.**
 
-- An overflow behind a UDF guard in a predicate on several relations. Under `TRY` it would be no join condition.
+- An overflow in a predicate behind a UDF guard. The cluster applies arithmetic first, so that it need not send the rows.
+  Applying it under `TRY` [was undone](bug-udf_beside_arithmetic_downloads_operands.md).
 - An overflow in a join key inside `OR`. Testing it as a residual can make the join quadratic, and `TRY` would hide the
   error on rows that DuckDB does evaluate.
 - `count(x * 1000)`, which DuckDB turns into `count(*)` from its statistics. Doing so without them would hide the
   overflow that DuckDB reports for a column with NULLs.
 - A cast in a local join key, if the remote side is empty. DuckDB skips the probe side then.
 
-**Cost.** Such a top-n carries the operands of its select list instead of the results, and computes its keys again. An arithmetic predicate
-behind a UDF prunes no segments, and its operands are downloaded.
+**Cost.** Such a top-n carries the operands of its select list instead of the results, and computes its keys again.
 
 **Test.** `tests/bugs/promises/test_error_on_dropped_row.py`

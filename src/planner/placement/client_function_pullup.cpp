@@ -14,10 +14,8 @@
 #include <array>
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "planner/determinism.hpp"
-#include "planner/placement/client_definitions.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/deferred_steps.hpp"
@@ -51,25 +49,9 @@ bool HasFallibleStringCast(duckdb::Expression& expression) {
     return has_cast;
 }
 
-/// Returns true if `predicate` reads one relation, and computes on its integers or decimals. Under TRY, a predicate on
-/// several relations would be no join condition.
-bool CanOverflow(duckdb::Expression& predicate) {
-    static const std::set<std::string> kOperatorNames = {"+", "-", "*", "abs"};
-    bool has_arithmetic = false;
-    ForEachSubexpression(predicate, [&](duckdb::Expression& node) {
-        const auto* function = FindCalledFunction(node);
-        has_arithmetic |= function != nullptr && kOperatorNames.contains(function->name) &&
-                          !ListReferences(node).empty() &&
-                          (node.return_type.IsIntegral() || node.return_type.id() == duckdb::LogicalTypeId::DECIMAL);
-    });
-    const BindingList columns = ListReferences(predicate);
-    return has_arithmetic &&
-           std::ranges::all_of(columns, [&](auto column) { return column.table_index == columns[0].table_index; });
-}
-
 /// Removes the predicates that the client must evaluate from `predicates`, and returns them. If an earlier predicate
-/// can guard a cast or an overflow, as in `is_number(code) AND code::INTEGER > 5`, the client repeats it and alone
-/// raises its errors. `is_guarded` is true if a client predicate precedes all of `predicates`.
+/// can guard a cast, as in `is_number(code) AND code::INTEGER > 5`, the client repeats the cast and alone raises its
+/// errors. `is_guarded` is true if a client predicate precedes all of `predicates`.
 ExpressionList TakeClientPredicates(ExpressionList& predicates, bool is_guarded,
                                     const std::function<bool(duckdb::Expression&)>& needs_client) {
     ExpressionList client_predicates;
@@ -77,8 +59,7 @@ ExpressionList TakeClientPredicates(ExpressionList& predicates, bool is_guarded,
         if (needs_client(*predicate)) {
             client_predicates.push_back(std::move(predicate));
             is_guarded = true;
-        } else if (is_guarded && (HasFallibleStringCast(*predicate) || CanOverflow(*predicate)) &&
-                   !IsVolatile(*predicate)) {
+        } else if (is_guarded && HasFallibleStringCast(*predicate) && !IsVolatile(*predicate)) {
             predicates.push_back(MakeTrueOrFailedTest(*predicate));
             client_predicates.push_back(std::move(predicate));
         } else {
