@@ -25,7 +25,7 @@ sends nothing unless it fits. The error names the operator, the rewrites and the
 repeated labels in each remote branch of a `UNION ALL`.
 
 **Cost of the limit.** A statement that filters or aggregates over 1 MiB of raw rows on the client, or passes them to a second warehouse,
-needs the setting, even if its filter keeps every row. Up to 1 MiB is still downloaded for a tiny result. Below a streaming `LIMIT` the client
+needs the setting, even if it keeps every row; [only some filters count](bug-upsert_with_sequence_is_refused.md). Up to 1 MiB is still downloaded for a tiny result. Below a streaming `LIMIT` the client
 enforces the limit, so one batch and the 8 MiB stream window can arrive beyond it.
 
 **Tests.** `tests/bugs/security/test_client_operators_download_raw_rows.py` and `tests/cluster/test_raw_downloads.py`.

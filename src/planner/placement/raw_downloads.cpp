@@ -1,7 +1,10 @@
 #include "planner/placement/raw_downloads.hpp"
 
+#include <duckdb/execution/operator/aggregate/physical_streaming_window.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
+#include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
@@ -35,10 +38,37 @@ bool IsOnlyTested(LogicalOperator& node, size_t child_index) {
                             : type == JoinType::SEMI || type == JoinType::ANTI || type == JoinType::MARK;
 }
 
-bool HasPredicate(LogicalOperator& node) {
-    return node.type == LOGICAL_FILTER && HasExpression(node, [](duckdb::Expression& predicate) {
-               return predicate.type != duckdb::ExpressionType::VALUE_CONSTANT;
+/// Returns true if `node` is a filter with an equality, or with a range above a lateral call, which blocks its
+/// pushdown. Other predicates are assumed to keep most rows.
+bool IsSelectiveFilter(LogicalOperator& node) {
+    using enum duckdb::ExpressionType;
+    return node.type == LOGICAL_FILTER && std::ranges::any_of(node.expressions, [&](const auto& predicate) {
+               switch (predicate->type) {
+                   case COMPARE_EQUAL:
+                   case COMPARE_IN:
+                   case COMPARE_NOT_DISTINCT_FROM:
+                       return true;
+                   case COMPARE_BETWEEN:
+                   case COMPARE_GREATERTHAN:
+                   case COMPARE_GREATERTHANOREQUALTO:
+                   case COMPARE_LESSTHAN:
+                   case COMPARE_LESSTHANOREQUALTO:
+                       return ContainsOperator(node, IsLateralCall);
+                   default:
+                       return false;
+               }
            });
+}
+
+bool ExpandsRows(LogicalOperator& node) {
+    return node.type == LOGICAL_UNNEST || (node.type == LOGICAL_GET && !node.children.empty());
+}
+
+/// Returns true if `node` can be the DISTINCT ON that the binder adds to an upsert, which it binds as a MERGE.
+bool IsUpsertDeduplication(LogicalOperator& plan, const LogicalOperator& node) {
+    return node.type == LOGICAL_DISTINCT &&
+           node.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT_ON &&
+           ContainsOperator(plan, [](LogicalOperator& other) { return other.type == LOGICAL_MERGE_INTO; });
 }
 
 bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
@@ -47,7 +77,7 @@ bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
     if (join.type == LOGICAL_DELIM_JOIN && type == JoinType::INNER &&
         IsDelimReaderChild(join, *join.children[1 - child_index])) {
         auto& lateral_side = *join.children[1 - child_index];
-        return !ContainsOperator(lateral_side, IsLateralCall) || ContainsOperator(lateral_side, HasPredicate);
+        return !ContainsOperator(lateral_side, ExpandsRows) || ContainsOperator(lateral_side, IsSelectiveFilter);
     }
     return type == JoinType::ANTI || type == JoinType::RIGHT_ANTI ||
            !staging::PreservesUnmatchedRows(type, child_index);
@@ -73,12 +103,12 @@ bool CanReduceRows(LogicalOperator& node, size_t child_index) {
         case LOGICAL_DELIM_JOIN:
             return CanJoinDropRows(node, child_index);
         default:
-            return HasPredicate(node);
+            return IsSelectiveFilter(node);
     }
 }
 
 /// Returns true if `node` yields output before it has read all of its child `child_index`.
-bool StreamsRows(const LogicalOperator& node, size_t child_index) {
+bool StreamsRows(duckdb::ClientContext& context, LogicalOperator& node, size_t child_index) {
     switch (node.type) {
         case LOGICAL_ANY_JOIN:
         case LOGICAL_COMPARISON_JOIN:
@@ -90,6 +120,10 @@ bool StreamsRows(const LogicalOperator& node, size_t child_index) {
             return child_index == 0;
         case LOGICAL_MATERIALIZED_CTE:
             return child_index == 1;
+        case LOGICAL_WINDOW:
+            return std::ranges::all_of(node.expressions, [&](auto& call) {
+                return duckdb::PhysicalStreamingWindow::IsStreamingFunction(context, call);
+            });
         default:
             return IsUnionAll(node);
     }
@@ -141,12 +175,12 @@ private:
             const bool is_definition = node.type == LOGICAL_MATERIALIZED_CTE && index == 0;
             Reducers child_reducers =
                 is_definition ? cte_reducers_[node.Cast<duckdb::LogicalCTE>().table_index] : reducers;
-            if (CanReduceRows(node, index)) {
+            if (CanReduceRows(node, index) && !IsUpsertDeduplication(plan_, node)) {
                 child_reducers.push_back(
                     {.node = &node, .reduced_downloads = ListReducedDownloads(binder_, plan_, sites_, node, index)});
             }
             VisitOperator(child, child_reducers,
-                          node.type == LOGICAL_LIMIT || (feeds_limit && StreamsRows(node, index)));
+                          node.type == LOGICAL_LIMIT || (feeds_limit && StreamsRows(binder_.context, node, index)));
         }
     }
 
