@@ -12,14 +12,13 @@ itself parses the dates, which replaces nothing but an error. The column's type 
 it without a cast, and either those rows pass a cast or all rows of the file do. `column_uses.cpp` decides that in one
 pass from the scans upwards, for each scan and each reader of a CTE.
 
-DuckDB evaluates no condition of an outer join whose build side is empty. If only such conditions cast the column,
-`empty_joins.cpp` runs the build side up to its first row, under the statement's pin, and the column stays text if there
-is none. The build side is the smaller one by an approximation of DuckDB's estimates. Of 480 generated statements, none
-returned text where DuckDB fails.
+**Open.** The decision does not look at rows. The column is a date where DuckDB, which evaluates no cast, returns text:
+in an empty result, with an empty correlated subquery, or in an outer or `ASOF` join with an empty side.
 
-**Open.** The column is a date where DuckDB returns text in an empty result, with an empty correlated subquery or `ASOF`
-join, if the two estimates are close, or if the build side cannot be read twice (a pipe, an Arrow stream, a volatile
-function, a local table in a transaction). That was 55 of the 480 statements, 32 of them with `NOT EXISTS`.
+**Failed attempt.** 4e9b4f7 ran the join's build side up to its first row on another connection, and kept text if there
+was none. That left 55 of 480 generated statements wrong. The probe lacked the session's settings, so it uploaded values
+under `keys_only` ([join_probe_ignores_session_settings](bug-join_probe_ignores_session_settings.md)), and it outlived an
+interrupt ([interrupted_join_probe_keeps_running](bug-interrupted_join_probe_keeps_running.md)). It was removed.
 
 **Rejected attempts.** Waiting for the cast to fail is impossible, because DuckDB cannot rebind a statement that has
 started to run. Parsing only inside the cast would keep the column as text, but a statement whose cast does run would
@@ -32,6 +31,6 @@ month names as text where DuckDB builds on the file and fails. The first test of
 its oracle raised the expected failure.
 
 **Cost.** A statement that sorts the column, and whose rows can bypass the cast, as in `id = 1 OR day::DATE > ...`,
-gets DuckDB's error. The probe of an outer join is one more query, which computes a blocking side twice.
+gets DuckDB's error.
 
 **Tests.** `tests/bugs/wrong_answers/test_date_cast_switches_csv_reader.py`; `tests/cluster/test_saved_files.py`.

@@ -37,6 +37,12 @@ struct Lineage {
     std::set<ScannedColumn*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
 };
 
+bool IsCsvScan(LogicalOperator& node) {
+    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
+    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
+           get->named_parameters.empty();
+}
+
 /// Such an operator writes or prepares the rows of its children, and has no real column bindings.
 bool IsStatement(const LogicalOperator& node) {
     return node.type >= LogicalOperatorType::LOGICAL_INSERT || node.type == LogicalOperatorType::LOGICAL_COPY_TO_FILE;
@@ -75,8 +81,6 @@ bool IsIndependentOfOperandType(const Expression& expression) {
 /// Visits a plan from its scans upwards.
 class ColumnTracer {
 public:
-    explicit ColumnTracer(const std::set<const LogicalOperator*>& empty_joins) : empty_joins_(empty_joins) {}
-
     std::map<CsvColumnName, CsvColumnUses> TracePlan(LogicalOperator& plan) {
         TraceOperator(plan);
         ReturnColumns(plan);
@@ -239,16 +243,9 @@ private:
 
     void MarkCast(duckdb::BoundCastExpression& cast, ScannedColumn& column, Lineage& result) {
         CsvColumnUses& uses = uses_[column.name];
-        if (empty_joins_.contains(operator_)) {
-            uses.unreached_casts.push_back(&cast);
-            return;
-        }
         uses.date_casts.push_back(&cast);
         result.cast_columns.insert(&column);
         const bool is_join = dynamic_cast<const duckdb::LogicalJoin*>(operator_) != nullptr;
-        if (is_join) {
-            uses.casting_joins.insert(operator_);
-        }
         // DuckDB can evaluate a condition before any join.
         uses.casts_unmatched_rows |=
             !column.is_matched || is_join || operator_->type == LogicalOperatorType::LOGICAL_FILTER;
@@ -405,7 +402,6 @@ private:
         return lineages;
     }
 
-    const std::set<const LogicalOperator*>& empty_joins_;
     const LogicalOperator* operator_ = nullptr;  ///< The one whose expressions are being traced.
     std::deque<ScannedColumn> columns_;
     duckdb::column_binding_map_t<Lineage> lineages_;
@@ -416,15 +412,9 @@ private:
 
 }  // namespace
 
-bool IsCsvScan(LogicalOperator& node) {
-    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
-    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
-           get->named_parameters.empty();
-}
-
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan,
-                                                         const std::set<const LogicalOperator*>& empty_joins) {
-    return ColumnTracer(empty_joins).TracePlan(plan);
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan) {
+    return ContainsOperator(plan, IsCsvScan) ? ColumnTracer().TracePlan(plan)
+                                             : std::map<CsvColumnName, CsvColumnUses>();
 }
 
 }  // namespace splitplan

@@ -16,8 +16,6 @@ using CsvColumnName = std::pair<std::string, std::string>;
 
 struct CsvColumnUses {
     std::vector<duckdb::BoundCastExpression*> date_casts;  ///< Those that can fail: not TRY_CAST, and not under TRY.
-    std::vector<duckdb::BoundCastExpression*> unreached_casts;  ///< Those in the condition of an empty join.
-    std::set<const duckdb::LogicalOperator*> casting_joins;     ///< The joins whose condition has one of `date_casts`.
     /// The text sources of the keys that an equality join matches with the text; an empty name if that is no CSV
     /// column.
     std::set<CsvColumnName> joined_columns;
@@ -30,12 +28,7 @@ struct CsvColumnUses {
     bool needs_date_type = false;
 };
 
-/// Returns true for a call of read_csv that has no options.
-bool IsCsvScan(duckdb::LogicalOperator& node);
-
-/// Covers the scans that IsCsvScan accepts. `plan` must be bound and not yet optimized. `empty_joins`
-/// have a side without rows.
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan,
-                                                         const std::set<const duckdb::LogicalOperator*>& empty_joins);
+/// Covers the calls of read_csv that have no options. `plan` must be bound and not yet optimized.
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan);
 
 }  // namespace splitplan

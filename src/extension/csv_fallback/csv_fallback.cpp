@@ -166,7 +166,6 @@ bool CsvFallback::TryRedirect(duckdb::TableFunctionBindInput& input) const {
 void CsvFallback::QueryEnd() {
     enabled_copies_.clear();
     enabled_formats_.clear();
-    empty_join_indexes.clear();
     has_used_date_format_ = false;
 }
 

@@ -6,7 +6,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "ingest/temporary_directory.hpp"
 
@@ -37,8 +36,6 @@ public:
     duckdb::RebindQueryInfo OnFinalizePrepare(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement,
                                               duckdb::PreparedStatementMode mode) override;
     void QueryEnd() override;
-
-    std::set<size_t> empty_join_indexes;  ///< Of the running statement, in ListOuterJoins.
 
     struct CleanCopy {
         std::string file_version;
