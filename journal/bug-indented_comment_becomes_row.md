@@ -9,7 +9,10 @@ of NULLs if the file has two columns. DuckDB skips it in the last line, and else
 comment, even if all its fields are blank.
 
 **Fix.** At the start of each line, `RowEnds::UnindentComment` moves a comment to the first byte if only indentation
-that ends with a space precedes it. A tab directly before the comment still ends an empty field, as in DuckDB.
+that ends with a tab and one space precedes it. A tab directly before the comment still ends an empty field, as in DuckDB.
+
+**Open.** A short comment after a tab and two or more spaces still becomes a row of NULLs or an error. Skipping every
+indented comment dropped rows; see [indented_value_becomes_comment](bug-indented_value_becomes_comment.md).
 
 **Failed attempt.** Deciding this in `SetComment` missed long comments after two spaces. DuckDB never assigns
 `transition_array.comment`, so its scan of eight bytes at a time can pass the comment character in an unquoted value.

@@ -66,9 +66,7 @@ public:
     explicit RowEnds(RowAlignedScanner& scanner)
         : ScannerResult(scanner.states, *scanner.state_machine, 0), final_states(scanner.states), text_(scanner.text_) {
         const auto& dialect = state_machine.state_machine_options;
-        const std::string delimiter = dialect.delimiter.GetValue();
-        comment_character_ = delimiter == " " ? '\0' : dialect.comment.GetValue();
-        indentation_characters_ = delimiter == "\t" ? " \t" : " ";
+        comment_character_ = dialect.delimiter.GetValue() == "\t" ? dialect.comment.GetValue() : '\0';
         UnindentComment(0);
     }
 
@@ -107,22 +105,22 @@ public:
     bool has_fatal_error = false;  ///< The scanner throws within the text, even if errors are ignored.
 
 private:
-    /// Starts a comment at `line_start` if only indentation that ends with a space precedes it. DuckDB's scanner takes
-    /// tabs for delimiters there, and can overlook a comment after two spaces.
+    /// Starts a comment at `line_start` if only indentation that ends with a tab and one space precedes it. DuckDB's
+    /// scanner returns no row for such a line. After two spaces, it can take the comment character for part of a value.
     void UnindentComment(uint64_t line_start) {
         if (comment_character_ == '\0' || line_start >= text_.size()) {
             return;
         }
         line_start += text_[line_start] == '\n' ? 1 : 0;  // The LF of a CRLF.
-        const uint64_t end = text_.find_first_not_of(indentation_characters_, line_start);
-        if (end != std::string::npos && end > line_start && text_[end] == comment_character_ && text_[end - 1] == ' ') {
+        const uint64_t end = text_.find_first_not_of(" \t", line_start);
+        if (end != std::string::npos && end >= line_start + 2 && text_[end] == comment_character_ &&
+            text_.compare(end - 2, 2, "\t ") == 0) {
             text_[line_start] = comment_character_;
         }
     }
 
     std::string& text_;
     char comment_character_ = '\0';
-    std::string_view indentation_characters_;
     uint64_t value_start_ = 0;  ///< 0 in a row's first value.
 };
 

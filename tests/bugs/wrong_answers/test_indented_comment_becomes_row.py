@@ -26,8 +26,16 @@ def test_indented_comment_in_last_line(small_cluster, tmp_path, rows, options, i
 @pytest.mark.parametrize("repeat_count", [1, 50_000])
 @pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
 def test_indented_comments_between_rows(small_cluster, tmp_path, line_end, repeat_count):
-    rows = "\t # a\n1\tLyon\n \t\t  # with a long text\tand a tab\n2\t # blank\n    # a long text\n\t # b\n3\tPorto\n"
+    rows = "\t # a\n1\tLyon\n \t\t # with a long text\tand a tab\n2\t # blank\n # a long text\n\t # b\n3\tPorto\n"
     (tmp_path / "rows.tsv").write_text("id\tcity\n" + rows * repeat_count, newline=line_end)
     options = "delim = '\t', comment = '#', header = true, auto_detect = false, columns = {id: 'INT', city: 'TEXT'}"
     result = small_cluster.connect().execute(f"FROM read_csv('{tmp_path}/rows.tsv', {options})")
     assert result.fetchall() == [(1, "Lyon"), (2, None), (3, "Porto")] * repeat_count
+
+
+@pytest.mark.xfail(reason="indented_comment_becomes_row", strict=True, raises=AssertionError)
+def test_short_comment_after_tab_and_two_spaces(small_cluster, tmp_path):
+    (tmp_path / "rows.tsv").write_text(f"{TWO_COLUMNS}\t  # end\n")
+    sql = f"FROM read_csv('{tmp_path}/rows.tsv', comment = '#')"
+    expected_rows = connect_plain_duckdb().execute(LIMITS).execute(sql).fetchall()
+    assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == expected_rows
