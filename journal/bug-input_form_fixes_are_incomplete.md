@@ -11,6 +11,9 @@
 buffer has a big-endian mark or line end, and no little-endian line end. It cannot decode such a file, because DuckDB's
 decoder has no state in which to keep the order for a buffer without a line end.
 
-**Cost.** None.
+**Regression.** A tester (a model) noted that a little-endian file of one line with U+0D00, which is CR in the other
+order, was refused. That CR now counts only if more of the other code units are ASCII in big-endian order.
+
+**Cost.** Unmarked big-endian text with CR line ends and no other ASCII character is not recognized.
 
 **Test.** `tests/bugs/wrong_answers/test_input_form_fixes_are_incomplete.py`

@@ -15,20 +15,28 @@ std::atomic<duckdb::encode_t>& GetLittleEndianDecoder() {
     return decoder;
 }
 
-/// `text` is any sequence of whole code units. U+0D00, which is CR in the other order, is a valid character, so one
-/// little-endian line end takes precedence.
+/// `text` is any sequence of whole code units. U+0D00, which is CR in the other order, is a valid character. So one
+/// little-endian line end takes precedence, and that CR counts only if more of the other units are ASCII in its order.
 bool IsBigEndian(std::string_view text) {
-    const auto is_line_end = [](char low_byte, char high_byte) {
-        return high_byte == '\0' && (low_byte == '\n' || low_byte == '\r');
-    };
     bool has_big_endian_unit = text.starts_with("\xfe\xff");
+    bool has_big_endian_cr = false;
+    int64_t big_endian_excess = 0;
     for (size_t offset = 0; offset + 1 < text.size(); offset += 2) {
-        if (is_line_end(text[offset], text[offset + 1])) {
-            return false;
+        const char first_byte = text[offset];
+        const char second_byte = text[offset + 1];
+        if (second_byte == '\0') {
+            if (first_byte == '\n' || first_byte == '\r') {
+                return false;
+            }
+            --big_endian_excess;
+        } else if (first_byte == '\0' && second_byte == '\r') {
+            has_big_endian_cr = true;
+        } else if (first_byte == '\0') {
+            has_big_endian_unit |= second_byte == '\n';
+            big_endian_excess += second_byte >= ' ' && second_byte <= '~' ? 1 : 0;
         }
-        has_big_endian_unit |= is_line_end(text[offset + 1], text[offset]);
     }
-    return has_big_endian_unit;
+    return has_big_endian_unit || (has_big_endian_cr && big_endian_excess > 0);
 }
 
 void DecodeUtf16(duckdb::CSVEncoderBuffer& input, char* output, duckdb::idx_t& output_offset, duckdb::idx_t output_size,

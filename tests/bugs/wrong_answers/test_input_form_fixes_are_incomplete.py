@@ -43,3 +43,10 @@ def test_little_endian_character_with_bytes_of_big_endian_line_end(small_cluster
     (tmp_path / "names.csv").write_bytes("\u0d00,id\n\u0d00,1\n".encode("utf-16le"))
     sql = f"FROM read_csv('{tmp_path}/names.csv', encoding = 'utf-16')"
     assert small_cluster.connect().execute(sql).fetchall() == [("\u0d00", 1)]
+
+
+@pytest.mark.parametrize("text", ["\u0d00", "\u0d00,1", "\u4e00,\u0d00", "a\u0d00\u0d00"])
+def test_little_endian_line_without_line_end(small_cluster, tmp_path, text):
+    (tmp_path / "names.csv").write_bytes(text.encode("utf-16le"))
+    sql = f"FROM read_csv('{tmp_path}/names.csv', encoding = 'utf-16', header = false, all_varchar = true)"
+    assert small_cluster.connect().execute(sql).fetchall() == [tuple(text.split(","))]
