@@ -67,9 +67,9 @@ std::shared_ptr<RecordedPipe> PipeRegistry::FindOwnPipe(const PipeId& id, bool i
         return nullptr;
     }
     const PendingPipe& pending = entry->second;
-    // Outside a statement, an open cursor belongs to the same binding.
-    const bool is_own = is_in_statement ? !statement_type_ || statement_type_ == StatementType::RELATION_STATEMENT
-                                        : pending.pipe.use_count() > 1;
+    // Outside a statement, the binding can be that of a derived relation.
+    const bool is_own = !is_in_statement || !pending.is_outdated || !statement_type_ ||
+                        statement_type_ == StatementType::RELATION_STATEMENT;
     return is_own || pending.is_referenced ? pending.pipe : nullptr;
 }
 
@@ -83,14 +83,6 @@ PipeSource PipeRegistry::OpenNamedPipe(ClientContext& context, const PipeId& id,
         }
         entries_.erase(id);
         pending_pipes_.erase(id);
-    }
-    if (is_first_attempt_ && !entries_[id].first_attempt_cursor.expired() &&
-        !(call_location_.IsValid() && call_location_ == entries_[id].call_location)) {
-        throw duckdb::InvalidInputException(
-            std::format("named pipe '{}' cannot be read twice in one statement, because each read could mean another "
-                        "writer; read it "
-                        "once in a CTE",
-                        path));
     }
     auto pipe = FindOwnPipe(id, is_in_statement);
     const bool is_new = !pipe;
@@ -107,6 +99,7 @@ PipeSource PipeRegistry::OpenNamedPipe(ClientContext& context, const PipeId& id,
     }
     if (const auto pending = pending_pipes_.find(id); pending != pending_pipes_.end() && pending->second.pipe == pipe) {
         pending->second.is_used |= is_in_statement;
+        pending->second.is_outdated &= is_in_statement;
         pending->second.is_referenced &= is_in_statement;
     }
     if (is_in_statement) {
@@ -114,12 +107,6 @@ PipeSource PipeRegistry::OpenNamedPipe(ClientContext& context, const PipeId& id,
                         .bound_pipe = pipe,
                         .is_used_by_execution = is_prepared_execution_,
                         .follows_planning_error = is_new && has_planning_error_};
-    }
-    if (is_first_attempt_) {
-        const auto owner = std::make_shared<std::shared_ptr<RecordedPipe>>(pipe);
-        pipe = {owner, pipe.get()};
-        entries_[id].first_attempt_cursor = pipe;
-        entries_[id].call_location = call_location_;
     }
     return {.pipe = std::move(pipe), .is_scanning = GetScanningFlag(context)};
 }
@@ -140,20 +127,17 @@ bool PipeRegistry::CanRequestRebind() {
     is_planning_ = true;
     is_first_attempt_ = true;
     has_planning_error_ = false;
-    for (auto& [id, entry] : entries_) {
-        entry.first_attempt_cursor.reset();
-    }
     if (!is_prepared_execution_) {
         statement_type_.reset();
         // No query ends after a preparation that fails in a transaction, or that is not executed.
         for (auto& [id, entry] : entries_) {
             if (entry.current_pipe && entry.follows_planning_error) {
-                pending_pipes_[id].pipe = entry.current_pipe;
+                pending_pipes_[id] = {.pipe = entry.current_pipe, .is_outdated = true};
             }
             entry.current_pipe.reset();
         }
         for (auto& [id, pending] : pending_pipes_) {
-            pending = {.pipe = pending.pipe};
+            pending = {.pipe = pending.pipe, .is_outdated = pending.is_outdated};
         }
     }
     return false;
@@ -164,7 +148,8 @@ RebindQueryInfo PipeRegistry::RecordStatementType(StatementType type) {
     is_first_attempt_ = false;
     auto rebind = RebindQueryInfo::DO_NOT_REBIND;
     for (auto& [id, pending] : pending_pipes_) {
-        if (pending.is_used && !pending.is_referenced && type != StatementType::RELATION_STATEMENT) {
+        if (pending.is_used && pending.is_outdated && !pending.is_referenced &&
+            type != StatementType::RELATION_STATEMENT) {
             pending.is_used = false;
             entries_.erase(id);
             rebind = RebindQueryInfo::ATTEMPT_TO_REBIND;
@@ -247,6 +232,7 @@ void PipeRegistry::TransactionRollback(duckdb::MetaTransaction& /*transaction*/,
 void PipeRegistry::ReleasePipes() {
     std::erase_if(pending_pipes_, [](const auto& entry) { return entry.second.is_used; });
     for (auto& [id, pending] : pending_pipes_) {
+        pending.is_outdated = true;
         pending.is_referenced = false;
     }
     for (auto& [id, entry] : entries_) {

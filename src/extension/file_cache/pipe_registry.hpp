@@ -18,15 +18,13 @@ class PipeRegistry final : public duckdb::ClientContextState {
 public:
     static PipeRegistry& Get(duckdb::ClientContext& context);
 
-    /// Returns the recording that belongs to the caller, or waits for the next writer. Throws if a relation's recording
-    /// is pending, the caller may or may not be derived from that relation, and no other writer settles it.
+    /// Returns the recording that belongs to the caller, or waits for the next writer. Throws if an outdated recording
+    /// is pending, the calling statement may or may not read its relation, and no other writer settles it.
     PipeSource OpenNamedPipe(duckdb::ClientContext& context, const PipeId& id, const std::string& path);
 
     /// Returns null outside a statement.
     std::shared_ptr<const std::atomic<bool>> GetScanningFlag(duckdb::ClientContext& context);
     void EndPlanning() { is_planning_ = false; }
-    /// Sets the offset in the statement's text of the call that is being bound. SUMMARIZE binds one call twice.
-    void SetCallLocation(duckdb::optional_idx location) { call_location_ = location; }
     /// Tells the connection's pipes that the running statement will not be bound again.
     void StopRecording() { *is_scanning_ = true; }
     /// Gives the running binding the pending pipes of `relation`, which it reads by variable.
@@ -56,12 +54,11 @@ private:
         std::shared_ptr<RecordedPipe> unplanned_pipe;  ///< Set if PREPARE has opened it, but has kept no plan.
         bool is_used_by_execution = false;             ///< The next execution of a prepared statement opens it anew.
         bool follows_planning_error = false;           ///< Its reader is the second planning attempt or a relation.
-        std::weak_ptr<RecordedPipe> first_attempt_cursor;  ///< Expires when that cursor is closed.
-        duckdb::optional_idx call_location;                ///< Of the call that opened that cursor.
     };
 
     struct PendingPipe {
         std::shared_ptr<RecordedPipe> pipe;
+        bool is_outdated = false;     ///< Another statement has ended since its relation was last bound.
         bool is_referenced = false;   ///< The running binding reads its relation by variable.
         bool is_used = false;         ///< The running statement has opened it.
         bool is_uncommitted = false;  ///< The transaction that only binds its relation has not ended.
@@ -69,7 +66,7 @@ private:
 
     [[nodiscard]] bool IsInStatement(duckdb::ClientContext& context) const;
     std::shared_ptr<RecordedPipe> FindOwnPipe(const PipeId& id, bool is_in_statement);
-    /// Requests a rebind if a statement other than a relation has opened a pending pipe.
+    /// Requests a rebind if a statement other than a relation has opened an outdated pipe.
     duckdb::RebindQueryInfo RecordStatementType(duckdb::StatementType type);
     void StartPreparedExecution();
     void ReleasePipes();
@@ -83,7 +80,6 @@ private:
     bool is_prepared_execution_ = false;
     std::atomic<bool> is_first_attempt_ = false;
     bool has_planning_error_ = false;
-    duckdb::optional_idx call_location_;
 };
 
 }  // namespace splitplan

@@ -1,11 +1,9 @@
 #include "extension/file_cache/sequential_reader.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <duckdb/common/multi_file/multi_file_function.hpp>
 #include <duckdb/execution/operator/csv_scanner/csv_file_scanner.hpp>
 #include <duckdb/execution/operator/csv_scanner/csv_multi_file_info.hpp>
 #include <duckdb/function/table/read_csv.hpp>
-#include <duckdb/parser/tableref/table_function_ref.hpp>
 
 #include <atomic>
 #include <format>
@@ -52,9 +50,6 @@ duckdb::unique_ptr<duckdb::FunctionData> BindSequentialReader(duckdb::ClientCont
                                                               duckdb::TableFunctionBindInput& input,
                                                               duckdb::vector<duckdb::LogicalType>& types,
                                                               duckdb::vector<std::string>& names) {
-    PipeRegistry& pipes = PipeRegistry::Get(context);
-    pipes.SetCallLocation(input.ref.query_location);
-    const absl::Cleanup reset_location = [&] { pipes.SetCallLocation({}); };
     return MakeScanSequential(input.info->Cast<ParallelReader>().bind(context, input, types, names));
 }
 

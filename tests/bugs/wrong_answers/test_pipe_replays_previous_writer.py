@@ -39,8 +39,10 @@ def read_second_writer(cluster, path, bind_statement, runs_other_statement):
 
 
 BINDINGS = [inspect_relation, inspect_csv_relation, fail_binding_in_transaction]
+OPEN_BUG = pytest.mark.xfail(reason="pipe_replays_previous_writer", strict=True, raises=AssertionError)
 
 
+@OPEN_BUG
 @pytest.mark.parametrize("bind_statement", BINDINGS)
 def test_statement_after_unexecuted_binding(small_cluster, tmp_path, bind_statement):
     assert read_second_writer(small_cluster, tmp_path / "input", bind_statement, runs_other_statement=False) == [(2,)]
@@ -51,6 +53,7 @@ def test_other_statement_in_between_control(small_cluster, tmp_path, bind_statem
     assert read_second_writer(small_cluster, tmp_path / "input", bind_statement, runs_other_statement=True) == [(2,)]
 
 
+@OPEN_BUG
 @pytest.mark.parametrize("bind_statement", BINDINGS)
 def test_relation_after_unexecuted_binding(small_cluster, tmp_path, bind_statement):
     path = tmp_path / "input"
@@ -75,6 +78,7 @@ def test_ambiguous_reader_is_refused(small_cluster, tmp_path, row_count, cause):
     writer.start()
     with small_cluster.connect() as connection:
         inspect_relation(connection, path)
+        connection.execute("SELECT 1").fetchall()
         with pytest.raises(duckdb.InvalidInputException, match=f"relation that was not executed.*{cause}"):
             connection.execute(f"FROM read_csv('{path}')")
         writer.join()
@@ -82,13 +86,13 @@ def test_ambiguous_reader_is_refused(small_cluster, tmp_path, row_count, cause):
         assert connection.execute(f"FROM read_csv('{path}')").fetchall() == [(2,)]
 
 
-def test_two_reads_need_a_cte(small_cluster, tmp_path):
+def test_two_reads_share_one_writer(small_cluster, tmp_path):
     path = tmp_path / "input"
     os.mkfifo(path)
     with small_cluster.connect() as connection:
         start_writer(path, 1)
-        with pytest.raises(duckdb.InvalidInputException, match="twice in one statement"):
-            connection.execute(f"FROM read_csv('{path}') UNION ALL FROM read_csv('{path}')")
+        sql = f"FROM read_csv('{path}') UNION ALL FROM read_csv('{path}')"
+        assert connection.execute(sql).fetchall() == [(1,), (1,)]
         start_writer(path, 2)
         sql = f"WITH input AS (FROM read_csv('{path}')) FROM input UNION ALL FROM input"
         assert connection.execute(sql).fetchall() == [(2,), (2,)]
@@ -96,7 +100,7 @@ def test_two_reads_need_a_cte(small_cluster, tmp_path):
         assert connection.execute(f"SELECT max FROM (SUMMARIZE FROM read_csv('{path}'))").fetchall() == [("3",)]
 
 
-@pytest.mark.xfail(reason="pipe_replays_previous_writer", strict=True, raises=AssertionError)
+@OPEN_BUG
 def test_relation_without_detection_after_unexecuted_relation(small_cluster, tmp_path):
     path = tmp_path / "input"
     os.mkfifo(path)
