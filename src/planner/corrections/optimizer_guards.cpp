@@ -104,11 +104,18 @@ bool IsGroupedByReference(const duckdb::Expression& selected) {
     return !selected.alias.empty() && std::ranges::all_of(selected.alias, duckdb::StringUtil::CharacterIsDigit);
 }
 
+/// The value is the result of IsGroupedByReference.
+using SelectedColumns = duckdb::column_binding_map_t<bool>;
+
 /// The binder makes two keys of `t.k` and `k`, and the select list reads only one. Adds both to each set that has
-/// either. Two keys in `selected_columns` stay apart: they differ in a cast that the binder has removed.
-void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate, const duckdb::column_binding_set_t& selected_columns) {
+/// either. Two keys in `selected_columns` stay apart: they can differ in a cast that the binder has removed.
+/// As in DuckDB, a plain column that is grouped by position or alias merges regardless.
+void CompleteGroupingSets(duckdb::LogicalAggregate& aggregate, const SelectedColumns& selected_columns) {
     const ExpressionList& groups = aggregate.groups;
-    const auto is_selected = [&](size_t index) { return selected_columns.contains({aggregate.group_index, index}); };
+    const auto is_selected = [&](size_t index) {
+        const auto selected = selected_columns.find({aggregate.group_index, index});
+        return selected != selected_columns.end() && !(selected->second && GetReferencedBinding(*groups[index]));
+    };
     const auto original_sets = aggregate.grouping_sets;
     for (size_t index = 0; original_sets.size() > 1 && index < groups.size(); ++index) {
         for (size_t other_index = 0; other_index < groups.size(); ++other_index) {
@@ -335,7 +342,7 @@ void IsolateJoinInputs(const PassContext& context, OperatorPointer& plan) {
 void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
     GuardAntiJoins(context.optimizer->binder, *plan);
     std::set<duckdb::idx_t> tested_table_indexes;
-    duckdb::column_binding_set_t selected_columns;
+    SelectedColumns selected_columns;
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         if (node.type == LOGICAL_FILTER) {
             CollectTestedTables(node, tested_table_indexes);
@@ -343,9 +350,8 @@ void AddOptimizerGuards(const PassContext& context, OperatorPointer& plan) {
             GuardCorrelatedComparisons(node.Cast<duckdb::LogicalComparisonJoin>(), tested_table_indexes);
         } else if (node.type == LOGICAL_PROJECTION) {
             for (const auto& expression : node.expressions) {
-                if (!IsGroupedByReference(*expression)) {
-                    selected_columns.insert(GetReferencedBinding(*expression).value_or(duckdb::ColumnBinding()));
-                }
+                selected_columns[GetReferencedBinding(*expression).value_or(duckdb::ColumnBinding())] |=
+                    IsGroupedByReference(*expression);
             }
         } else if (node.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
             CompleteGroupingSets(node.Cast<duckdb::LogicalAggregate>(), selected_columns);

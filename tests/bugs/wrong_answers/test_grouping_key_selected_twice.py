@@ -34,3 +34,10 @@ def test_key_is_selected_twice(shipments_cluster, grouping):
 
 def test_one_spelling_control(shipments_cluster):
     check_grouping(shipments_cluster, "GROUPING SETS ((route_id, mode), (route_id), ())")
+
+
+@pytest.mark.parametrize("grouping", ["CUBE (a, b, mode)", "ROLLUP (1, 2, 3)", "GROUPING SETS ((a, mode), (b))"])
+def test_computed_keys_stay_apart(shipments_cluster, grouping):
+    sql = f"SELECT route_id % 2 a, route_id % 2 b, mode, count(*) FROM wh.shipments GROUP BY {grouping} ORDER BY ALL"
+    expected_rows = shipments_cluster.connect_oracle().execute(sql).fetchall()
+    assert shipments_cluster.connect().execute(sql).fetchall() == expected_rows
