@@ -14,6 +14,8 @@
 namespace splitplan {
 namespace {
 
+/// A query allocates several vectors of 2,048 values for each of its columns and aggregates.
+constexpr size_t kMaxDescribedColumnCount = 500;
 constexpr size_t kMaxConcurrentUploads = 4;
 
 using SketchList = std::vector<duckdb::HyperLogLog>;  ///< By column index.
@@ -180,25 +182,35 @@ private:
     /// Takes the ranges from the decoded file, because Parquet's own statistics omit NaN and truncate strings.
     /// A nested column has no range, but is decoded too, so that no unreadable segment is committed.
     void DescribeColumns(const std::filesystem::path& path, const SketchList& sketches, proto::Segment& segment) {
+        const size_t column_count = encoder_.GetTypes().size();
+        for (size_t begin = 0; begin < column_count; begin += kMaxDescribedColumnCount) {
+            DescribeColumnRange(path, sketches, begin, std::min(begin + kMaxDescribedColumnCount, column_count),
+                                segment);
+        }
+    }
+
+    void DescribeColumnRange(const std::filesystem::path& path, const SketchList& sketches, size_t begin, size_t end,
+                             proto::Segment& segment) {
         std::vector<std::string> aggregates;
-        for (const auto& type : encoder_.GetTypes()) {
-            aggregates.push_back(type.IsNested()
-                                     ? std::format("min(NULL), max(NULL), count(#{})", aggregates.size() + 1)
-                                     : std::format("min(#{0}), max(#{0}), count(#{0})", aggregates.size() + 1));
+        for (size_t index = begin; index < end; ++index) {
+            aggregates.push_back(encoder_.GetTypes()[index].IsNested()
+                                     ? std::format("min(NULL), max(NULL), count(#{})", index + 1)
+                                     : std::format("min(#{0}), max(#{0}), count(#{0})", index + 1));
         }
         const auto bounds = session_.RunQuery(std::format("SELECT {} FROM read_parquet({}, hive_partitioning = false)",
                                                           JoinSqlList(aggregates), QuoteSqlPath(path)));
-        for (size_t index = 0; const auto& column : table_.columns()) {
+        for (size_t index = begin; index < end; ++index) {
             const auto& type = encoder_.GetTypes()[index];
-            segment.add_column_ids(column.column_id());
+            const uint32_t column_id = table_.columns(static_cast<int>(index)).column_id();
+            const size_t offset = 3 * (index - begin);
+            segment.add_column_ids(column_id);
             proto::ColumnRange& range = *segment.add_column_ranges();
-            range = MakeColumnRange(column.column_id(), bounds->GetValue(3 * index, 0).DefaultCastAs(type),
-                                    bounds->GetValue((3 * index) + 1, 0).DefaultCastAs(type));
+            range = MakeColumnRange(column_id, bounds->GetValue(offset, 0).DefaultCastAs(type),
+                                    bounds->GetValue(offset + 1, 0).DefaultCastAs(type));
             if (!type.IsNested()) {
-                range.set_null_count(segment.row_count() - bounds->GetValue((3 * index) + 2, 0).GetValue<uint64_t>());
+                range.set_null_count(segment.row_count() - bounds->GetValue(offset + 2, 0).GetValue<uint64_t>());
                 range.set_distinct_sketch(EncodeSketch(sketches[index]));
             }
-            ++index;
         }
     }
 

@@ -10,6 +10,50 @@
 namespace splitplan {
 namespace {
 
+constexpr uint64_t kMaxAppendBytes = 1 << 20;
+
+uint64_t MeasureValueBytes(const duckdb::RecursiveUnifiedVectorFormat& format, uint64_t row_index) {
+    using duckdb::UnifiedVectorFormat;
+    const duckdb::PhysicalType type = format.logical_type.InternalType();
+    const uint64_t index = format.unified.sel->get_index(row_index);
+    uint64_t byte_count = duckdb::GetTypeIdSize(type);
+    if (!format.unified.validity.RowIsValid(index)) {
+        return byte_count;
+    }
+    if (type == duckdb::PhysicalType::VARCHAR) {
+        byte_count += UnifiedVectorFormat::GetData<duckdb::string_t>(format.unified)[index].GetSize();
+    } else if (type == duckdb::PhysicalType::LIST) {
+        const duckdb::list_entry_t list = UnifiedVectorFormat::GetData<duckdb::list_entry_t>(format.unified)[index];
+        for (uint64_t offset = 0; offset < list.length; ++offset) {
+            byte_count += MeasureValueBytes(format.children.front(), list.offset + offset);
+        }
+    } else if (type == duckdb::PhysicalType::STRUCT) {
+        for (const auto& field : format.children) {
+            byte_count += MeasureValueBytes(field, index);
+        }
+    }
+    return byte_count;
+}
+
+/// Returns the size of each row of `rows` in `indexes`.
+std::vector<uint64_t> MeasureRowBytes(duckdb::DataChunk& rows, std::span<const uint32_t> indexes) {
+    uint64_t fixed_bytes = 0;
+    std::vector<uint64_t> byte_counts(indexes.size());
+    for (duckdb::Vector& column : rows.data) {
+        if (const auto type = column.GetType().InternalType(); duckdb::TypeIsConstantSize(type)) {
+            fixed_bytes += duckdb::GetTypeIdSize(type);
+            continue;
+        }
+        duckdb::RecursiveUnifiedVectorFormat format;
+        duckdb::Vector::RecursiveToUnifiedFormat(column, rows.size(), format);
+        for (size_t index = 0; index < indexes.size(); ++index) {
+            byte_counts[index] += MeasureValueBytes(format, indexes[index]);
+        }
+    }
+    std::ranges::for_each(byte_counts, [&](uint64_t& byte_count) { byte_count += fixed_bytes; });
+    return byte_counts;
+}
+
 std::string_view GetKey(const duckdb::Vector& keys, size_t row_index) {
     const duckdb::string_t& key = duckdb::FlatVector::GetData<duckdb::string_t>(keys)[row_index];
     return {key.GetData(), key.GetSize()};
@@ -132,12 +176,14 @@ void RunCursor::DecodeRowGroup(const InputRowGroup& row_group,
 }
 
 void RunCursor::BufferRows(duckdb::DataChunk& rows, std::span<const uint32_t> indexes) {
-    while (!indexes.empty()) {
-        // A batch at most doubles in one step, so that wide rows do not make it large.
-        const size_t row_count =
-            std::min(indexes.size(), std::clamp<size_t>(encoder_.GetRowCount(), 1, STANDARD_VECTOR_SIZE));
-        encoder_.AppendRows(rows, indexes.first(row_count));
-        indexes = indexes.subspan(row_count);
+    const std::vector<uint64_t> byte_counts = MeasureRowBytes(rows, indexes);
+    for (size_t end = 0; end < indexes.size();) {
+        const size_t begin = end;
+        const size_t max_end = std::min<size_t>(indexes.size(), begin + STANDARD_VECTOR_SIZE);
+        for (uint64_t byte_count = 0; end < max_end && byte_count < kMaxAppendBytes; ++end) {
+            byte_count += byte_counts[end];
+        }
+        encoder_.AppendRows(rows, indexes.subspan(begin, end - begin));
         if (encoder_.IsFull()) {
             batches_->AppendBatch(encoder_.FinishBatch());
         }

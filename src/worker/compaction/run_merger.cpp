@@ -6,6 +6,9 @@
 namespace splitplan {
 namespace {
 
+/// An output chunk keeps the strings of its input chunks in memory, and each of those can take a whole batch.
+constexpr size_t kMaxInputChunkCount = 8;
+
 absl::uint128 LoadKeyPrefix(const duckdb::string_t& key) {
     std::array<uint64_t, 2> words{};
     std::memcpy(words.data(), key.GetData(), std::min<size_t>(key.GetSize(), sizeof(words)));
@@ -44,7 +47,11 @@ void ScatterVector(duckdb::Vector& source, size_t offset, std::span<const duckdb
 }  // namespace
 
 RunMerger::RunMerger(const MergeSource& source, std::vector<std::deque<InputRowGroup>> runs) : tree_(runs.size()) {
-    staged_rows_.Initialize(duckdb::Allocator::DefaultAllocator(), source.types);
+    duckdb::vector<bool> is_staged;
+    for (const duckdb::LogicalType& type : source.types) {
+        is_staged.push_back(type.IsNested());
+    }
+    staged_rows_.Initialize(duckdb::Allocator::DefaultAllocator(), source.types, is_staged);
     for (auto& row_groups : runs) {
         ReadInputChunk(inputs_.emplace_back(std::make_unique<RunCursor>(source, std::move(row_groups))));
     }
@@ -57,6 +64,7 @@ void RunMerger::ReadInputChunk(Input& input) {
     input.next_row_index = 0;
     input.is_exhausted = !input.cursor->ReadChunk();
     if (input.is_exhausted) {
+        input.cursor.reset();  // Frees its buffers before the last row group is encoded.
         input.key_prefixes = {absl::Uint128Max()};
         return;
     }
@@ -136,16 +144,19 @@ void RunMerger::CopyRows(Input& input, duckdb::DataChunk& output) {
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> RunMerger::ReadChunk(size_t max_row_count) {
-    auto rows = duckdb::make_uniq<duckdb::DataChunk>();
-    rows->Initialize(duckdb::Allocator::DefaultAllocator(), staged_rows_.GetTypes());
-    staged_rows_.Reset();
     max_row_count = std::min<size_t>(max_row_count, STANDARD_VECTOR_SIZE);
-    for (duckdb::sel_t output_index = 0; output_index < max_row_count && HasRows(); ++output_index) {
+    auto rows = duckdb::make_uniq<duckdb::DataChunk>();
+    rows->Initialize(duckdb::Allocator::DefaultAllocator(), staged_rows_.GetTypes(), max_row_count);
+    staged_rows_.Reset();
+    size_t input_chunk_count = 0;
+    for (duckdb::sel_t output_index = 0;
+         output_index < max_row_count && input_chunk_count < kMaxInputChunkCount && HasRows(); ++output_index) {
         Input& input = inputs_[tree_.front().input_index];
         input.output_indexes.push_back(output_index);
         if (++input.next_row_index == input.key_prefixes.size()) {
             CopyRows(input, *rows);
             ReadInputChunk(input);
+            ++input_chunk_count;
         }
         UpdateTree();
     }
