@@ -3,6 +3,7 @@
 #include <zlib.h>
 #include <duckdb/common/bswap.hpp>
 #include <lz4.hpp>
+#include <parquet_reader.hpp>
 #include <thrift_tools.hpp>
 
 #include "base/digest.hpp"
@@ -179,6 +180,29 @@ void VerifyPageChecksums(duckdb::ParquetReader& reader) {
                 if (crc32_z(0, duckdb::const_data_ptr_cast(content.data()), content.size()) !=
                     static_cast<uint32_t>(header->crc)) {
                     pages.ThrowDamagedPage("does not match its checksum");
+                }
+            }
+        }
+    }
+}
+
+void VerifySegmentEncodings(duckdb::ParquetReader& reader) {
+    using duckdb_parquet::Encoding;
+    constexpr std::array kEncodings{Encoding::PLAIN, Encoding::PLAIN_DICTIONARY, Encoding::RLE_DICTIONARY};
+    for (const auto& row_group : reader.GetFileMetadata()->row_groups) {
+        for (const auto& column : row_group.columns) {
+            PageReader pages(reader, column.meta_data);
+            if (column.meta_data.num_values < row_group.num_rows) {  // DuckDB would decode pages after the last one.
+                pages.ThrowDamagedPage("starts a column chunk with fewer values than rows");
+            }
+            while (const auto header = pages.ReadHeader()) {
+                const bool is_version_2 = header->type == PageType::DATA_PAGE_V2;
+                const auto encoding =
+                    is_version_2 ? header->data_page_header_v2.encoding : header->data_page_header.encoding;
+                if ((is_version_2 || header->type == PageType::DATA_PAGE) &&
+                    std::ranges::count(kEncodings, encoding) == 0) {
+                    pages.ThrowDamagedPage(
+                        std::format("has encoding={}, not a plain or dictionary encoding", static_cast<int>(encoding)));
                 }
             }
         }

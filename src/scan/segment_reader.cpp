@@ -242,6 +242,11 @@ void SegmentReader::ReadRowGroup(SegmentFile& file, uint32_t row_group_index, st
     }
 }
 
+void SegmentReader::InspectFile(SegmentFile& file, const std::function<void(duckdb::ParquetReader&)>& inspect) {
+    const duckdb::Connection connection(*database_);
+    inspect(*OpenParquetReader(*connection.context, file, footers_));
+}
+
 uint64_t SegmentReader::CountPageBytes(SegmentFile& file, uint32_t row_group_index, size_t column_index) {
     const duckdb::Connection connection(*database_);
     const auto reader = OpenParquetReader(*connection.context, file, footers_);

@@ -11,6 +11,10 @@
 #include "scan/load_memory.hpp"
 #include "scan/segment_file.hpp"
 
+namespace duckdb {
+class ParquetReader;
+}
+
 namespace splitplan {
 
 /// One column of one row group of a segment.
@@ -39,6 +43,8 @@ public:
                       const std::function<void(duckdb::DataChunk&)>& consume_rows);
     /// Returns the size of a column's pages in a row group after decompression. Also throws duckdb::Exception.
     uint64_t CountPageBytes(SegmentFile& file, uint32_t row_group_index, size_t column_index);
+    /// Passes a reader of `file` that has decoded only the footer to `inspect`.
+    void InspectFile(SegmentFile& file, const std::function<void(duckdb::ParquetReader&)>& inspect);
 
 private:
     void AcquireDecoder();

@@ -10,6 +10,7 @@
 #include "base/parallel_loop.hpp"
 #include "bridge/column_bounds.hpp"
 #include "containment/execution_guard.hpp"
+#include "ingest/parquet_pages.hpp"
 #include "ingest/table_definition.hpp"
 #include "scan/row_group_statistics.hpp"
 #include "scan/segment_reader.hpp"
@@ -115,6 +116,7 @@ public:
         });
         try {
             guard.RunGuarded([&] {
+                reader_->InspectFile(file, VerifySegmentEncodings);
                 for (int index = 0; index < file.GetSegment().row_group_row_counts_size(); ++index) {
                     AddRowGroup(file, index, summaries);
                 }
