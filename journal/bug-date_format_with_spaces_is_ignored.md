@@ -6,7 +6,7 @@
 
 **Cause.** That fix exempted only formats that start with the year, and took one distant date for a code.
 
-**Fix.** Any given format is exempt, and up to two distinct distant dates among others remain dates.
+**Fix.** A value that a given format reads is exempt, and up to two distinct distant dates among others remain dates.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** DuckDB's sniffer accepts any year, and spaces and backslashes as separators.
 
-**Fix.** Without a given format, a detected date or timestamp column is `VARCHAR` if an examined value has a year of five digits or more or one of those
-separators, or if three distinct values, or all, have a one-digit day or month and a year outside 1800 to 2199. `4711-01-12` remains a date, whose text is preserved.
+**Fix.** A detected date or timestamp column is `VARCHAR` if an examined value that no given format reads has a year of five digits or more or one of those
+separators, or if values have a one-digit day or month and a year outside 1800 to 2199; beside years in that range, it takes three distinct ones. `4711-01-12` remains a date, whose text is preserved.
 
 **Cost.** Real dates in those forms need `--column-type`.
 

@@ -38,6 +38,7 @@ public:
 class WindowNaiveLocalState {
 public:
     void FlushStates(const WindowAggregatorGlobalState& global_state);
+    size_t Hash(idx_t row_index);
 };
 
 void WindowSegmentTreePart::FlushStates(bool combining) {
@@ -57,6 +58,16 @@ void WindowNaiveLocalState::FlushStates(const WindowAggregatorGlobalState& globa
         splitplan::FindOriginal<void(WindowNaiveLocalState*, const WindowAggregatorGlobalState&)>(
             "_ZN6duckdb21WindowNaiveLocalState11FlushStatesERKNS_27WindowAggregatorGlobalStateE");
     splitplan::RunStateUpdate(true, [&] { kOriginal(this, global_state); });
+}
+
+// A DISTINCT call hashes each row of each frame. While the frames lie in one chunk, it reads none for over a second.
+size_t WindowNaiveLocalState::Hash(idx_t row_index) {
+    static const auto kOriginal =
+        splitplan::FindOriginal<size_t(WindowNaiveLocalState*, idx_t)>("_ZN6duckdb21WindowNaiveLocalState4HashEm");
+    if (splitplan::ExecutionGuard* guard = splitplan::ExecutionGuard::GetCurrent()) {
+        guard->HandleChunkBoundary();
+    }
+    return kOriginal(this, row_index);
 }
 
 void RowOperations::UpdateStates(RowOperationsState& state, AggregateObject& aggr, Vector& addresses,

@@ -171,25 +171,35 @@ void DetectMissedTypes(IngestSession& session, const InputFile& file, const CsvO
     }
 }
 
-/// The sniffer takes a column whose only value is a code such as "F" or "NO" for Booleans, and codes of three numbers,
-/// such as "100234-1-2", "4711 10 12" or "4711/1/2", for dates.
-void DetectCodes(IngestSession& session, const InputFile& file, const CsvOptions& options,
-                 std::vector<duckdb::LogicalType>& types) {
+/// Returns an aggregate that is true if `text` has codes of three numbers, such as "100234-1-2", "4711 10 12" or
+/// "4711/1/2", that no given format reads.
+std::string BuildCodeTest(std::string text, const CsvOptions& options) {
     constexpr std::string_view kCodePattern = R"(\s*(\d{5,}\D\d+\D\d+|\d+[ \\]\d+[ \\]\d+)\s*)";
     // Unpadded, and outside the years 1800 to 2199. Real dates can have two such sentinels, as 0001-1-1 and 9999-1-1.
     constexpr std::string_view kDistantDatePattern = R"(\s*(0\d|1[0-7]|2[2-9]|[3-9]\d)\d\d\D(\d\D\d+|\d+\D\d)\s*)";
+    for (const std::string& format : {options.date_format, options.timestamp_format}) {
+        if (!format.empty()) {
+            text = std::format("if(try_strptime({0}, {1}) IS NULL, {0}, NULL)", text, QuoteSqlString(format));
+        }
+    }
+    return std::format(
+        "bool_or(regexp_full_match({0}, '{1}')) OR count(DISTINCT {0}) FILTER (regexp_full_match({0}, '{2}')) >= "
+        R"(if(bool_or(regexp_matches({0}, '^\s*(1[89]|2[01])\d\d\D')), 3, 1))",
+        text, kCodePattern, kDistantDatePattern);
+}
+
+/// The sniffer takes a column whose only value is a code such as "F" or "NO" for Booleans, and some codes for dates.
+void DetectCodes(IngestSession& session, const InputFile& file, const CsvOptions& options,
+                 std::vector<duckdb::LogicalType>& types) {
     std::vector<std::string> indexes;
     for (size_t index = 0; index < types.size(); ++index) {
         if (types[index].id() == duckdb::LogicalTypeId::BOOLEAN) {
             indexes.push_back(
                 std::format("if(min({0}) = max({0}) AND lower(min({0})) NOT IN ('true', 'false'), {1}, NULL)",
                             GetInputColumnAlias(index), index));
-        } else if (types[index].IsTemporal() && !file.date_formats.contains(index) && options.date_format.empty() &&
-                   options.timestamp_format.empty()) {
+        } else if (types[index].IsTemporal() && !file.date_formats.contains(index)) {
             indexes.push_back(
-                std::format("if(bool_or(regexp_full_match({0}, '{1}')) OR count(DISTINCT {0}) FILTER "
-                            "(regexp_full_match({0}, '{2}')) >= least(3, count(DISTINCT {0})), {3}, NULL)",
-                            GetInputColumnAlias(index), kCodePattern, kDistantDatePattern, index));
+                std::format("if({}, {}, NULL)", BuildCodeTest(GetInputColumnAlias(index), options), index));
         }
     }
     if (indexes.empty()) {

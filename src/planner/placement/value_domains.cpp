@@ -7,6 +7,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include <algorithm>
+#include <set>
 
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/opaque_ids.hpp"
@@ -26,6 +27,15 @@ bool IsRangeOffset(duckdb::WindowBoundary boundary) {
 
 bool IsSelectedArgument(Expression& parent, const Expression& child) {
     return ClassifySelection(parent) != ValueSelection::kNone && GetArguments(parent)[0].get() == &child;
+}
+
+/// DuckDB's optimizer compares the text of a regular expression's match with BLOB bounds, which need not be UTF-8 and
+/// so have no rank among the texts.
+bool HasBinaryBound(const Expression& comparison) {
+    std::set<duckdb::LogicalTypeId> type_ids;
+    duckdb::ExpressionIterator::EnumerateChildren(
+        comparison, [&](const Expression& operand) { type_ids.insert(operand.return_type.id()); });
+    return type_ids.contains(duckdb::LogicalTypeId::BLOB) && type_ids.contains(duckdb::LogicalTypeId::VARCHAR);
 }
 
 bool IsSortKey(const duckdb::vector<duckdb::BoundOrderByNode>& orders, const Expression& operand) {
@@ -255,6 +265,9 @@ ValueDomain* ValueDomains::DeriveDomain(Expression& expression) {
         case COMPARE_GREATERTHAN:
         case COMPARE_GREATERTHANOREQUALTO:
         case COMPARE_BETWEEN:
+            if (HasBinaryBound(expression)) {
+                return VisitCall(expression);
+            }
             CompareOperands(VisitOperands(expression), kRanked, kComputed);
             return nullptr;
         default:
