@@ -11,6 +11,9 @@ mean counted as large, with a delay factor of up to 300. The same lag follows an
 
 **Fix.** A second average, over about 32 completed queries, is a lower bound on the threshold, up to 250 ms. Cancelled queries do not count.
 
+For queries of over 250 ms per thread, the threshold still needs a few hundred of them, as docs/workers.md says. The first fix's unit test
+covered such queries, and was replaced by one that does not.
+
 **Failed attempt.** Shortening the one average to 5 s [let running queries inflate it](bug-long_queries_inflate_threshold.md). A higher minimum
 threshold was rejected without a run: it would delay the moment at which every runaway query becomes background.
 
