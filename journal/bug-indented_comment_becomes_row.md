@@ -21,3 +21,5 @@ That mask is left as it is: with a detected comment character, it would cut valu
 **Cost.** None. Entries of the file cache are parsed again once.
 
 **Test.** `tests/bugs/wrong_answers/test_indented_comment_becomes_row.py`
+
+Long comments after several spaces also fail, as in DuckDB. `test_long_comments_after_several_spaces` has the input that the first fix accepted.

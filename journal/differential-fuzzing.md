@@ -129,3 +129,14 @@ model-labelled from the SQL, without profiles:
 
 At `749a46d`, after the indexed joins and wider pruning, the same command reported 46 of 469 queries, and the worst ratio was 86, for a lateral
 aggregate. The generator had changed, so the two runs have different queries.
+
+## The campaign of 0.2.0
+
+Seeds 32000 to 32023 found nothing in 9,600 queries. Seeds 32100 to 32115 found
+[regular_expression_bound_has_no_rank](bug-regular_expression_bound_has_no_rank.md). At `dcbe34a`, seeds 33000 to 33075 reported two queries of seed 33035. The
+generator and the oracles are unchanged, so that seed still reports them.
+
+| Query | Difference | Explanation |
+|---|---|---|
+| 220 | One row, where 2.0.1 has four; 1.4.3 gives no result to compare | `date_trunc('day', timestamp)` is a `DATE` in 1.4.3, so a `time_bucket` of 5 hours returns that day. The anti join alone gives the same row on local copies. The whole query was not checked further. |
+| 247 | No match, where both versions have some | A `TIMESTAMPTZ` is tested with `IN` against a `TIMESTAMP` subquery, which both versions [convert in UTC](bug-subquery_casts_in_utc.md). The equality join of the same columns has no match in plain DuckDB either. |

@@ -174,7 +174,18 @@ void DisableStreaming(BoundWindowExpression& call) {
     }
 }
 
+/// The streaming operator compares the offset's absolute value with its buffer's size, which overflows for this one.
+bool HasMinimumOffset(duckdb::ClientContext& context, const BoundWindowExpression& call) {
+    duckdb::Value offset;
+    return call.offset_expr && call.offset_expr->IsFoldable() &&
+           duckdb::ExpressionExecutor::TryEvaluateScalar(context, *call.offset_expr, offset) &&
+           duckdb::Value::NotDistinctFrom(offset, duckdb::Value::BIGINT(INT64_MIN));
+}
+
 void CorrectCall(duckdb::ClientContext& context, BoundWindowExpression& call) {
+    if (HasMinimumOffset(context, call)) {
+        DisableStreaming(call);
+    }
     if (call.aggregate) {
         CorrectAggregate(call);
     }

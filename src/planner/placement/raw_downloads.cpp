@@ -2,6 +2,7 @@
 
 #include <duckdb/execution/operator/aggregate/physical_streaming_window.hpp>
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
@@ -38,6 +39,18 @@ bool IsOnlyTested(LogicalOperator& node, size_t child_index) {
                             : type == JoinType::SEMI || type == JoinType::ANTI || type == JoinType::MARK;
 }
 
+/// DuckDB rewrites a long IN list to a mark join with its constants.
+bool IsInListMark(LogicalOperator& filter, const duckdb::Expression& predicate) {
+    const auto binding = GetReferencedBinding(predicate);
+    return binding && ContainsOperator(filter, [&](LogicalOperator& node) {
+               const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&node);
+               return join != nullptr && join->join_type == JoinType::MARK &&
+                      join->mark_index == binding->table_index &&
+                      ContainsOperator(*node.children[1],
+                                       [](LogicalOperator& input) { return input.type == LOGICAL_CHUNK_GET; });
+           });
+}
+
 /// Returns true if `node` is a filter with an equality, or with a range above a lateral call, which blocks its
 /// pushdown. Other predicates are assumed to keep most rows.
 bool IsSelectiveFilter(LogicalOperator& node) {
@@ -48,6 +61,12 @@ bool IsSelectiveFilter(LogicalOperator& node) {
                    case COMPARE_IN:
                    case COMPARE_NOT_DISTINCT_FROM:
                        return true;
+                   case CONJUNCTION_OR:  // DuckDB's form of a short IN list.
+                       return std::ranges::all_of(
+                           predicate->template Cast<duckdb::BoundConjunctionExpression>().children,
+                           [](const auto& term) { return term->type == COMPARE_EQUAL; });
+                   case BOUND_COLUMN_REF:
+                       return IsInListMark(node, *predicate);
                    case COMPARE_BETWEEN:
                    case COMPARE_GREATERTHAN:
                    case COMPARE_GREATERTHANOREQUALTO:

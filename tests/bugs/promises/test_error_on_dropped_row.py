@@ -90,3 +90,9 @@ def test_replace_where_keeps_guard_over_many_chunks(three_worker_cluster):
     three_worker_cluster.create_table("many_codes", "SELECT [-1, 65, 66][1 + i % 3] AS code FROM range(600000) r(i)")
     three_worker_cluster.run_command("load", "many_codes", "--replace-where", "code > 0 AND chr(code) = 'B'")
     assert three_worker_cluster.connect().execute("SELECT count(*) FROM wh.many_codes").fetchall() == [(400000,)]
+
+
+def test_overflow_that_the_udf_accepts_fails(warehouse):
+    connection = warehouse.connect().create_function("is_large", lambda amount: amount > 50, ["INTEGER"], "BOOLEAN")
+    with pytest.raises(duckdb.Error, match="Overflow"):
+        connection.execute("SELECT count(*) FROM wh.invalid WHERE is_large(amount) AND amount * 1000 > 5").fetchall()

@@ -39,3 +39,12 @@ def test_short_comment_after_tab_and_two_spaces(small_cluster, tmp_path):
     sql = f"FROM read_csv('{tmp_path}/rows.tsv', comment = '#')"
     expected_rows = connect_plain_duckdb().execute(LIMITS).execute(sql).fetchall()
     assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == expected_rows
+
+
+@pytest.mark.xfail(reason="indented_comment_becomes_row", strict=True)
+def test_long_comments_after_several_spaces(small_cluster, tmp_path):
+    rows = "\t # a\n1\tLyon\n \t\t  # with a long text\tand a tab\n2\t # blank\n    # a long text\n\t # b\n3\tPorto\n"
+    (tmp_path / "rows.tsv").write_text("id\tcity\n" + rows)
+    options = "delim = '\t', comment = '#', header = true, auto_detect = false, columns = {id: 'INT', city: 'TEXT'}"
+    result = small_cluster.connect().execute(f"FROM read_csv('{tmp_path}/rows.tsv', {options})")
+    assert result.fetchall() == [(1, "Lyon"), (2, None), (3, "Porto")]

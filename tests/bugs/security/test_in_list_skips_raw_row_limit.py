@@ -1,0 +1,36 @@
+"""An IN list on a client-side value counts as a filter for the default limit of raw rows (docs/sql.md, B1, B5)."""
+
+import duckdb
+import pytest
+
+PREDICATES = {
+    "short_list": "WHERE copy_text(note) IN ('a', 'b')",
+    "long_list": "WHERE copy_text(note) IN ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h')",
+    "integer_range": "WHERE length(copy_text(note)) IN (1, 2, 3)",
+    "json_each": ", json_each(attributes) entry WHERE entry.value IN ('1', '2')",
+    "equality_control": "WHERE copy_text(note) = 'a'",
+}
+
+
+@pytest.fixture(scope="module")
+def parcels_cluster(small_cluster):
+    rows_sql = "SELECT i AS id, sha256(i::VARCHAR) AS note, to_json({'a': i}) AS attributes FROM range(100000) t(i)"
+    small_cluster.create_table("parcels", rows_sql)
+    return small_cluster
+
+
+@pytest.mark.parametrize("predicate_name", PREDICATES)
+def test_raw_download_is_refused(parcels_cluster, predicate_name):
+    connection = parcels_cluster.connect().execute("SET memory_limit = '4GB'; SET max_temp_directory_size = '1GB'")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connection.execute(f"FROM wh.parcels {PREDICATES[predicate_name]}").fetchall()
+
+
+@pytest.mark.xfail(reason="in_list_skips_raw_row_limit", strict=True)
+def test_distinct_on_in_merge_is_refused(parcels_cluster):
+    connection = parcels_cluster.connect().execute("CREATE TABLE samples (note VARCHAR)")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    source = "SELECT DISTINCT ON (copy_text(note)[1]) note FROM wh.parcels"
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connection.execute(f"MERGE INTO samples USING ({source}) USING (note) WHEN NOT MATCHED THEN INSERT")
