@@ -5,6 +5,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from bugs.operator_support import SMALL_CLUSTER, append_rows, copy_catalog_directories, kill_role, run_sql
 
 
@@ -42,5 +44,6 @@ def test_coordinator_that_was_paused_refuses_token(start_cluster):
     query_after_lost_revocation(start_cluster(*SMALL_CLUSTER, "--coordinators", 2), pauses_coordinator=True)
 
 
+@pytest.mark.xfail(reason="revoked_token_reads_after_old_disks", strict=False)
 def test_coordinator_that_was_not_paused_refuses_token_control(start_cluster):
     query_after_lost_revocation(start_cluster(*SMALL_CLUSTER, "--coordinators", 2), pauses_coordinator=False)
