@@ -2,12 +2,19 @@
 
 **Found by.** CI at `cd6d4e7`, once. The same test had passed in the earlier complete runs.
 
-**Symptom.** A token was revoked, and the catalog then restarted on disks from before the revocation. Over 5 s later the revoking coordinator
-refused the token, but a second one, which had not been paused, answered its query.
+**Symptom.** A token was revoked, and the catalog then restarted on disks from before the revocation. The revoking coordinator
+refused the token, but a second one kept accepting it.
 
-**Cause.** Unknown. It may be a remainder of [token_cache_misses_lost_revocation](bug-token_cache_misses_lost_revocation.md), or a regression
-of the later changes to grants or to the state of a replaced database. How long the token stays accepted is unknown too.
+**Cause.** A regression of 8516a7b, which kept cached records when the token version changed. The old disks restored the version
+that the record had been cached under. The cache was cleared only after a gap of 2 s, a new term or a lower revision, and a log
+showed a restart with none of them: a gap of 1.7 s, term 3 before and after, and revision 24 before and after.
 
-**Fix.** None was tried.
+**Fix.** `ValidateCache` clears the cache whenever the term changes or the answering member has a new connection, which is the test that
+`Database` applies to the head. That also covers a revocation that is made and lost between two validations.
 
-**Test.** `test_coordinator_that_was_not_paused_refuses_token_control` in `tests/bugs/security/test_token_cache_misses_lost_revocation.py`; it is a race.
+**Rejected.** Comparing modification revisions, or counting failed calls: both miss a restart that fits between two validations.
+
+**Cost.** After an election or a reconnection, the first call with each token lists the object store.
+
+**Test.** `tests/bugs/security/test_token_cache_misses_lost_revocation.py`. The two tests without a pause are races: they failed in 4 of 24
+runs before the fix and in none of 24 after it.

@@ -13,7 +13,7 @@ whenever it reads the catalog.
 
 **Rejected.** Comparing etcd's term: two starts from copies of one disk reach the same term.
 
-**Cost.** After a catalog interruption of 2 s, the first call with each token lists the object store. A revocation and a
-return to old disks that both fit between two validations less than 2 s apart would still be missed.
+**Cost.** After a catalog interruption of 2 s, the first call with each token lists the object store. A faster restart was
+still missed; see [revoked_token_reads_after_old_disks](bug-revoked_token_reads_after_old_disks.md).
 
 **Test.** `tests/bugs/security/test_token_cache_misses_lost_revocation.py`.

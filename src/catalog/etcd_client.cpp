@@ -128,7 +128,9 @@ struct EtcdClient::Member {
 };
 
 EtcdClient::EtcdClient(const proto::CatalogConfig& config, ChannelPool& channels, CatalogTraffic traffic)
-    : traffic_(traffic), replicas_(config.endpoints_size(), std::bind_front(&EtcdClient::ProbeMember, this)) {
+    : channels_(channels),
+      traffic_(traffic),
+      replicas_(config.endpoints_size(), std::bind_front(&EtcdClient::ProbeMember, this)) {
     if (config.endpoints().empty()) {
         throw Error(ErrorCode::kInvalidArgument, "catalog.endpoints is empty; list the host:port of each member");
     }
@@ -301,6 +303,15 @@ bool EtcdClient::ProbeMembers(std::chrono::nanoseconds timeout) {
         }
     }
     return has_succeeded;
+}
+
+std::vector<uint64_t> EtcdClient::CountConnectionAttempts() const {
+    std::vector<uint64_t> connection_counts;
+    connection_counts.reserve(members_.size());
+    for (const Member& member : members_) {
+        connection_counts.push_back(channels_.CountConnectionAttempts(member.address));
+    }
+    return connection_counts;
 }
 
 bool EtcdClient::ProbeMember(size_t index, const std::stop_token& stop_token) {

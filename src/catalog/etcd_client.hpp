@@ -92,6 +92,8 @@ public:
 
     /// Sends a linearizable read to every member at once. Returns true if one succeeds within `timeout`.
     bool ProbeMembers(std::chrono::nanoseconds timeout);
+    /// Returns a count for each member. While it is constant, that member's interactive replies come from one process.
+    [[nodiscard]] std::vector<uint64_t> CountConnectionAttempts() const;
     /// Returns when a call or probe last succeeded, or else the time of construction.
     [[nodiscard]] std::chrono::steady_clock::time_point GetLastSuccessTime() const { return last_success_time_; }
 
@@ -108,6 +110,7 @@ private:
     /// Returns true if the member serves a linearizable read.
     bool ProbeMember(size_t index, const std::stop_token& stop_token);
 
+    ChannelPool& channels_;
     CatalogTraffic traffic_;
     std::vector<Member> members_;
     std::atomic<bool> has_retries_ = true;

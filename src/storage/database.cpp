@@ -47,13 +47,6 @@ Database::Database(const proto::CatalogConfig& config, ChannelPool& channels, Ob
       manifests_(object_store, options.metadata_cache_bytes),
       commit_log_(object_store),
       node_pin_(catalog_, holder_),
-      count_catalog_connections_([endpoints = config.endpoints(), &channels] {
-          std::vector<uint64_t> connection_counts;
-          for (const auto& address : endpoints) {
-              connection_counts.push_back(channels.CountConnectionAttempts(address));
-          }
-          return connection_counts;
-      }),
       head_call_([this] { return ReadHead(); }),
       published_head_call_([this] { return ReadPublishedHead(); }),
       pin_task_("pin advance", options.pin_advance_interval, [this] { AdvancePin(); }),
@@ -230,7 +223,8 @@ Database::KnownHead Database::GetKnownHead() {
 bool Database::IsTrusted(const HeadState& state, const KnownHead& known_head) {
     return known_head.snapshot && !verifier_.HasRefusedCatalog() &&
            verifier_.HasVerifiedWithin(max_verification_age_) && state.raft_term == known_head.raft_term &&
-           count_catalog_connections_()[state.member_index] == known_head.connection_counts[state.member_index];
+           catalog_.GetClient().CountConnectionAttempts()[state.member_index] ==
+               known_head.connection_counts[state.member_index];
 }
 
 SnapshotPointer Database::ReadHead() {
@@ -253,7 +247,7 @@ SnapshotPointer Database::ReadHead() {
             const bool is_published = state.published_head && IsSameCommit(*state.published_head, *state.head);
             if (!is_trusted) {
                 head.raft_term = state.raft_term;
-                head.connection_counts = count_catalog_connections_();
+                head.connection_counts = catalog_.GetClient().CountConnectionAttempts();
                 verifier_.VerifyCatalog();
             }
             head.snapshot = OpenHead(*state.head, is_trusted && is_published);

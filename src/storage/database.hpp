@@ -133,7 +133,6 @@ private:
     std::atomic<uint64_t> restored_horizon_ = 0;  ///< The key of `node_pin_` can lie below it.
     std::mutex known_head_mutex_;
     KnownHead known_head_;
-    std::function<std::vector<uint64_t>()> count_catalog_connections_;
     std::atomic<uint32_t> writable_format_version_ = 1;
     BatchedCall<SnapshotPointer> head_call_;
     BatchedCall<SnapshotPointer> published_head_call_;

@@ -50,6 +50,7 @@ TokenRegistry::TokenRegistry(const proto::NodeConfig& config, ChannelPool& chann
     : security_(config.security()),
       client_(config.catalog(), channels),
       object_store_(object_store),
+      connection_counts_(client_.CountConnectionAttempts()),
       validation_task_("token cache validation", kMaxCacheAge / 4, [this] { ValidateCache(); }) {}
 
 TokenRegistry::~TokenRegistry() { client_.DisableRetries(); }
@@ -176,21 +177,22 @@ proto::TokenRecord TokenRegistry::GetRecord(const std::string& token_id) {
 
 void TokenRegistry::ValidateCache() {
     const auto start_time = std::chrono::steady_clock::now();
-    const auto response = client_.RunTransaction(EtcdTransaction().ReadRange({.begin = kTokenVersionKey}));
+    std::vector<uint64_t> connection_counts = client_.CountConnectionAttempts();
+    size_t member_index = 0;
+    const auto response =
+        client_.RunTransaction(EtcdTransaction().ReadRange({.begin = kTokenVersionKey}), &member_index);
     const auto& entries = response.responses(0).response_range().kvs();
-    const auto version = entries.empty() ? std::nullopt : std::optional(entries[0].value());
     const std::scoped_lock lock(mutex_);
-    // Old disks of the catalog need an election, and lower its revision.
-    const bool can_have_restarted = response.header().raft_term() != validation_header_.raft_term() ||
-                                    response.header().revision() < validation_header_.revision();
-    // During an interruption, the catalog can have received a change and lost it again, which restores the version.
-    if ((version != cached_version_ && can_have_restarted) ||
+    // Old disks can restore the version, the revision and the term, but they need a new process or an election.
+    if (response.header().raft_term() != validation_term_ ||
+        client_.CountConnectionAttempts()[member_index] != connection_counts_[member_index] ||
         std::chrono::steady_clock::now() - validation_time_ >= kMaxCacheAge) {
         cached_records_.clear();
         ++cache_generation_;
     }
-    cached_version_ = version;
-    validation_header_ = response.header();
+    cached_version_ = entries.empty() ? std::nullopt : std::optional(entries[0].value());
+    validation_term_ = response.header().raft_term();
+    connection_counts_ = std::move(connection_counts);
     validation_time_ = start_time;
 }
 

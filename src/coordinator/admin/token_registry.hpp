@@ -64,7 +64,8 @@ private:
     std::mutex mutex_;
     std::unordered_map<std::string, CachedRecord> cached_records_;
     std::optional<std::string> cached_version_;
-    etcdserverpb::ResponseHeader validation_header_;
+    uint64_t validation_term_ = 0;
+    std::vector<uint64_t> connection_counts_;  ///< By catalog member, before the last validation.
     uint64_t cache_generation_ = 0;
     std::chrono::steady_clock::time_point validation_time_;
     PeriodicTask validation_task_;

@@ -5,12 +5,10 @@ import os
 import signal
 import time
 
-import pytest
-
 from bugs.operator_support import SMALL_CLUSTER, append_rows, copy_catalog_directories, kill_role, run_sql
 
 
-def query_after_lost_revocation(cluster, pauses_coordinator):
+def query_after_lost_revocation(cluster, pauses_coordinator, restart_delay_seconds=2):
     first_endpoint, second_endpoint = cluster.endpoint.split(",")
     append_rows(cluster, "salaries", 0, 10)
     record = json.loads(cluster.run_command("token", "create", "former_employee", "--tables", "salaries").stdout)
@@ -28,7 +26,7 @@ def query_after_lost_revocation(cluster, pauses_coordinator):
         os.kill(second_pid, signal.SIGSTOP)
     try:
         cluster.run_command("token", "revoke", record["token_id"], "--endpoint", first_endpoint)
-        time.sleep(2)
+        time.sleep(restart_delay_seconds)
         kill_role(cluster, "catalog")
     finally:
         os.kill(second_pid, signal.SIGCONT)
@@ -44,6 +42,10 @@ def test_coordinator_that_was_paused_refuses_token(start_cluster):
     query_after_lost_revocation(start_cluster(*SMALL_CLUSTER, "--coordinators", 2), pauses_coordinator=True)
 
 
-@pytest.mark.xfail(reason="revoked_token_reads_after_old_disks", strict=False)
 def test_coordinator_that_was_not_paused_refuses_token_control(start_cluster):
     query_after_lost_revocation(start_cluster(*SMALL_CLUSTER, "--coordinators", 2), pauses_coordinator=False)
+
+
+def test_coordinator_refuses_token_after_immediate_restart(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--coordinators", 2)
+    query_after_lost_revocation(cluster, pauses_coordinator=False, restart_delay_seconds=0)
