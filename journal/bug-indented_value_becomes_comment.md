@@ -12,7 +12,10 @@ that character after two spaces.
 comment. None of the tester's 900 generated files now differs where DuckDB and the build before 89993dd return the same
 rows; 39 did.
 
-**Cost.** [indented_comment_becomes_row](bug-indented_comment_becomes_row.md) is open again for short comments after a
-tab and two spaces. Entries of the file cache are parsed again once.
+Such a value also became NULL if the text of a block ended shortly after its comment character, because the scan for
+row ends found that character in the incomplete row. Comments are now moved only in complete rows.
+
+**Cost.** [indented_comment_becomes_row](bug-indented_comment_becomes_row.md) needed a second fix. Entries of the file
+cache are parsed again once.
 
 **Test.** `tests/bugs/wrong_answers/test_indented_value_becomes_comment.py`

@@ -4,6 +4,8 @@
 #include <duckdb/execution/operator/csv_scanner/csv_file_scanner.hpp>
 #include <duckdb/execution/operator/csv_scanner/skip_scanner.hpp>
 
+#include <algorithm>
+#include <format>
 #include <limits>
 
 namespace splitplan {
@@ -64,17 +66,21 @@ private:
 class RowAlignedScanner::RowEnds : public duckdb::ScannerResult {
 public:
     explicit RowEnds(RowAlignedScanner& scanner)
-        : ScannerResult(scanner.states, *scanner.state_machine, 0), final_states(scanner.states), text_(scanner.text_) {
+        : ScannerResult(scanner.states, *scanner.state_machine, 0),
+          final_states(scanner.states),
+          scanner_(scanner),
+          text_(scanner.text_) {
         const auto& dialect = state_machine.state_machine_options;
         comment_character_ = dialect.delimiter.GetValue() == "\t" ? dialect.comment.GetValue() : '\0';
         UnindentComment(0);
     }
 
     static bool AddRow(RowEnds& ends, uint64_t position) {
+        ends.FinishRow(position);
         ends.last_end = position + 1;
         ends.first_end = ends.first_end == 0 ? ends.last_end : ends.first_end;
         ends.quoted = false;
-        ends.value_start_ = 0;
+        ends.row_ = {.start = position + 1};
         ends.UnindentComment(position + 1);
         return false;
     }
@@ -83,21 +89,40 @@ public:
         ends.comment = false;
         return AddRow(ends, position);
     }
-    /// DuckDB's scanner drops a row whose last value consists of spaces before a comment. This starts the comment
-    /// there.
     static void SetComment(RowEnds& ends, uint64_t position) {
-        if (!ends.comment && ends.value_start_ > 0 &&
-            ends.text_.find_first_not_of(' ', ends.value_start_) == position) {
-            ends.text_[ends.value_start_] = ends.text_[position];
-        }
+        ends.row_.comment_start = std::min(ends.row_.comment_start, position);
         ends.comment = true;
     }
     static void AddValue(RowEnds& ends, uint64_t position) {
         ends.quoted = false;
-        ends.value_start_ = position + 1;
+        ends.row_.value_start = position + 1;
+        ++ends.row_.field_count;
     }
     static void QuotedNewLine(RowEnds& /*ends*/) {}
     static void InvalidState(RowEnds& ends) { ends.has_fatal_error |= !ends.quoted; }
+
+    /// Moves the start of the current row's comment to where DuckDB's scanner handles it correctly. The row must be
+    /// complete, because that scanner finds a comment character near the end of the text that it otherwise overlooks.
+    void FinishRow(uint64_t end) {
+        if (state_machine.state_machine_options.comment.GetValue() == '\0' || row_.is_discarded || row_.start >= end) {
+            return;
+        }
+        const uint64_t start = row_.start + (text_[row_.start] == '\n' ? 1 : 0);  // The LF of a CRLF.
+        const auto line = std::string_view(text_).substr(start, end - start);
+        if (IsIndentedComment(line, start)) {
+            text_[start] = comment_character_;
+        } else if (scanner_.ambiguous_line_number_ > 0 && !line.empty() &&
+                   start + line.find_first_not_of(' ') != row_.comment_start) {
+            ThrowAmbiguousLine();
+        } else if (row_.value_start > 0 && row_.comment_start < end &&
+                   text_.find_first_not_of(' ', row_.value_start) == row_.comment_start) {
+            // DuckDB's scanner drops a row whose last value consists of spaces before a comment.
+            text_[row_.value_start] = text_[row_.comment_start];
+        }
+    }
+
+    /// Call it if the start of the current row is removed from the text.
+    void DiscardRow() { row_.is_discarded = true; }
 
     duckdb::CSVStates final_states;
     uint64_t first_end = 0;  ///< 0 if no row ends.
@@ -105,6 +130,58 @@ public:
     bool has_fatal_error = false;  ///< The scanner throws within the text, even if errors are ignored.
 
 private:
+    struct Row {
+        uint64_t start = 0;
+        uint64_t value_start = 0;  ///< 0 in the first value.
+        uint64_t comment_start = std::string::npos;
+        uint64_t field_count = 1;  ///< Before `comment_start`.
+        bool is_discarded = false;
+    };
+
+    /// Returns true if `line`, the current row at `start`, has only indentation that ends with a space before the
+    /// comment character, and DuckDB's scanner would return no row for it. Throws, or records the line for an error at
+    /// the next row, if that character was only detected and the line could be a row.
+    bool IsIndentedComment(std::string_view line, uint64_t start) {
+        const uint64_t index = line.find_first_not_of(" \t");
+        if (comment_character_ == '\0' || index == std::string::npos || index == 0 ||
+            line[index] != comment_character_ || line[index - 1] != ' ' ||
+            line.find_first_of("\r\n") != std::string::npos) {
+            return false;
+        }
+        const auto& options = state_machine.options;
+        const uint64_t column_count = state_machine.dialect_options.num_cols;
+        const bool is_explicit = options.dialect_options.state_machine_options.comment.IsSetByUser();
+        const bool has_later_field = line.find('\t', index) != std::string::npos;
+        if (row_.comment_start != start + index) {  // The scanner has overlooked the comment character.
+            const bool has_extra_value = row_.field_count > column_count && !line.ends_with('\t') &&
+                                         state_machine.state_machine_options.strict_mode.GetValue();
+            return (is_explicit || !has_later_field) &&
+                   (has_extra_value || (row_.field_count < column_count && !options.null_padding));
+        }
+        const uint64_t field_count = std::ranges::count(line, '\t') + 1;
+        const bool can_have_fewer_fields =
+            line.ends_with('\t') ||
+            line.find(state_machine.state_machine_options.quote.GetValue()) != std::string::npos;
+        const bool can_be_row = field_count == column_count || (field_count > column_count && can_have_fewer_fields) ||
+                                (field_count < column_count && options.null_padding);
+        if (can_be_row && line.starts_with('\t') && !is_explicit && !options.ignore_errors.GetValue()) {
+            if (scanner_.ambiguous_line_number_ == 0) {
+                scanner_.ambiguous_line_number_ = scanner_.lines_read + 1;
+            }
+            if (has_later_field && field_count == column_count) {
+                ThrowAmbiguousLine();
+            }
+        }
+        return true;
+    }
+
+    [[noreturn]] void ThrowAmbiguousLine() const {
+        throw duckdb::InvalidInputException(std::format(
+            "file '{0}', line {1} is either an indented comment or a row with a value that starts with '{2}'; pass "
+            "comment = '{2}' to skip it, or quote that value and pass quote = '\"'",
+            scanner_.csv_file_scan->GetFileName(), scanner_.ambiguous_line_number_, comment_character_));
+    }
+
     /// Starts a comment at `line_start` if only indentation that ends with a tab and one space precedes it. DuckDB's
     /// scanner returns no row for such a line. After two spaces, it can take the comment character for part of a value.
     void UnindentComment(uint64_t line_start) {
@@ -119,9 +196,10 @@ private:
         }
     }
 
+    RowAlignedScanner& scanner_;
     std::string& text_;
     char comment_character_ = '\0';
-    uint64_t value_start_ = 0;  ///< 0 in a row's first value.
+    Row row_;
 };
 
 RowAlignedScanner::RowAlignedScanner(duckdb::StringValueScanner& original)
@@ -223,6 +301,7 @@ uint64_t RowAlignedScanner::ReadBlock() {
     if (state_machine->state_machine_options.comment.GetValue() != '\0') {
         RowEnds row_ends(*this);
         FindRowEnds(row_ends);
+        row_ends.FinishRow(text_.size());
     }
     is_last_block_ = true;
     return text_.size();
@@ -237,6 +316,7 @@ void RowAlignedScanner::RejectLongRow(RowEnds& row_ends) {
         error_handler->Error(duckdb::CSVError::LineSizeError(state_machine->options, {GetBoundaryIndex(), lines_read},
                                                              row_text, text_offset_, csv_file_scan->GetFileName()));
     }
+    row_ends.DiscardRow();
     for (bool has_more_text = true; has_more_text && row_ends.first_end == 0;) {
         ConsumeText(text_.size());
         has_more_text = ReadText(std::min(kBlockBytes, source_->GetBufferSize()));

@@ -40,6 +40,8 @@ private:
     std::string text_;          ///< Read from `source_`, and not yet in a block.
     uint64_t text_offset_ = 0;  ///< Of `text_` in the decoded file.
     uint64_t block_end_ = 0;    ///< The scanner's position at the end of the current block.
+    /// Of a line that is either a comment or a row, or 0. As in DuckDB, it is a comment if no row follows.
+    uint64_t ambiguous_line_number_ = 0;
     bool is_last_block_ = false;
 };
 

@@ -20,3 +20,16 @@ def test_row_is_kept(warehouse, tmp_path, row_format, address):
     sql = f"SELECT id FROM '{path}' JOIN wh.customers USING (id) ORDER BY id"
     assert warehouse.connect_oracle().execute(LIMITS).execute(sql).fetchall() == [(1,), (2,), (3,)]
     assert warehouse.connect().execute(LIMITS).execute(sql).fetchall() == [(1,), (2,), (3,)]
+
+
+def test_value_at_end_of_block_is_kept(small_cluster, tmp_path):
+    """The first block of 1 MiB ends directly after a comment character."""
+    path = tmp_path / "addresses.tsv"
+    address = "  #12 Harbour Road"
+    rows = "1\tMain Street 12\n" * 61_680 + "1\tHigh St\n"
+    assert len(rows + "22\t  #") == 1 << 20
+    path.write_text(f"{rows}22\t{address}\n3\tHigh Street 7\n")
+    options = "delim = '\t', comment = '#', header = false, auto_detect = false, columns = {id: 'INT', address: 'TEXT'}"
+    sql = f"FROM read_csv('{path}', {options}) WHERE id = 22"
+    assert small_cluster.connect_oracle().execute(LIMITS).execute(sql).fetchall() == [(22, address)]
+    assert small_cluster.connect().execute(LIMITS).execute(sql).fetchall() == [(22, address)]
