@@ -29,8 +29,8 @@ build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
 
 test: build $(PEER_STAMP) $(RELEASE_STAMPS)
-	(command -v haproxy && command -v ip && command -v curl) >/dev/null \
-		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl)
+	(command -v haproxy && command -v ip && command -v curl && command -v strace) >/dev/null \
+		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl strace)
 	env pytest -n $$(((${JOB_COUNT} + 2) / 3)) --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGUMENTS)
 
 test-sanitizers: build build-sanitizer-address build-sanitizer-thread

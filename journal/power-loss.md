@@ -20,7 +20,8 @@ row back, and compared the batches with a list of acknowledgements kept on a dis
 | 12 | 1,233 | 0 | 0 | 7 |
 
 Garage stays. The simulated disk persists all earlier creates and renames at any fsync, as ext4's journal does, so this
-run says nothing about the unsynced parent directories on a file system without that property.
+run says nothing about the unsynced parent directories on a file system without that property. The launcher's library
+[syncs them](bug-block_directories_are_not_synced.md).
 
 ## The main job on the same machines
 

@@ -13,8 +13,7 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 | The file cache keeps a read that raced a rewrite | An entry is stored only if the file's version is the same after the scan. The racing query itself can see a mixture, as in plain DuckDB. The three reported mismatches were not repeated. | Read |
 | The AVX2 and SSE4 kernels are not tested | `KernelsTest` runs once for every target that the machine supports. | It passed for both |
 
-Two leads remain unchecked. [Garage's parent directories](power-loss.md) need a file system that loses them at a power
-failure. A replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
+One lead remains unchecked: a replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
 
 ## Not yet tried
 

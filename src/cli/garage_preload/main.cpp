@@ -2,7 +2,8 @@
 // from waiting for a silent peer (see peer_monitor.hpp).
 //
 // Garage 2.2.0 ignores a failed write(2) of a block, but not a failed fsync(2), so this library reports the write's
-// error again from fsync. It also preallocates space for the metadata database, which deletions need.
+// error again from fsync. It also preallocates space for the metadata database, which deletions need, and
+// syncs the entries of new directories, which Garage omits.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,6 +12,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <mutex>
 #include <unordered_map>
 
@@ -65,6 +67,17 @@ void ExtendReserve(int descriptor) {
     }
 }
 
+/// Returns false and sets errno on failure.
+bool SyncDirectory(const std::filesystem::path& path) {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) {
+        return false;
+    }
+    const bool is_synced = fsync(descriptor) == 0;
+    close(descriptor);
+    return is_synced;
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc's parameter names are reserved.
@@ -87,6 +100,24 @@ extern "C" {
         return -1;
     }
     return original(descriptor);
+}
+
+/// A block lies two directories deep, and the thread that created the outer one may not have synced it yet.
+[[gnu::visibility("default")]] int mkdir(const char* path, mode_t mode) {
+    static auto* const original = FindOriginal(mkdir, "mkdir");
+    if (original(path, mode) != 0) {
+        return -1;
+    }
+    const auto parent_path = std::filesystem::path(path) / "..";
+    if (SyncDirectory(parent_path)) {
+        SyncDirectory(parent_path / "..");  // It can lie outside Garage's volume, and be unreadable.
+        return 0;
+    }
+    // Garage would take an existing directory for a durable one.
+    const int error_number = errno;
+    rmdir(path);
+    errno = error_number;
+    return -1;
 }
 
 [[gnu::visibility("default")]] int close(int descriptor) {
