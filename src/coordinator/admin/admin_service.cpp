@@ -32,8 +32,9 @@ void CheckTokenId(const std::string& token_id) {
     }
 }
 
+/// A TTL of 0 stores the Unix epoch, which has passed on every coordinator whatever its clock's offset.
 void SetTtl(proto::TokenRecord& record, uint32_t ttl_seconds) {
-    record.set_expiry_time_seconds(absl::ToUnixSeconds(absl::Now()) + ttl_seconds);
+    record.set_expiry_time_seconds(ttl_seconds == 0 ? 0 : absl::ToUnixSeconds(absl::Now()) + ttl_seconds);
 }
 
 /// Returns the first snapshot that a grant of `table_name` covers if it is made at `head`. It follows the last drop.
