@@ -1,11 +1,13 @@
 #include "cli/process.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -18,10 +20,10 @@ namespace {
 
 constexpr int kExecFailureStatus = 127;
 
-enum class Lifetime : uint8_t { kDaemon, kBoundToParent };
-
-/// `streams` become the process's stdin, stdout and stderr.
-pid_t SpawnProcess(const Command& command, const std::array<int, 3>& streams, Lifetime lifetime) {
+/// `streams` become the process's stdin, stdout and stderr. With `start_pipe`, the process is a daemon that waits for
+/// one byte from that pipe. Without it, the process ends with its parent.
+pid_t SpawnProcess(const Command& command, const std::array<int, 3>& streams,
+                   const std::optional<std::array<int, 2>>& start_pipe = std::nullopt) {
     const auto arguments = CreatePointerArray(command.arguments);
     auto environment = CreatePointerArray(command.environment, environ);
     // The dynamic linker uses the last entry of a name, so the overridden ones are removed.
@@ -42,8 +44,12 @@ pid_t SpawnProcess(const Command& command, const std::array<int, 3>& streams, Li
         return pid;
     }
     // The parent has other threads, so only async-signal-safe calls can follow.
-    if (lifetime == Lifetime::kDaemon) {
+    if (start_pipe) {
         setsid();
+        close(start_pipe->back());
+        if (char byte = 0; TEMP_FAILURE_RETRY(read(start_pipe->front(), &byte, 1)) != 1) {
+            _exit(kExecFailureStatus);
+        }
     } else if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
         _exit(kExecFailureStatus);
     }
@@ -95,10 +101,19 @@ std::vector<int> ListOpenDescriptors() {
     return descriptors;
 }
 
-pid_t StartDaemon(const Command& command, const std::filesystem::path& log_path) {
+void StartDaemon(const Command& command, const std::filesystem::path& log_path,
+                 const std::function<void(pid_t)>& save_pid) {
     const File input("/dev/null", O_RDONLY);
     const File log(log_path, O_WRONLY | O_CREAT | O_APPEND);
-    return SpawnProcess(command, {input.GetDescriptor(), log.GetDescriptor(), log.GetDescriptor()}, Lifetime::kDaemon);
+    std::array<int, 2> start_pipe{};
+    if (pipe2(start_pipe.data(), O_CLOEXEC) != 0) {
+        ThrowSystemError("start", command.arguments.front());
+    }
+    const absl::Cleanup close_pipe = [&] { std::ranges::for_each(start_pipe, close); };
+    save_pid(SpawnProcess(command, {input.GetDescriptor(), log.GetDescriptor(), log.GetDescriptor()}, start_pipe));
+    if (write(start_pipe.back(), "", 1) != 1) {
+        ThrowSystemError("start", command.arguments.front());
+    }
 }
 
 std::string RunProcess(const Command& command, std::string_view input, std::chrono::milliseconds timeout) {
@@ -107,7 +122,7 @@ std::string RunProcess(const Command& command, std::string_view input, std::chro
     const File error_file = File::CreateInMemory("stderr");
     input_file.WriteAt(0, input);
     const std::array streams{input_file.GetDescriptor(), output_file.GetDescriptor(), error_file.GetDescriptor()};
-    const pid_t pid = SpawnProcess(command, streams, Lifetime::kBoundToParent);
+    const pid_t pid = SpawnProcess(command, streams);
     if (!WaitUntil([pid] { return !GetProcessStartId(pid); }, timeout)) {
         kill(pid, SIGKILL);
         WaitForExit(pid);
@@ -151,8 +166,7 @@ void RaiseOpenFileLimit() {
 }
 
 ChildProcess::ChildProcess(const Command& command, std::chrono::milliseconds stop_timeout)
-    : pid_(SpawnProcess(command, {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, Lifetime::kBoundToParent)),
-      stop_timeout_(stop_timeout) {}
+    : pid_(SpawnProcess(command, {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})), stop_timeout_(stop_timeout) {}
 
 ChildProcess::~ChildProcess() {
     kill(pid_, SIGTERM);

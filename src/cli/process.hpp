@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,8 +19,10 @@ struct Command {
     std::vector<int> inherited_descriptors;
 };
 
-/// Starts a process in its own session that outlives this one, and appends its output to `log_path`.
-pid_t StartDaemon(const Command& command, const std::filesystem::path& log_path);
+/// Starts a process in its own session that outlives this one, and appends its output to `log_path`. The program
+/// runs only once `save_pid` has returned, so an interrupted caller leaves no unrecorded process.
+void StartDaemon(const Command& command, const std::filesystem::path& log_path,
+                 const std::function<void(pid_t)>& save_pid);
 
 /// Runs `command` to completion with `input` as its stdin and returns its stdout. Throws UNAVAILABLE if it fails or
 /// exceeds `timeout`.

@@ -157,11 +157,13 @@ void ProcessTable::StartNode(const proto::Topology& topology, const proto::Node&
         process.set_metrics_address(GetAddress(node, PortKind::kMetrics));
     }
     CreatePrivateDirectory(GetLogPath(node.name()).parent_path());
-    process.set_pid(StartDaemon(command, GetLogPath(node.name())));
-    process.set_start_id(GetProcessStartId(process.pid()).value_or(""));
-    google::protobuf::erase_if(*record_.mutable_unstarted_processes(),
-                               [&](const proto::ProcessRecord& other) { return other.name() == node.name(); });
-    SaveRecord();
+    StartDaemon(command, GetLogPath(node.name()), [&](pid_t pid) {
+        process.set_pid(pid);
+        process.set_start_id(GetProcessStartId(process.pid()).value_or(""));
+        google::protobuf::erase_if(*record_.mutable_unstarted_processes(),
+                                   [&](const proto::ProcessRecord& other) { return other.name() == node.name(); });
+        SaveRecord();
+    });
 }
 
 void ProcessTable::StopAllNodes() { StopProcesses(record_.processes()); }
