@@ -10,7 +10,9 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
+#include "extension/equal_parameters.hpp"
 #include "extension/file_cache/pipe_registry.hpp"
+#include "extension/group_key_merging.hpp"
 #include "extension/variable_binding.hpp"
 
 namespace splitplan {
@@ -111,15 +113,24 @@ bool ConnectionState::CanRequestRebind() {
 duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& context,
                                                          duckdb::SQLStatement& statement, duckdb::ErrorData& error) {
     can_rebind_ = false;
+    // The shell passes no error when it has attached the warehouse and is about to rebind its statement.
+    if (!error.HasError()) {
+        MergeRepeatedGroupKeys(context, statement);
+        remote_lookup_count = 0;
+        return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
+    }
     // DuckDB plans a copy in the first attempt, and a logical plan cannot be copied.
     const bool is_logical_plan = statement.type == duckdb::StatementType::LOGICAL_PLAN_STATEMENT;
     const auto cause = Error::Parse(error.RawMessage());
     const bool has_stale_schema = !VerifyCachedSchemas(context);
     if (has_stale_schema || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
-        HandleCsvBinderError(context, error)) {
+        HandleCsvBinderError(context, error) || IsHandlingRepeatedGroupKey()) {
         PivotLabels::Get(context)->InspectStatement(context, statement);
         if (has_stale_schema && error.Type() == duckdb::ExceptionType::BINDER) {
             DetectCsvBinderError(context, statement);  // A failure of the rebind would be final.
+        }
+        if (MergeRepeatedGroupKeys(context, statement)) {
+            EqualParameters::Get(context)->OnPlanningError(context, statement, error);  // Renews its copy.
         }
         remote_lookup_count = 0;
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;

@@ -16,6 +16,7 @@
 #include "planner/corrections/late_projections.hpp"
 #include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/repeated_expressions.hpp"
+#include "planner/corrections/repeated_group_keys.hpp"
 #include "planner/corrections/row_membership.hpp"
 #include "planner/corrections/scalar_calls.hpp"
 #include "planner/corrections/sort_keys.hpp"
@@ -37,6 +38,7 @@ struct Pass {
 };
 
 constexpr auto kPasses = std::to_array<Pass>({
+    {.phase = PlanPhase::kBound, .run = RejectRepeatedGroupKeys},
     {.phase = PlanPhase::kBound, .run = ShareSubqueryOperands},
     {.phase = PlanPhase::kBound, .run = RebindTimeZoneCasts},
     {.phase = PlanPhase::kBound, .run = CheckFloatCasts},

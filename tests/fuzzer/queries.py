@@ -1,6 +1,7 @@
 """Generates random queries with one correct result. Each table reference is randomly remote or local."""
 
 import itertools
+import random
 from dataclasses import dataclass
 
 from fuzzer.definitions import attach_definition, render_variants
@@ -59,7 +60,18 @@ class QueryGenerator:
         relation = self.generate_projection(relation)
         if self.random.random() < 0.5:
             return Query(self.generate_top_n(relation, self.random.choice([5, 100, None])).sql, is_ordered=True)
-        return Query(relation.sql)
+        # A separate generator leaves the other queries of a seed unchanged.
+        generator = random.Random(relation.sql)
+        return Query(self.generate_repeated_keys(generator, relation) if generator.random() < 0.1 else relation.sql)
+
+    def generate_repeated_keys(self, generator, child):
+        """Groups by both the position and the alias of a select item. The definition names only the alias."""
+        position = attach_definition("1", "member")
+        first_key, second_key = generator.sample([position, "member"], 2)
+        grouping = generator.choice(["{}, {}", "ROLLUP ({}, {})", "CUBE ({}, {})", "GROUPING SETS (({}), ({}), ())"])
+        reader = generator.choice(["member IS NULL", "count(*) + 1", "grouping(member)", "member::VARCHAR = '42'"])
+        select_list = f"{generator.choice(list(child.columns))} AS member, {reader} AS reader, count(*) AS row_count"
+        return f"SELECT {select_list} FROM ({child.sql}) GROUP BY {grouping.format(first_key, second_key)}"
 
     def generate_udf_query(self):
         """Calls a Python UDF on the largest table, below filters that the cluster must apply first."""

@@ -142,7 +142,7 @@ public:
         is_planning_locally = false;
         if (is_opening_pipe) {
             try {
-                return AttachWarehouse(context);
+                return AttachWarehouseForRebind(context, statement);
             } catch (const std::exception&) {  // The statement may not need the warehouse.
                 attach_error = std::current_exception();
                 return RebindQueryInfo::ATTEMPT_TO_REBIND;
@@ -151,12 +151,12 @@ public:
         if (error.Type() == duckdb::ExceptionType::BINDER) {
             ExplainBinderError(context, statement);
             try {
-                return AttachWarehouse(context);
+                return AttachWarehouseForRebind(context, statement);
             } catch (const std::exception&) {  // The statement's own error is more useful.
                 return RebindQueryInfo::DO_NOT_REBIND;
             }
         }
-        return error.Type() == duckdb::ExceptionType::CATALOG ? AttachWarehouse(context)
+        return error.Type() == duckdb::ExceptionType::CATALOG ? AttachWarehouseForRebind(context, statement)
                                                               : RebindQueryInfo::DO_NOT_REBIND;
     }
 
@@ -190,6 +190,14 @@ private:
         }
         context.registered_state->Remove(kExtensionName);
         return RebindQueryInfo::ATTEMPT_TO_REBIND;
+    }
+
+    /// DuckDB plans a statement at most twice, so the main extension must correct `statement` before the rebind.
+    RebindQueryInfo AttachWarehouseForRebind(duckdb::ClientContext& context, duckdb::SQLStatement& statement) {
+        AttachWarehouse(context);
+        duckdb::ErrorData no_error;
+        return context.registered_state->Get<ClientContextState>("splitplan")
+            ->OnPlanningError(context, statement, no_error);
     }
 
     /// Repeats the error with the main extension loaded, which throws it with hints if a CSV file needs an option.
