@@ -15,8 +15,13 @@ statement timeout, and stops at 16 times `splitplan_max_input_bytes` of buffered
 **Cost.** The columns of that comparison are uploaded, so `keys_only` can refuse an inequality, and a selective local
 join no longer reduces the upload.
 
+**Second fix.** Only the upload checked the timeout, so a join whose rows a local filter or aggregate consumed ran until it was interrupted. If the
+session has a timeout when the statement is planned, a pass-through operator above each such join checks it. That costs one clock read per chunk.
+Joins below a delim join, a CTE or a `LIMIT` get no check. A timer thread was rejected: it could outlive the executor to which it reports.
+
 **Still open.** A many-to-many join of an input that has no key to remote rows still runs on the client: two inputs of 2,000 rows
 upload 800,000. Deferring every such join would also defer a selective lookup, and upload the keys that it excludes. Telling them
-apart needs the distinct counts of the inputs, which files do not have.
+apart needs the distinct counts of the inputs, which files do not have. The size limit, the timeout and an interrupt stopped such joins of
+400,000 rows within about 1 s.
 
 **Tests.** `tests/bugs/crashes/test_local_many_to_many_join.py` and `tests/sql/test_local_join_order.py`.

@@ -20,5 +20,6 @@ them, which stops at each row's first match.
 
 **Still open.** A join whose only inequalities are on intervals, `TIMETZ` or nested values has no index, and still enumerates the matching pairs,
 except for one inequality of intervals beside a key. So do a join with a key and over `max_gather_rows` local rows, and an `OR` of inequalities.
+With 300,000 local and 2 million remote rows, the timeout and an interrupt stopped the forms with intervals, lists, a key and an `OR` within 0.2 s.
 
 **Test.** `tests/bugs/crashes/test_local_semi_join_enumerates_all_pairs.py`

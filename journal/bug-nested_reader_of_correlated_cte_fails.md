@@ -12,6 +12,8 @@ With that corrected, DuckDB inlined the CTE into the nested subquery, where its 
 **Cost.** Such a CTE is not inlined.
 
 **Still open.** Where DuckDB 1.4.3 fails while it binds, before any pass runs, the error remains: a nested subquery that reads the CTE
-directly and has fewer correlated columns than it gives `vector::_M_range_check`.
+directly and has fewer correlated columns than it gives `vector::_M_range_check`. `PushDownDependentJoinInternal` indexes the subquery's
+correlated columns by those of the CTE. No extension callback runs between binding and that step, so a fix would have to rewrite the parsed
+statement after the error, without knowing which CTE is correlated. That was not attempted.
 
 **Test.** `tests/bugs/promises/test_nested_reader_of_correlated_cte_fails.py`

@@ -5,7 +5,7 @@
 
 #include "base/error.hpp"
 #include "extension/bridge/explain.hpp"
-#include "extension/connection_state.hpp"
+#include "extension/bridge/input_timeout.hpp"
 #include "extension/settings.hpp"
 #include "planner/plan_builder.hpp"
 #include "planner/plan_leaves.hpp"
@@ -17,11 +17,10 @@ struct UploadState final : duckdb::GlobalSinkState {
     UploadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
         : max_input_bytes(GetMaxInputBytes(context)),
           timeout_seconds(GetStatementTimeoutSeconds(context)),
-          statement_start_time(ConnectionState::Get(context)->GetStatementStartTime()),
           rows(std::make_shared<RowBuffer>(context, types)) {}
 
     /// Throws LIMIT_EXCEEDED if the input, which is incomplete, is too large or too late. Thread-safe.
-    void CheckLimits() const {
+    void CheckLimits(duckdb::ClientContext& context) const {
         // The size of the upload is known only after its rows have been sorted and compressed again.
         constexpr uint64_t kMaxBufferRatio = 16;
         constexpr uint64_t kMinBufferLimitBytes = 256 << 20;
@@ -32,10 +31,7 @@ struct UploadState final : duckdb::GlobalSinkState {
                         "select fewer rows or columns, load it as a remote table, or raise the setting",
                         kMaxBufferRatio, max_input_bytes);
         }
-        const std::chrono::duration<double> age = std::chrono::steady_clock::now() - statement_start_time;
-        if (timeout_seconds > 0 && age.count() > timeout_seconds) {
-            ThrowStatementTimeout(timeout_seconds);
-        }
+        CheckStatementTimeout(context, timeout_seconds);
     }
 
     duckdb::idx_t MaxThreads(duckdb::idx_t source_thread_count) override {
@@ -44,7 +40,6 @@ struct UploadState final : duckdb::GlobalSinkState {
 
     uint64_t max_input_bytes;
     double timeout_seconds;
-    std::chrono::steady_clock::time_point statement_start_time;
     std::mutex mutex;
     ValueNumberings numberings;
     uint64_t next_thread_index = 0;
@@ -94,6 +89,7 @@ PhysicalBridgeUpload::PhysicalBridgeUpload(duckdb::PhysicalPlan& plan, duckdb::C
       cache_slot_(std::move(cache_slot)),
       preserves_order_(duckdb::PhysicalPlanGenerator::PreserveInsertionOrder(context, child)),
       uses_batch_index_(preserves_order_ && duckdb::PhysicalPlanGenerator::UseBatchIndex(context, child)) {
+    InsertTimeoutChecks(context, plan, child);
     children.push_back(child);
 }
 
@@ -195,7 +191,7 @@ duckdb::SinkResultType PhysicalBridgeUpload::Sink(duckdb::ExecutionContext& cont
     auto& state = input.local_state.Cast<UploadThreadState>();
     state.writer.AppendChunk(state.numberer.NumberChunk(chunk),
                              uses_batch_index_ ? state.partition_info.batch_index.GetIndex() : state.thread_index);
-    input.global_state.Cast<UploadState>().CheckLimits();
+    input.global_state.Cast<UploadState>().CheckLimits(context.client);
     return duckdb::SinkResultType::NEED_MORE_INPUT;
 }
 

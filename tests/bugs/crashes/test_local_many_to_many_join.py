@@ -1,5 +1,7 @@
 """B1, A2: two local inputs that each join a remote table on a unique key are not first joined to each other."""
 
+import threading
+
 import duckdb
 import pytest
 
@@ -87,6 +89,29 @@ def test_limit_applies_while_input_is_produced(warehouse, setting):
     keys = "SELECT hash(a.range, b.range) AS key FROM range(1000000) a, range(1000000) b"
     with pytest.raises(duckdb.Error, match=f"LIMIT_EXCEEDED.*{setting.split()[0]}"):
         connection.execute(f"SELECT count(*) FROM wh.transfers JOIN ({keys}) ON key = amount::UBIGINT")
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        "SELECT sender.id AS key FROM {} AND hash(sender.id, peer.id) = 7",
+        "SELECT max(sender.id + peer.id) AS key FROM {} GROUP BY sender.id",
+    ],
+    ids=["filter", "aggregate"],
+)
+def test_timeout_applies_while_local_join_uploads_nothing(warehouse, tmp_path, keys):
+    """The join has 800 billion rows. The timer only ends a run in which the timeout is ignored."""
+    warehouse.create_table("transfers", make_transfers_query(10, 10))
+    path = write_parquet(tmp_path / "accounts.parquet", "SELECT i AS id, i % 5 AS country FROM range(2000000) t(i)")
+    pairs = f"'{path}' sender JOIN '{path}' peer ON peer.country = sender.country"
+    connection = connect_uncached(warehouse).execute("SET threads = 2; SET splitplan_statement_timeout_seconds = 1")
+    timer = threading.Timer(60, connection.interrupt)
+    timer.start()
+    try:
+        with pytest.raises(duckdb.Error, match=r"LIMIT_EXCEEDED.*splitplan_statement_timeout_seconds"):
+            connection.execute(f"SELECT count(*) FROM wh.transfers JOIN ({keys.format(pairs)}) ON key = amount")
+    finally:
+        timer.cancel()
 
 
 def test_materialized_cte_keeps_comparison_local(warehouse, tmp_path):
