@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <sstream>
 
 namespace splitplan {
 namespace {
@@ -36,6 +37,20 @@ bool CanDeferWarehouse(const std::string& script) {
     const auto is_in_script = [&](std::string_view text) { return words.find(text) != std::string::npos; };
     return std::ranges::any_of(kTableKeywords, is_in_script) &&
            std::ranges::none_of(kWarehouseReferences, is_in_script);
+}
+
+bool HasDotCommand(const std::string& script) {
+    const auto is_name_character = [](unsigned char character) {
+        return std::islower(character) != 0 || character == '_';
+    };
+    std::istringstream lines(script);
+    for (std::string line; std::getline(lines, line);) {
+        const std::string word = line.substr(0, line.find_first_of(" \t\r"));
+        if (word.size() > 1 && word.front() == '.' && std::ranges::all_of(word.substr(1), is_name_character)) {
+            return true;
+        }
+    }
+    return false;
 }
 
 }  // namespace splitplan

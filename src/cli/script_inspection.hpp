@@ -1,4 +1,4 @@
-// Decides from its text whether a script of `splitplan sql` can start without the warehouse.
+// Decides from its text how to start the shell for a script of `splitplan sql`.
 #pragma once
 
 #include <string>
@@ -8,5 +8,8 @@ namespace splitplan {
 /// Returns false if `script` names the warehouse or the extension, could prevent attaching later, or reads no table, as
 /// `SELECT 1`, the conventional test of a connection. The shell extension detects every other use of the warehouse.
 bool CanDeferWarehouse(const std::string& script);
+
+/// Returns true if a line of `script` is a command of the shell, such as `.once FILE`.
+bool HasDotCommand(const std::string& script);
 
 }  // namespace splitplan

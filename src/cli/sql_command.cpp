@@ -87,9 +87,12 @@ std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
     constexpr auto kSearchPath = "'memory.main,wh.main'";
     const std::string shell_load_sql = std::format("LOAD {}; ", quote_text(GetExtensionPath("splitplan_shell")));
     const bool is_batch = mode == ShellMode::kBatch;
+    const std::string script = is_batch ? ReadScript(arguments) : "";
+    // A dot command can redirect a result or run queries of its own, and both would pass for empty results.
+    const bool marks_results = is_batch && arguments.format == "json" && !HasDotCommand(script);
     const std::string output_sql = std::format("; PRAGMA check_format({}){}", quote_text(arguments.format),
-                                               is_batch && arguments.format == "json" ? "; PRAGMA mark_results" : "");
-    if (is_batch && CanDeferWarehouse(ReadScript(arguments))) {
+                                               marks_results ? "; PRAGMA mark_results" : "");
+    if (is_batch && CanDeferWarehouse(script)) {
         return std::format("{}PRAGMA defer_warehouse({}, {}, {}){}", shell_load_sql, quote_text(load_sql),
                            quote_text(attach_sql), kSearchPath, output_sql);
     }
