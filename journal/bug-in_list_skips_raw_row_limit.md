@@ -6,10 +6,12 @@
 
 **Cause.** The limit of raw rows looked for `IN` after DuckDB had rewritten it to an `OR` of equalities or to a mark join.
 
-**Fix.** Both forms count.
+**Fix.** Both forms count. Every `DISTINCT ON` in a plan with a `MERGE` was exempt too. Now only the outermost ones are, one for each
+unique index of the target, which is the most that the binder adds to an upsert.
 
-**Open**, and not tried. Every `DISTINCT ON` in a plan with a `MERGE` is exempt, although only the one that the binder adds to an upsert should be.
+**Open.** The plan of an upsert has the same form as that of a `MERGE` with its own `DISTINCT ON`. That one is therefore exempt if the
+target has a unique index.
 
-**Cost.** Such a filter needs `splitplan_max_download_bytes` above 1 MiB even if it keeps every row.
+**Cost.** Such a filter or `DISTINCT ON` needs `splitplan_max_download_bytes` above 1 MiB even if it keeps every row.
 
 **Test.** `tests/bugs/security/test_in_list_skips_raw_row_limit.py`

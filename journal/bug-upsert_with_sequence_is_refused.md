@@ -7,14 +7,27 @@ with a `nextval` default, a lateral `unnest` or an `UNPIVOT` of a UDF's result, 
 
 **Cause.** `FindRawDownloads` counted every filter, and operators that the binder adds.
 
-**Fix.** A filter counts only if it has an equality or an `IN` list, or a range above a lateral function such as `json_each`.
-The `DISTINCT ON` of an upsert and the join of a lateral
-`unnest` do not count, and a streaming window lets a `LIMIT` end the download.
+**First fix.** A filter counts only if it has an equality or an `IN` list, or a range above a lateral function such as `json_each`.
+The `DISTINCT ON` of an upsert and the join of a lateral `unnest` do not count, and a streaming window lets a `LIMIT` end the download.
+That let `udf(x) > 5` download a whole table for an empty result, and still refused `udf(note) = note`.
 
-**Open.** The decision precedes the download, and cannot depend on the rows that an opaque function keeps. An equality, join,
-`GROUP BY` or `DISTINCT` on a UDF's result is refused even if it keeps every row. Any other filter downloads its input even if
-it keeps few rows. Counting the kept rows during execution was not tried; it would send at least 1 MiB before a refusal.
+**Second fix.** `COUNT_KEPT_ROWS` counts the rows and bytes that leave the filters and `unnest` operators in a download's own pipeline.
+Before each chunk, the download fails if it has delivered over 1 MiB, of which under 1% of the rows and under half of the bytes were kept.
+There is no race: the pipeline has one thread, DuckDB caches no rows behind a source of fixed order, and read-ahead is not counted.
+Each execution subtracts the counts of the earlier ones. The byte condition protects a filter that keeps a few wide rows.
+An equality without a constant operand is measured too.
 
-**Cost.** Those other filters are bounded only by `max_download_bytes`.
+**Cost.** Between 10 and 16 MiB crossed the socket before such a refusal, because of read-ahead. An equality without a constant operand
+sent nothing before. A filter that discards the first 1 MiB and keeps the later rows, such as a range on the load order, now needs
+`splitplan_max_download_bytes`: the rows read so far do not distinguish it from one that keeps nothing.
 
-**Test.** `tests/bugs/promises/test_upsert_with_sequence_is_refused.py`
+**Open.**
+
+- That filter on later rows.
+- An equality with a constant, an `IN` list, a join, `GROUP BY` or `DISTINCT` on a UDF's result is refused even if it keeps every row.
+  Measuring the first two would replace a refusal that sends nothing with one that sends megabytes.
+- A lateral join, window or sort can read its whole input before the filter above it sees a row, so a count would come too late.
+  A filter there that does not count by its form, such as `LIKE` above `json_each`, downloads its input for an empty result.
+  Counting every such filter would again refuse statements that keep their rows.
+
+**Tests.** `tests/bugs/promises/test_upsert_with_sequence_is_refused.py` and `tests/cluster/test_raw_downloads.py`

@@ -7,6 +7,7 @@
 
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
+#include "extension/bridge/kept_rows.hpp"
 #include "extension/bridge/view_explanation.hpp"
 #include "extension/catalog/pivot_labels.hpp"
 #include "extension/catalog/schema_validation.hpp"
@@ -141,6 +142,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
     MarkBridges(*plan, has_unscanned_tables);
+    AddKeptRowCounters(plan);
     AnnotateExplain(*plan);
 }
 

@@ -104,3 +104,59 @@ def test_prepared_statement_follows_the_setting(counted_client):
     assert counted_client.execute("EXECUTE longest").fetchall() == [(64,)]
     with pytest.raises(duckdb.Error, match="raw rows"):
         counted_client.execute("RESET splitplan_max_download_bytes").execute("EXECUTE longest").fetchall()
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM wh.parcels WHERE copy_text(note) > 'z'",
+        "FROM wh.parcels WHERE copy_text(note) <> note ORDER BY id",
+        "FROM wh.parcels WHERE copy_text(note) = document",
+        "FROM wh.parcels WHERE copy_text(note) IS NULL LIMIT 1",
+        "FROM wh.parcels WHERE length(copy_text(note)) NOT IN (1, 2, 4, 8, 16, 32, 64, 128)",
+        "SELECT unnest(regexp_extract_all(copy_text(note), 'z')) FROM wh.parcels",
+        "CREATE TABLE matches AS FROM wh.parcels WHERE copy_text(note) LIKE '000%'",
+    ],
+)
+def test_discarded_raw_rows_need_the_setting(counted_client, sql):
+    with pytest.raises(duckdb.Error, match=r"DOWNLOAD_LIMIT_EXCEEDED.*raw rows for FILTER"):
+        counted_client.execute(sql).fetchall()
+    counted_client.execute("SET splitplan_max_download_bytes = 1_000_000_000").execute(sql).fetchall()
+    assert get_last_query(counted_client)["rows_downloaded"] == ROW_COUNT
+
+
+def test_filter_that_keeps_two_percent_needs_no_setting(counted_client):
+    sql = "SELECT id FROM wh.parcels WHERE id % 50 < length(copy_text(note)) - 63"
+    assert len(counted_client.execute(sql).fetchall()) == ROW_COUNT // 50
+
+
+@pytest.mark.parametrize("column", ["body", "{'parts': [body, NULL]}"])
+def test_filter_that_keeps_few_wide_rows_needs_no_setting(cluster, counted_client, column):
+    table_name = f"attachments_{len(column)}"
+    sql = f"""SELECT {column} AS content FROM (
+                  SELECT array_to_string([md5(i || '-' || j) FOR j IN range(if(i % 500 = 0, 1000, 0))], '') AS body
+                  FROM range({ROW_COUNT}) r(i))"""
+    cluster.load_query(table_name, sql, "--create")
+    sql = f"FROM wh.{table_name} WHERE length(copy_text(content::VARCHAR)) > 100"
+    assert len(counted_client.execute(sql).fetchall()) == ROW_COUNT // 500
+
+
+def test_each_execution_counts_its_own_kept_rows(counted_client):
+    replacements = []
+    counted_client.create_function(
+        "replace_text", lambda text: replacements[0] if replacements else text, ["VARCHAR"], "VARCHAR"
+    )
+    counted_client.execute("PREPARE nonempty AS SELECT id FROM wh.parcels WHERE replace_text(note) <> ''")
+    for _ in range(2):
+        assert len(counted_client.execute("EXECUTE nonempty").fetchall()) == ROW_COUNT
+        replacements.append("")
+        with pytest.raises(duckdb.Error, match="raw rows"):
+            counted_client.execute("EXECUTE nonempty").fetchall()
+        replacements.clear()
+
+
+def test_discarding_filter_stops_the_download(cluster, counted_client, proxy):
+    cluster.load_query("digests", "SELECT sha256(i::VARCHAR) AS note FROM range(2000000) r(i)", "--create")
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        counted_client.execute("FROM wh.digests WHERE copy_text(note) > 'z'").fetchall()
+    assert proxy.bytes_downloaded < 32 * MAX_RAW_DOWNLOAD_BYTES  # Half of the table.

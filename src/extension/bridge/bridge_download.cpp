@@ -11,6 +11,7 @@
 #include "extension/bridge/input_cache.hpp"
 #include "extension/bridge/upload_policy.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/settings.hpp"
 
 namespace splitplan {
 namespace {
@@ -29,12 +30,42 @@ double EstimateProgressRatio(const duckdb::PhysicalOperator& upload, const Remot
                       kMaxRatio);
 }
 
+/// Applies kMaxRawDownloadBytes to one execution of a download whose pipeline discards nearly all of it.
+class DiscardLimit {
+public:
+    explicit DiscardLimit(const KeptRows& kept_rows)
+        : kept_rows_(kept_rows), initial_row_count_(kept_rows.row_count), initial_byte_count_(kept_rows.byte_count) {}
+
+    /// `total_byte_count` is the download size of the chunks up to this one, rounded down to whole batches.
+    void RecordChunk(uint64_t row_count, uint64_t total_byte_count) {
+        row_count_ += row_count;
+        byte_count_ = total_byte_count;
+    }
+
+    /// The pipeline must have processed the recorded chunks.
+    [[nodiscard]] bool IsExceeded() const {
+        constexpr uint64_t kMaxRowsPerKeptRow = 100;
+        constexpr uint64_t kMaxBytesPerKeptByte = 2;  // A few wide rows can be most of the download.
+        return byte_count_ > kMaxRawDownloadBytes &&
+               row_count_ > kMaxRowsPerKeptRow * (kept_rows_.row_count - initial_row_count_) &&
+               byte_count_ > kMaxBytesPerKeptByte * (kept_rows_.byte_count - initial_byte_count_);
+    }
+
+private:
+    const KeptRows& kept_rows_;
+    uint64_t initial_row_count_;
+    uint64_t initial_byte_count_;
+    uint64_t row_count_ = 0;
+    uint64_t byte_count_ = 0;
+};
+
 struct DownloadState final : duckdb::GlobalSourceState {
     DownloadState(duckdb::ClientContext& context, const duckdb::vector<duckdb::LogicalType>& types)
         : coalescer(context, types) {}
 
     ChunkCoalescer coalescer;
     std::unique_ptr<FragmentReader> reader;
+    std::optional<DiscardLimit> discard_limit;
     std::atomic<bool> has_reader = false;  ///< Publishes `reader` to the thread that draws the progress bar.
 };
 
@@ -46,6 +77,7 @@ public:
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, bridge.types, bridge.estimated_cardinality),
           fragment_(std::move(fragment)),
           remote_description_(remote_description),
+          kept_rows_(bridge.kept_rows),
           shares_pin_(bridge.shares_pin),
           has_unscanned_tables_(bridge.has_unscanned_tables) {}
 
@@ -89,14 +121,24 @@ public:
         if (!state.reader) {
             state.reader = OpenReader(context.client);
             state.has_reader = true;
+            if (kept_rows_ && GetMaxDownloadBytes(context.client) == 0) {
+                state.discard_limit.emplace(*kept_rows_);
+            }
         }
-        return state.coalescer.ReadChunk(chunk, [&](duckdb::DataChunk& rows) {
+        if (state.discard_limit && state.discard_limit->IsExceeded()) {
+            ThrowRawDownloadError(*fragment_, {.reducer_name = "FILTER"});
+        }
+        const auto chunk_result = state.coalescer.ReadChunk(chunk, [&](duckdb::DataChunk& rows) {
             const auto result = state.reader->ReadChunk(rows, input.interrupt_state);
             if (result == duckdb::SourceResultType::FINISHED) {
                 ShowRemoteProfiles(context.client, *this, state.reader->GetStatistics().profiles);
             }
             return result;
         });
+        if (state.discard_limit && chunk.size() > 0) {
+            state.discard_limit->RecordChunk(chunk.size(), state.reader->GetDecodedByteCount());
+        }
+        return chunk_result;
     }
 
     duckdb::ProgressData GetProgress(duckdb::ClientContext& context,
@@ -123,6 +165,7 @@ private:
 
     std::shared_ptr<RemoteFragment> fragment_;
     const duckdb::PhysicalOperator& remote_description_;
+    std::shared_ptr<const KeptRows> kept_rows_;
     bool shares_pin_;
     bool has_unscanned_tables_;
 };

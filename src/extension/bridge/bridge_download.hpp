@@ -3,6 +3,7 @@
 
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
+#include "extension/bridge/kept_rows.hpp"
 #include "planner/placement/remote_fragment.hpp"
 
 namespace splitplan {
@@ -16,6 +17,10 @@ public:
     bool shares_pin = false;
     /// True if the statement was bound to a table whose schema no coordinator will check.
     bool has_unscanned_tables = false;
+    /// Set if the download must fail once its pipeline has discarded too many raw rows.
+    std::shared_ptr<KeptRows> kept_rows;
+
+    [[nodiscard]] bool HasUnlimitedRawRows() const { return fragment_->has_raw_rows && !fragment_->raw_download; }
 
     duckdb::vector<duckdb::ColumnBinding> GetColumnBindings() override { return fragment_->plan->GetColumnBindings(); }
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }

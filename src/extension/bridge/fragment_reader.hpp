@@ -16,6 +16,10 @@ public:
     /// Fills the empty `chunk`. Instead of waiting for the cluster, it returns BLOCKED and signals `task` later.
     duckdb::SourceResultType ReadChunk(duckdb::DataChunk& chunk, const duckdb::InterruptState& task);
     [[nodiscard]] QueryStatistics GetStatistics() const { return runner_.GetStatistics(); }
+    /// Returns the size of the batches before that of the last chunk.
+    [[nodiscard]] uint64_t GetDecodedByteCount() const {
+        return remote_result_ == nullptr ? 0 : remote_result_->GetDecodedByteCount();
+    }
     /// Thread-safe.
     [[nodiscard]] uint32_t GetProgressPercent() const {
         return remote_result_ == nullptr ? 100 : remote_result_->GetProgressPercent();

@@ -18,9 +18,6 @@
 namespace splitplan {
 namespace {
 
-/// The limit of a RawDownload while splitplan_max_download_bytes is 0.
-constexpr uint64_t kMaxRawDownloadBytes = 1 << 20;
-
 /// Returns nullptr unless kMaxRawDownloadBytes applies to `plan`. An upload strategy measures the plans that it
 /// derives.
 const RawDownload* FindLimitedDownload(duckdb::ClientContext& context, const RemoteFragment& fragment,
@@ -28,17 +25,6 @@ const RawDownload* FindLimitedDownload(duckdb::ClientContext& context, const Rem
     return fragment.raw_download && &plan == fragment.plan.get() && GetMaxDownloadBytes(context) == 0
                ? &*fragment.raw_download
                : nullptr;
-}
-
-[[noreturn]] void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download) {
-    throw Error(
-        ErrorCode::kDownloadLimitExceeded,
-        "the statement would download over {} bytes of raw rows for {} to filter or aggregate, because {:.200}; "
-        "filter or aggregate those rows first in a subquery without client-only functions, call a function on "
-        "local columns in a subquery on the local table, and use TRY_CAST behind a client-only function; or "
-        "permit the download with SET splitplan_max_download_bytes = 1_000_000_000, up to the cluster's "
-        "max_download_bytes",
-        kMaxRawDownloadBytes, download.reducer_name, fragment.local_reason);
 }
 
 std::string SerializeRemotePlan(duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads) {
@@ -92,6 +78,17 @@ void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count, u
 }
 
 }  // namespace
+
+void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download) {
+    throw Error(
+        ErrorCode::kDownloadLimitExceeded,
+        "the statement would download over {} bytes of raw rows for {} to filter or aggregate, because {:.200}; "
+        "filter or aggregate those rows first in a subquery without client-only functions, call a function on "
+        "local columns in a subquery on the local table, and use TRY_CAST behind a client-only function; or "
+        "permit the download with SET splitplan_max_download_bytes = 1_000_000_000, up to the cluster's "
+        "max_download_bytes",
+        kMaxRawDownloadBytes, download.reducer_name, fragment.local_reason);
+}
 
 RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment& fragment,
                            duckdb::LogicalOperator& plan, const std::vector<SharedUpload>& uploads)

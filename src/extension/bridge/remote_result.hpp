@@ -11,6 +11,11 @@
 
 namespace splitplan {
 
+/// The limit of raw rows while splitplan_max_download_bytes is 0.
+inline constexpr uint64_t kMaxRawDownloadBytes = 1 << 20;
+
+[[noreturn]] void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download);
+
 /// Runs a plan on the snapshot of the client's transaction. Nothing is sent before the first ReadChunk, and destruction
 /// cancels the remote work. Not thread-safe.
 class RemoteResult {
@@ -25,6 +30,8 @@ public:
     duckdb::DataChunk* ReadChunk(const std::function<void()>& on_ready);
     void Cancel() { query_.Cancel(); }
     [[nodiscard]] QueryStatistics GetStatistics() const;
+    /// Returns the size of the batches before that of the last chunk.
+    [[nodiscard]] uint64_t GetDecodedByteCount() const { return byte_count_ - batch_.size(); }
     /// Thread-safe.
     [[nodiscard]] uint32_t GetProgressPercent() const { return query_.GetProgressPercent(); }
 

@@ -172,6 +172,7 @@ private:
         parts.fragment.possible_labels = options_.possible_labels;
         parts.fragment.local_reason = DescribeConsumer(consumer);
         if (const auto raw = raw_downloads_.find(plan.get()); raw != raw_downloads_.end() && !is_deduplicated) {
+            parts.fragment.has_raw_rows = true;
             parts.fragment.raw_download = raw->second;
         }
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);

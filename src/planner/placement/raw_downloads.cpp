@@ -1,16 +1,21 @@
 #include "planner/placement/raw_downloads.hpp"
 
+#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
 #include <duckdb/execution/operator/aggregate/physical_streaming_window.hpp>
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_merge_into.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
+#include <duckdb/storage/table_storage_info.hpp>
 
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/download_reduction.hpp"
@@ -51,31 +56,44 @@ bool IsInListMark(LogicalOperator& filter, const duckdb::Expression& predicate) 
            });
 }
 
-/// Returns true if `node` is a filter with an equality, or with a range above a lateral call, which blocks its
-/// pushdown. Other predicates are assumed to keep most rows.
-bool IsSelectiveFilter(LogicalOperator& node) {
+bool IsSelectivePredicate(LogicalOperator& node, const ExpressionPointer& predicate) {
     using enum duckdb::ExpressionType;
+    switch (predicate->type) {
+        case COMPARE_EQUAL:
+        case COMPARE_IN:
+        case COMPARE_NOT_DISTINCT_FROM:
+            return true;
+        case CONJUNCTION_OR:  // DuckDB's form of a short IN list.
+            return std::ranges::all_of(predicate->Cast<duckdb::BoundConjunctionExpression>().children,
+                                       [](const auto& term) { return term->type == COMPARE_EQUAL; });
+        case BOUND_COLUMN_REF:
+            return IsInListMark(node, *predicate);
+        case COMPARE_BETWEEN:
+        case COMPARE_GREATERTHAN:
+        case COMPARE_GREATERTHANOREQUALTO:
+        case COMPARE_LESSTHAN:
+        case COMPARE_LESSTHANOREQUALTO:
+            return ContainsOperator(node, IsLateralCall);
+        default:
+            return false;
+    }
+}
+
+/// Returns true if `node` is a filter with an equality, or with a range above a lateral call, which blocks its
+/// pushdown.
+bool IsSelectiveFilter(LogicalOperator& node) {
     return node.type == LOGICAL_FILTER && std::ranges::any_of(node.expressions, [&](const auto& predicate) {
-               switch (predicate->type) {
-                   case COMPARE_EQUAL:
-                   case COMPARE_IN:
-                   case COMPARE_NOT_DISTINCT_FROM:
-                       return true;
-                   case CONJUNCTION_OR:  // DuckDB's form of a short IN list.
-                       return std::ranges::all_of(
-                           predicate->template Cast<duckdb::BoundConjunctionExpression>().children,
-                           [](const auto& term) { return term->type == COMPARE_EQUAL; });
-                   case BOUND_COLUMN_REF:
-                       return IsInListMark(node, *predicate);
-                   case COMPARE_BETWEEN:
-                   case COMPARE_GREATERTHAN:
-                   case COMPARE_GREATERTHANOREQUALTO:
-                   case COMPARE_LESSTHAN:
-                   case COMPARE_LESSTHANOREQUALTO:
-                       return ContainsOperator(node, IsLateralCall);
-                   default:
-                       return false;
-               }
+               return IsSelectivePredicate(node, predicate);
+           });
+}
+
+/// Returns true if `node` is a filter whose selective predicates have no constant operand, as `clean(note) = note`.
+/// Their form does not tell how many rows they keep.
+bool HasUnknownSelectivity(LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER && std::ranges::all_of(node.expressions, [&](const auto& predicate) {
+               const auto* comparison = dynamic_cast<const duckdb::BoundComparisonExpression*>(predicate.get());
+               return !IsSelectivePredicate(node, predicate) ||
+                      (comparison != nullptr && !comparison->left->IsFoldable() && !comparison->right->IsFoldable());
            });
 }
 
@@ -83,11 +101,21 @@ bool ExpandsRows(LogicalOperator& node) {
     return node.type == LOGICAL_UNNEST || (node.type == LOGICAL_GET && !node.children.empty());
 }
 
-/// Returns true if `node` can be the DISTINCT ON that the binder adds to an upsert, which it binds as a MERGE.
-bool IsUpsertDeduplication(LogicalOperator& plan, const LogicalOperator& node) {
+bool IsDistinctOn(const LogicalOperator& node) {
     return node.type == LOGICAL_DISTINCT &&
-           node.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT_ON &&
-           ContainsOperator(plan, [](LogicalOperator& other) { return other.type == LOGICAL_MERGE_INTO; });
+           node.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT_ON;
+}
+
+/// The binder turns an upsert into a MERGE, and adds at most one DISTINCT ON per unique index above its source.
+size_t CountUpsertKeys(duckdb::ClientContext& context, LogicalOperator& plan) {
+    size_t key_count = 0;
+    VisitOperators(plan, [&](LogicalOperator& node) {
+        if (node.type == LOGICAL_MERGE_INTO && ContainsOperator(node, IsDistinctOn)) {
+            const auto storage = node.Cast<duckdb::LogicalMergeInto>().table.GetStorageInfo(context);
+            key_count = std::ranges::count(storage.index_info, true, &duckdb::IndexInfo::is_unique);
+        }
+    });
+    return key_count;
 }
 
 bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
@@ -159,6 +187,7 @@ public:
                 cte_definitions_[node.Cast<duckdb::LogicalCTE>().table_index] = node.children[0].get();
             }
         });
+        FindUpsertDeduplications(plan_, CountUpsertKeys(binder_.context, plan_));
         VisitOperator(plan_, {}, false);
         return std::move(downloads_);
     }
@@ -167,18 +196,33 @@ private:
     struct Reducer {
         const LogicalOperator* node;
         std::vector<const LogicalOperator*> reduced_downloads;  ///< The cluster has applied its condition to these.
+        /// The client counts the rows that it keeps of the visited operator, and limits that download during execution.
+        bool is_measured = false;
     };
     using Reducers = std::vector<Reducer>;  ///< Outermost first.
+
+    /// Collects the `key_count` outermost DISTINCT ON operators on each path from `node`.
+    void FindUpsertDeduplications(LogicalOperator& node, size_t key_count) {
+        if (key_count > 0 && IsDistinctOn(node)) {
+            upsert_deduplications_.insert(&node);
+            --key_count;
+        }
+        for (auto& child : node.children) {
+            FindUpsertDeduplications(*child, key_count);
+        }
+    }
 
     /// `feeds_limit` is true if a LIMIT can end the execution of `node`.
     void VisitOperator(LogicalOperator& node, const Reducers& reducers, bool feeds_limit) {
         const auto reducer = std::ranges::find_if(reducers | std::views::reverse, [&](const Reducer& candidate) {
-            return std::ranges::count(candidate.reduced_downloads, &node) == 0 &&
+            return std::ranges::count(candidate.reduced_downloads, &node) == 0 && !candidate.is_measured &&
                    (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
         });
-        const bool is_reduced = reducer != reducers.rend();
-        if (is_reduced && HasRawRows(node)) {
-            downloads_[&node] = {.reducer_name = reducer->node->GetName(), .feeds_limit = feeds_limit};
+        if (HasRawRows(node)) {
+            auto& download = downloads_[&node];
+            if (reducer != reducers.rend()) {
+                download = RawDownload{.reducer_name = reducer->node->GetName(), .feeds_limit = feeds_limit};
+            }
         }
         if (node.type == LOGICAL_CTE_REF) {
             // A reader that keeps all rows relates the size of the definition to that of the result.
@@ -194,9 +238,14 @@ private:
             const bool is_definition = node.type == LOGICAL_MATERIALIZED_CTE && index == 0;
             Reducers child_reducers =
                 is_definition ? cte_reducers_[node.Cast<duckdb::LogicalCTE>().table_index] : reducers;
-            if (CanReduceRows(node, index) && !IsUpsertDeduplication(plan_, node)) {
+            if (CanReduceRows(node, index) && !upsert_deduplications_.contains(&node)) {
                 child_reducers.push_back(
-                    {.node = &node, .reduced_downloads = ListReducedDownloads(binder_, plan_, sites_, node, index)});
+                    {.node = &node,
+                     .reduced_downloads = ListReducedDownloads(binder_, plan_, sites_, node, index),
+                     .is_measured = HasUnknownSelectivity(node)});
+            }
+            for (auto& child_reducer : child_reducers) {
+                child_reducer.is_measured &= index == 0 && IsUnbufferedOperator(node);
             }
             VisitOperator(child, child_reducers,
                           node.type == LOGICAL_LIMIT || (feeds_limit && StreamsRows(binder_.context, node, index)));
@@ -232,10 +281,19 @@ private:
     std::map<duckdb::idx_t, LogicalOperator*> cte_definitions_;
     std::map<duckdb::idx_t, Reducers> cte_reducers_;  ///< Those of a reader, by CTE index.
     std::unordered_map<const LogicalOperator*, bool> has_raw_rows_;
+    std::set<const LogicalOperator*> upsert_deduplications_;
     RawDownloads downloads_;
 };
 
 }  // namespace
+
+bool IsUnbufferedOperator(const LogicalOperator& node) {
+    // Any other join can spill its probe side.
+    const bool is_in_list = node.type == LOGICAL_COMPARISON_JOIN &&
+                            node.Cast<duckdb::LogicalJoin>().join_type == JoinType::MARK &&
+                            node.children[1]->type == LOGICAL_CHUNK_GET;
+    return node.type == LOGICAL_FILTER || node.type == LOGICAL_PROJECTION || node.type == LOGICAL_UNNEST || is_in_list;
+}
 
 RawDownloads FindRawDownloads(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites) {
     return RawDownloadFinder(binder, plan, sites).FindDownloads();

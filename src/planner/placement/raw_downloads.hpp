@@ -9,10 +9,13 @@
 
 namespace splitplan {
 
-using RawDownloads = std::unordered_map<const duckdb::LogicalOperator*, RawDownload>;
+using RawDownloads = std::unordered_map<const duckdb::LogicalOperator*, std::optional<RawDownload>>;
 
-/// Returns the remote operators of `plan` that yield raw rows of a table, and that have an ancestor which filters or
-/// aggregates those rows.
+/// Returns true if `node` yields all its output for one chunk of its first child before it reads the next.
+bool IsUnbufferedOperator(const duckdb::LogicalOperator& node);
+
+/// Returns the remote operators of `plan` that yield raw rows of a table. The value is set for those with an ancestor
+/// that is expected to reduce those rows.
 RawDownloads FindRawDownloads(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const SiteAssignment& sites);
 
 }  // namespace splitplan

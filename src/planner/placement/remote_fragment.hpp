@@ -75,6 +75,7 @@ struct RemoteFragment {
     std::vector<DownloadColumn> downloads;
     /// Why the operator that consumes the download runs on the client. Empty if it is the query's result.
     std::string local_reason;
+    bool has_raw_rows = false;  ///< It yields rows of a table that no aggregate, DISTINCT or LIMIT has reduced.
     std::optional<RawDownload> raw_download;
     std::string view_description;  ///< For EXPLAIN: the materialized views that the plan would and would not read.
     /// The statement's constant strings before placement, if they can derive from ENUM labels.

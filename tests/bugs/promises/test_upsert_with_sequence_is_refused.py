@@ -43,9 +43,10 @@ def test_upsert_with_sequence_default(parcels_cluster, upsert_name):
         "UNPIVOT (SELECT id, copy_text(note) AS note FROM wh.parcels) ON note",
         "FROM wh.parcels WHERE copy_text(note) <> ''",
         "SELECT id, part FROM wh.parcels, range(length(copy_text(note)) // 64) t(part)",
-        pytest.param("FROM wh.parcels WHERE copy_text(note) = note", marks=OPEN_MARK),
+        "FROM wh.parcels WHERE copy_text(note) = note",
+        pytest.param("FROM wh.parcels WHERE length(copy_text(note)) = 64", marks=OPEN_MARK),
     ],
-    ids=["lateral_unnest", "unpivot", "filter", "lateral_range", "equality"],
+    ids=["lateral_unnest", "unpivot", "filter", "lateral_range", "equality", "constant_equality"],
 )
 def test_result_with_every_downloaded_row(parcels_cluster, sql):
     assert len(connect_client(parcels_cluster).execute(sql).fetchall()) == ROW_COUNT
@@ -65,7 +66,26 @@ def test_limit_above_streaming_window(parcels_cluster):
     assert len(connect_client(parcels_cluster).execute(sql).fetchall()) == 10
 
 
-@OPEN_MARK
 def test_selective_inequality_is_refused(parcels_cluster):
     with pytest.raises(duckdb.Error, match="raw rows"):
         connect_client(parcels_cluster).execute("FROM wh.parcels WHERE copy_text(note) < '0001'").fetchall()
+
+
+@OPEN_MARK
+def test_filter_that_keeps_only_later_rows(parcels_cluster):
+    sql = "FROM wh.parcels WHERE copy_text(id::VARCHAR)::BIGINT >= 60000"
+    assert len(connect_client(parcels_cluster).execute(sql).fetchall()) == ROW_COUNT - 60_000
+
+
+@OPEN_MARK
+@pytest.mark.parametrize(
+    "source",
+    [
+        "json_each(to_json([note])) WHERE value LIKE 'x%'",
+        "unnest(string_split(copy_text(note), ' ')) t(word) WHERE word > 'z'",
+    ],
+    ids=["json_each", "unnest"],
+)
+def test_selective_filter_above_lateral_join_is_refused(parcels_cluster, source):
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connect_client(parcels_cluster).execute(f"SELECT note FROM wh.parcels, {source}").fetchall()

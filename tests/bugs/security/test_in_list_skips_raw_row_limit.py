@@ -27,10 +27,34 @@ def test_raw_download_is_refused(parcels_cluster, predicate_name):
         connection.execute(f"FROM wh.parcels {PREDICATES[predicate_name]}").fetchall()
 
 
-@pytest.mark.xfail(reason="in_list_skips_raw_row_limit", strict=True)
 def test_distinct_on_in_merge_is_refused(parcels_cluster):
     connection = parcels_cluster.connect().execute("CREATE TABLE samples (note VARCHAR)")
     connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
     source = "SELECT DISTINCT ON (copy_text(note)[1]) note FROM wh.parcels"
     with pytest.raises(duckdb.Error, match="raw rows"):
         connection.execute(f"MERGE INTO samples USING ({source}) USING (note) WHEN NOT MATCHED THEN INSERT")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT OR IGNORE INTO samples {source}",
+        pytest.param(
+            "MERGE INTO samples USING ({source}) USING (note) WHEN NOT MATCHED THEN INSERT",
+            marks=pytest.mark.xfail(reason="in_list_skips_raw_row_limit", strict=True),
+        ),
+    ],
+    ids=["upsert", "merge"],
+)
+def test_distinct_on_is_refused_for_target_with_key(parcels_cluster, sql):
+    connection = parcels_cluster.connect().execute("CREATE TABLE samples (note VARCHAR PRIMARY KEY)")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connection.execute(sql.format(source="SELECT DISTINCT ON (copy_text(note)[1]) note FROM wh.parcels"))
+
+
+def test_upsert_with_two_keys_is_not_refused(parcels_cluster):
+    connection = parcels_cluster.connect().execute("CREATE TABLE samples (id BIGINT PRIMARY KEY, note VARCHAR UNIQUE)")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    sql = "INSERT OR IGNORE INTO samples SELECT id, copy_text(note) FROM wh.parcels"
+    assert connection.execute(sql).fetchall() == [(100_000,)]
