@@ -33,6 +33,7 @@ void LinkDuckDbHooks() {
     LinkMemoryFaultHooks();
     LinkAggregateStateHooks();
     LinkAggregateFinalizerHooks();
+    LinkParquetDecoderHooks();
 }
 
 }  // namespace splitplan

@@ -12,6 +12,8 @@ void LinkMemoryFaultHooks();
 void LinkAggregateStateHooks();
 /// The same for aggregate_finalizers.cpp.
 void LinkAggregateFinalizerHooks();
+/// The same for parquet_decoder_hooks.cpp.
+void LinkParquetDecoderHooks();
 
 /// Returns the definition of `symbol` in libduckdb. Throws INTERNAL.
 void* FindOriginalAddress(const char* symbol);

@@ -4,6 +4,7 @@
 #include <duckdb/common/multi_file/multi_file_reader.hpp>
 #include <duckdb/common/types/bignum.hpp>
 #include <duckdb/planner/expression_binder.hpp>
+#include <parquet_multi_file_info.hpp>
 #include <parquet_reader.hpp>
 
 #include <ranges>
@@ -224,6 +225,20 @@ std::string FormatDecimal(duckdb::string_t bytes, int32_t scale) {
     return is_negative ? "-" + text : text;
 }
 
+/// Most errors of DuckDB's decoders name no file.
+void ScanParquetFiles(duckdb::ClientContext& context, duckdb::TableFunctionInput& input, duckdb::DataChunk& output) {
+    try {
+        duckdb::MultiFileFunction<duckdb::ParquetMultiFileInfo>::MultiFileScan(context, input, output);
+    } catch (const std::exception& exception) {
+        const duckdb::ErrorData error(exception);
+        const auto& reader = input.local_state->Cast<duckdb::MultiFileLocalState>().reader;
+        if (!reader || error.RawMessage().find(reader->GetFileName()) != std::string::npos) {
+            throw;
+        }
+        error.Throw(std::format("file '{}': ", reader->GetFileName()));
+    }
+}
+
 void RegisterPhysicalReader(IngestSession& session) {
     duckdb::ExtensionLoader loader(*session.GetDatabase().instance, "splitplan");
     if (loader.TryGetTableFunction(kReaderName)) {
@@ -232,6 +247,7 @@ void RegisterPhysicalReader(IngestSession& session) {
     duckdb::TableFunctionSet functions(kReaderName);
     for (auto function : loader.GetTableFunction("read_parquet").functions.functions) {
         function.name = kReaderName;
+        function.function = ScanParquetFiles;
         function.get_multi_file_reader = [](const duckdb::TableFunction&) { return PhysicalFileReader().Copy(); };
         functions.AddFunction(std::move(function));
     }

@@ -1,6 +1,6 @@
 """The verification of a malformed segment must refuse the commit, and must not crash the coordinator."""
 
-import subprocess
+import struct
 import uuid
 
 import pytest
@@ -8,6 +8,7 @@ import pytest
 from bugs.access_support import CallError, WriteClient, create_token
 from bugs.operator_support import SMALL_CLUSTER
 from harness.cluster import REPOSITORY_ROOT, connect_plain_duckdb
+from harness.parquet_editing import FALSE, I32, STRUCT, EditableParquetFile, encode_varint
 
 ROWS = (
     "SELECT i AS id, 's' || (i % 3) AS note, [i, NULL, i + 1] AS l, {'a': i::INT, 'b': ['x' || i]} AS s, "
@@ -63,12 +64,68 @@ def test_intact_segment_control(start_cluster, monkeypatch, tmp_path):
     assert commit_segment(start_cluster, monkeypatch, write_segment(tmp_path / "segment", "v1")) == ("", 0)
 
 
-@pytest.mark.xfail(
-    reason="malformed_segment_crashes_coordinator", strict=False, raises=(AssertionError, subprocess.TimeoutExpired)
-)
+def check_load_is_refused(cluster, path, cause):
+    """The first file is intact, so the error must name the second."""
+    result = cluster.run_command("load", "malformed", *sorted(path.parent.iterdir()), "--create", check=False)
+    assert result.returncode == 1
+    assert result.stderr.startswith(f"INVALID_INPUT: file '{path}': ")
+    assert cause in result.stderr
+
+
 def test_load_refuses_zero_delta_block_size(small_cluster, tmp_path):
-    """Not strict, because the effect of the buffer overflow depends on the heap's layout."""
-    path = tmp_path / "malformed.parquet"
-    write_malformed_segment(path)
-    result = small_cluster.run_command("load", "malformed_delta", path, "--create", check=False, timeout=120)
-    assert "INVALID_INPUT" in result.stderr
+    write_segment(tmp_path / "intact.parquet", "v2")
+    write_malformed_segment(tmp_path / "malformed.parquet")
+    check_load_is_refused(small_cluster, tmp_path / "malformed.parquet", "block_size=0")
+
+
+def replace_values(values):
+    """Keeps the definition levels of a data page."""
+    return lambda header, content: content[: 4 + struct.unpack_from("<I", content)[0]] + values
+
+
+def encode_delta_header(block_size, value_count):
+    return b"".join(map(encode_varint, (block_size, 1, value_count, 2))) + bytes(100)
+
+
+def continue_list(header, content):
+    return struct.pack("<I", 2) + b"\x50\x01" + content[4 + struct.unpack_from("<I", content)[0] :]
+
+
+def convert_to_oversized_version_2(header, content):
+    header[1] = (I32, 3)
+    header[2] = (I32, 1)
+    header[8] = (STRUCT, {1: header.pop(5)[1][1], **dict.fromkeys(range(2, 7), (I32, 0)), 7: (FALSE, b"")})
+    return content + bytes(1 << 20)
+
+
+MALFORMED_PAGES = {
+    "block_size=0": ("i * i", replace_values(encode_delta_header(0, 40))),
+    f"block_size={1 << 40}": ("'x' || i", replace_values(encode_delta_header(1 << 40, 40))),
+    f"value_count={1 << 62}": ("'x' || i", replace_values(encode_delta_header(1 << 20, 1 << 62))),
+    "bit_width=63": ("'x' || i % 2", replace_values(b"\x3f\x0b" + bytes(400))),
+    "repetition_level=1": ("[i]", continue_list),
+    "uncompressed_page_size=1": ("i", convert_to_oversized_version_2),
+    "Out of buffer": ("'x' || i", replace_values(b"")),
+}
+
+
+@pytest.mark.parametrize("cause", MALFORMED_PAGES)
+def test_load_refuses_malformed_page(small_cluster, tmp_path, cause):
+    expression, transform_data_page = MALFORMED_PAGES[cause]
+    compression = "snappy" if transform_data_page is convert_to_oversized_version_2 else "uncompressed"
+    with connect_plain_duckdb(threads=1, memory_limit="4GB", max_temp_directory_size="1GB") as connection:
+        for name in ("intact", "malformed"):
+            connection.execute(
+                f"COPY (SELECT {expression} AS value FROM range(40) t(i)) TO '{tmp_path}/{name}.parquet' "
+                f"(COMPRESSION {compression}, PARQUET_VERSION v2, WRITE_BLOOM_FILTER false)"
+            )
+
+    def transform_page(header, content):
+        content = transform_data_page(header, content) if 5 in header else content
+        if compression == "uncompressed":
+            header[2] = (I32, len(content))
+        return content
+
+    file = EditableParquetFile(tmp_path / "malformed.parquet")
+    file.transform_pages(transform_page)
+    check_load_is_refused(small_cluster, file.write_file(), cause)
