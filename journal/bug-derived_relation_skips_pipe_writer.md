@@ -8,11 +8,13 @@ and lost the first's without an error. With one writer, these, `len` and `SUMMAR
 **Cause.** Each derivation binds the SQL again outside a statement, and e9c4844 took that binding for a reader of the
 next writer. It also refused the two bindings of `SUMMARIZE`.
 
-**Fix.** Every binding outside a statement gets the pending recording, as does a statement that directly follows. Two
-calls in a statement share one writer again.
+**Fix.** Every binding outside a statement gets the pending recording, as does a statement that reads the relation
+by variable. Two calls in a statement share one writer again.
 
 **Open.** As in DuckDB, the creation of a view consumes a writer without an error. So does a relation that is not
-executed, if a later SQL statement reads the next writer.
+executed, if a later SQL statement reads the next writer. Giving that statement the first writer is
+pipe_replays_previous_writer, and an error would refuse programs that DuckDB runs. A view keeps only its SQL, so its
+reader cannot be told from a new statement on the pipe.
 
 **Cost.** [pipe_replays_previous_writer](bug-pipe_replays_previous_writer.md) is open again.
 

@@ -9,10 +9,15 @@ rows.
 **Cause.** The fix of rebind_consumes_pipe replays a pipe until a query ends, and the binding of a relation is not a
 query.
 
-**Fix.** None. The bug is open: the next relation, or a statement that directly follows, gets the recording of the
-relation that was not executed. Only after another statement has ended does a SQL statement read the next writer. A
-statement's type is known only after its first planning attempt, so that attempt replays the recording, and
-`PipeRegistry` then requests a rebind.
+**Fix.** Partial. A SQL statement that does not read the relation by variable reads the next writer, as in DuckDB, or
+fails with the cause if there is none. A statement's type is known only after its first planning attempt, so that attempt
+replays the recording, and `PipeRegistry` then requests a rebind.
+
+**Open.** The next relation still gets the recording. DuckDB binds `relation.filter(...)` and a new
+`connection.sql(...)` alike: outside a statement, with the same call, and without telling an extension which relation is
+bound or destroyed. With a second writer waiting, the first must return writer 1 and the second writer 2, so an error in
+that state would also refuse every derived relation. A statement that directly follows and reads any relation by variable
+also gets the recording, because that relation can read the pending one through a further variable.
 
 **Failed attempt.** e9c4844 gave the recording only to the relation's execution or variable, and refused two calls in a
 statement. A derived relation then lost a writer's rows; see
@@ -22,6 +27,7 @@ statement. A derived relation then lost a writer's rows; see
 statement reads by its variable. The binder's mode tells a derived relation from `connection.sql`, but not from
 `connection.view`. Refusing every second open in one attempt broke `SUMMARIZE`, which binds one call twice.
 
-**Cost.** After an unexecuted relation and another statement, a SQL statement fails if its writer is over 10 s late.
+**Cost.** After an unexecuted relation, a SQL statement fails if its writer is over 10 s late. So `sql(text).columns` and
+then `execute(text)` need two writers, as in DuckDB.
 
 **Test.** `tests/bugs/wrong_answers/test_pipe_replays_previous_writer.py`

@@ -113,6 +113,7 @@ PipeSource PipeRegistry::OpenNamedPipe(ClientContext& context, const PipeId& id,
 
 void PipeRegistry::RecordRelationReference(const duckdb::TableRef& relation) {
     const std::scoped_lock lock(mutex_);
+    has_relation_reference_ = true;
     for (auto& [id, pending] : pending_pipes_) {
         // The path in the SQL can be relative to the home directory.
         const std::string file_name = std::filesystem::path(pending.pipe->GetPath()).filename();
@@ -129,6 +130,7 @@ bool PipeRegistry::CanRequestRebind() {
     has_planning_error_ = false;
     if (!is_prepared_execution_) {
         statement_type_.reset();
+        has_relation_reference_ = false;
         // No query ends after a preparation that fails in a transaction, or that is not executed.
         for (auto& [id, entry] : entries_) {
             if (entry.current_pipe && entry.follows_planning_error) {
@@ -172,6 +174,11 @@ RebindQueryInfo PipeRegistry::OnPlanningError(ClientContext& /*context*/, duckdb
 RebindQueryInfo PipeRegistry::OnFinalizePrepare(ClientContext& /*context*/, duckdb::PreparedStatementData& statement,
                                                 duckdb::PreparedStatementMode /*mode*/) {
     const std::scoped_lock lock(mutex_);
+    if (statement.statement_type != StatementType::RELATION_STATEMENT && !has_relation_reference_) {
+        for (auto& [id, pending] : pending_pipes_) {
+            pending.is_outdated |= pending.is_used;
+        }
+    }
     return RecordStatementType(statement.statement_type);
 }
 

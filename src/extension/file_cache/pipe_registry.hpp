@@ -58,7 +58,7 @@ private:
 
     struct PendingPipe {
         std::shared_ptr<RecordedPipe> pipe;
-        bool is_outdated = false;     ///< Another statement has ended since its relation was last bound.
+        bool is_outdated = false;     ///< Another statement has followed the last binding of its relation.
         bool is_referenced = false;   ///< The running binding reads its relation by variable.
         bool is_used = false;         ///< The running statement has opened it.
         bool is_uncommitted = false;  ///< The transaction that only binds its relation has not ended.
@@ -80,6 +80,8 @@ private:
     bool is_prepared_execution_ = false;
     std::atomic<bool> is_first_attempt_ = false;
     bool has_planning_error_ = false;
+    /// The running statement reads a relation by variable. That relation can read a pending one by variable in turn.
+    bool has_relation_reference_ = false;
 };
 
 }  // namespace splitplan

@@ -42,7 +42,6 @@ BINDINGS = [inspect_relation, inspect_csv_relation, fail_binding_in_transaction]
 OPEN_BUG = pytest.mark.xfail(reason="pipe_replays_previous_writer", strict=True, raises=AssertionError)
 
 
-@OPEN_BUG
 @pytest.mark.parametrize("bind_statement", BINDINGS)
 def test_statement_after_unexecuted_binding(small_cluster, tmp_path, bind_statement):
     assert read_second_writer(small_cluster, tmp_path / "input", bind_statement, runs_other_statement=False) == [(2,)]
@@ -112,3 +111,25 @@ def test_relation_without_detection_after_unexecuted_relation(small_cluster, tmp
             f"FROM read_csv('{path}', header = true, auto_detect = false, columns = {{id: 'INT'}})"
         )
         assert relation.fetchall() == [(2,)]
+
+
+def test_variable_of_variable_keeps_its_writer(small_cluster, tmp_path):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+    with small_cluster.connect() as connection:
+        start_writer(path, 1)
+        inner_rows = connection.sql(f"FROM read_csv('{path}')")  # noqa: F841
+        outer_rows = connection.sql("FROM inner_rows")  # noqa: F841
+        assert connection.execute("FROM outer_rows").fetchall() == [(1,)]
+
+
+@OPEN_BUG
+def test_statement_with_unrelated_variable(small_cluster, tmp_path):
+    path = tmp_path / "input"
+    os.mkfifo(path)
+    with small_cluster.connect() as connection:
+        other_rows = connection.sql("SELECT 7")  # noqa: F841
+        start_writer(path, 1)
+        inspect_relation(connection, path)
+        start_writer(path, 2)
+        assert connection.execute(f"FROM other_rows, read_csv('{path}')").fetchall() == [(7, 2)]
