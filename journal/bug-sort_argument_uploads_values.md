@@ -12,6 +12,8 @@ their argument with their default, as `COALESCE` does.
 
 **Open**, and not tried. DuckDB rewrites an ordered `first` to one `create_sort_key` call, which reads the values if its keys come from both
 sides. `arg_min` with a count reads its key's values too. The operator of a wide `PIVOT` matches its labels as text.
+Ranks inside `create_sort_key` would need that call to be bound again, which applies collations to its other keys a second time. That risk of
+a wrong order was judged worse than an upload that `EXPLAIN` shows.
 
 **Cost.** The client sorts the distinct values of such a key.
 

@@ -10,11 +10,12 @@ constants.
 DuckDB keeps one column for `count(*)`, and all columns of a materialized CTE. Constants got ids only in a branch that was a projection.
 
 **Fix.** `ClearUnreadUploads` replaces the unread columns of unions and of projections in CTEs with NULL, if they could come from an upload.
-The analysis follows nested `UNION ALL` branches to their constants.
+The analysis follows nested `UNION ALL` branches to their constants. The window and aggregate calls directly below such a projection
+are removed if nothing reads them any more.
 
 **Cost.** An unread expression of such a CTE no longer raises its errors.
 
-**Still open.** An unread window or aggregate call in a shared CTE still uploads its operands. Removing one changes the column numbers of
-its operator, which has not been tried.
+**Still open.** An unread window or aggregate call in a shared CTE still uploads its operands if its `SELECT` also has a subquery or an
+`unnest` that follows the call. The removal passes only filters and windows; renumbering the columns of a join has not been tried.
 
 **Test.** `tests/bugs/security/test_union_uploads_unused_values.py`

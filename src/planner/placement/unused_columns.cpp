@@ -1,6 +1,7 @@
 #include "planner/placement/unused_columns.hpp"
 
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
@@ -8,6 +9,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/site_assignment.hpp"
@@ -84,6 +86,67 @@ void PruneSubtree(const SiteAssignment& sites, LogicalOperator& node, const Bind
     }
 }
 
+/// Removes the calls of the window or aggregate operator `node` that no expression of `readers` refers to. `readers`
+/// must be all the operators that can see its output columns.
+void RemoveUnreadCalls(duckdb::ClientContext& context, LogicalOperator& node,
+                       const std::vector<LogicalOperator*>& readers) {
+    const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&node);
+    const auto table_index = aggregate != nullptr ? aggregate->aggregate_index : node.GetTableIndex()[0];
+    BindingList read_columns;
+    for (auto* reader : readers) {
+        VisitExpressions(*reader, [&](duckdb::Expression& expression) {
+            if (const auto column = GetReferencedBinding(expression)) {
+                read_columns.push_back(*column);
+            }
+        });
+    }
+    const size_t call_count = node.expressions.size();
+    BindingList old_columns;
+    BindingList new_columns;
+    ExpressionList calls = std::exchange(node.expressions, {});
+    for (size_t index = 0; index < call_count; ++index) {
+        if (FindBinding(read_columns, {table_index, index}) || calls[index]->IsVolatile()) {
+            old_columns.emplace_back(table_index, index);
+            new_columns.emplace_back(table_index, node.expressions.size());
+            node.expressions.push_back(std::move(calls[index]));
+        }
+    }
+    if (node.expressions.size() == call_count) {
+        return;
+    }
+    if (aggregate != nullptr && aggregate->groups.empty() && node.expressions.empty()) {
+        node.expressions.push_back(BindAggregateCall(context, "count_star", {}));  // A row needs a column.
+    }
+    for (auto* reader : readers) {
+        ReplaceBindings(*reader, old_columns, new_columns);
+        if (reader->type == LOGICAL_FILTER) {
+            reader->Cast<duckdb::LogicalFilter>().projection_map.clear();
+        }
+    }
+}
+
+/// Removes the unread calls of the windows and the aggregate of the SELECT clause `projection`.
+void RemoveUnreadCallsBelow(duckdb::ClientContext& context, LogicalOperator& projection) {
+    std::vector<LogicalOperator*> readers = {&projection};
+    auto* input = &projection.children.front();
+    while ((*input)->type == LOGICAL_FILTER || (*input)->type == LOGICAL_WINDOW) {
+        auto& node = **input;
+        if (node.type == LOGICAL_WINDOW) {
+            RemoveUnreadCalls(context, node, readers);
+        }
+        if (node.type == LOGICAL_WINDOW && node.expressions.empty()) {
+            *input = std::exchange(node.children[0], nullptr);
+        } else {
+            readers.push_back(&node);
+            input = &node.children.front();
+        }
+    }
+    if ((*input)->type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+        RemoveUnreadCalls(context, **input, readers);
+    }
+    projection.ResolveOperatorTypes();
+}
+
 class UnreadUploadClearer {
 public:
     explicit UnreadUploadClearer(duckdb::Binder& binder) : binder_(binder) {}
@@ -99,6 +162,7 @@ public:
             return;
         } else if (node.type == LOGICAL_PROJECTION && is_retained && ReadsUpload(node)) {
             ClearProjection(node, read_outputs);
+            RemoveUnreadCallsBelow(binder_.context, node);
         }
         const bool is_union = node.type == LOGICAL_UNION && node.Cast<duckdb::LogicalSetOperation>().setop_all;
         if (is_union && read_outputs.size() < node.GetColumnBindings().size() && ReadsUpload(node)) {

@@ -87,7 +87,6 @@ def test_result_equals_duckdb(trips_cluster, sql):
     assert rows == expected_rows
 
 
-@pytest.mark.xfail(reason="union_uploads_unused_values", strict=True, raises=AssertionError)
 def test_unread_window_call_is_private(trips_cluster):
     sql = """
         WITH t AS MATERIALIZED (
@@ -95,3 +94,42 @@ def test_unread_window_call_is_private(trips_cluster):
             FROM wh.trips s JOIN drafts p USING (route_id))
         SELECT sum(weight) FROM t"""
     check_values_are_private(trips_cluster, sql)
+
+
+JOIN = "FROM wh.trips s JOIN drafts p USING (route_id)"
+UNREAD_TEXT = "p.memo || s.memo"
+# The readers use the columns `a` and `b`.
+DEFINITIONS_WITH_UNREAD_CALLS = [
+    f"SELECT s.weight AS a, max({UNREAD_TEXT}), sum(route_id) AS b {JOIN} GROUP BY a",
+    f"SELECT s.weight AS a, 1 AS b, list({UNREAD_TEXT} ORDER BY {UNREAD_TEXT}) {JOIN} GROUP BY a",
+    f"SELECT 1 AS a, 2 AS b, max({UNREAD_TEXT}) {JOIN}",
+    f"SELECT 1 AS a, 2 AS b, max({UNREAD_TEXT}) {JOIN} WHERE s.weight + p.weight = 999",
+    f"SELECT min({UNREAD_TEXT}), count(*) AS a, avg(route_id), sum(route_id) AS b {JOIN}",
+    f"SELECT s.weight AS a, max({UNREAD_TEXT}), min(route_id) AS b {JOIN} GROUP BY a HAVING sum(route_id) > 850",
+    f"SELECT s.weight AS a, max({UNREAD_TEXT}), grouping(s.weight) AS b {JOIN} GROUP BY ROLLUP (s.weight)",
+    f"SELECT 1 AS a, 2 AS b, max({UNREAD_TEXT}) {JOIN} GROUP BY GROUPING SETS ((), ())",
+    f"""SELECT s.weight AS a, max(max({UNREAD_TEXT})) OVER (), sum(sum(route_id)) OVER (ORDER BY a) AS b
+        {JOIN} GROUP BY a""",
+    f"""SELECT s.weight AS a, rank() OVER (ORDER BY {UNREAD_TEXT}), sum(route_id) OVER (PARTITION BY s.weight) AS b
+        {JOIN}""",
+    f"SELECT s.weight AS a, route_id AS b, count(*) OVER (PARTITION BY {UNREAD_TEXT}) {JOIN}",
+    f"""SELECT s.weight AS a, route_id AS b, max({UNREAD_TEXT}) OVER () {JOIN}
+        QUALIFY rank() OVER (PARTITION BY s.weight ORDER BY route_id) = 1""",
+    f"SELECT s.weight AS a, max({UNREAD_TEXT}), sum(route_id) AS b {JOIN} GROUP BY a ORDER BY b DESC LIMIT 3",
+    f"SELECT s.weight AS a, max({UNREAD_TEXT}), sum(route_id) AS b {JOIN} GROUP BY a UNION ALL SELECT 7, 'x', 8",
+]
+
+
+@pytest.mark.parametrize("definition", DEFINITIONS_WITH_UNREAD_CALLS, ids=range(len(DEFINITIONS_WITH_UNREAD_CALLS)))
+def test_unread_calls_are_private_and_change_no_result(trips_cluster, definition):
+    sql = f"WITH t AS MATERIALIZED ({definition}) SELECT a, b FROM t WHERE b >= (SELECT min(b) FROM t) ORDER BY a, b"
+    check_values_are_private(trips_cluster, sql)
+    expected_rows = trips_cluster.connect_oracle().execute(SETUP_SQL).execute(sql).fetchall()
+    assert trips_cluster.connect().execute(SETUP_SQL).execute(sql).fetchall() == expected_rows
+
+
+@pytest.mark.xfail(reason="union_uploads_unused_values", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("expression", ["(SELECT max(weight) FROM wh.trips)", "unnest([1, 2])"])
+def test_unread_call_below_join_or_unnest_is_private(trips_cluster, expression):
+    definition = f"SELECT {expression} AS a, max({UNREAD_TEXT}), count(*) AS b {JOIN} GROUP BY s.weight"
+    check_values_are_private(trips_cluster, f"WITH t AS MATERIALIZED ({definition}) SELECT a, b FROM t")
