@@ -1,6 +1,8 @@
 #include "ingest/input_file.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <utf8proc_wrapper.hpp>
 
 #include <fstream>
@@ -29,8 +31,9 @@ void RejectOtherFormats(const std::string& path) {
     if (magic_number == "PK\x03\x04" || magic_number == "\xd0\xcf\x11\xe0") {
         throw Error(ErrorCode::kInvalidInput, "it is a workbook or ZIP archive; save or extract its data as CSV");
     }
-    if (absl::EndsWithIgnoreCase(path, ".json") || absl::EndsWithIgnoreCase(path, ".jsonl") ||
-        absl::EndsWithIgnoreCase(path, ".ndjson")) {
+    const std::string name = absl::AsciiStrToLower(path);
+    const std::string_view stem = absl::StripSuffix(absl::StripSuffix(name, ".gz"), ".zst");
+    if (stem.ends_with(".json") || stem.ends_with(".jsonl") || stem.ends_with(".ndjson")) {
         throw Error(ErrorCode::kInvalidInput, "it is JSON; convert it in SQL: COPY (FROM {}) TO 'out.parquet'",
                     QuoteSqlString(path));
     }

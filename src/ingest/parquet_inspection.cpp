@@ -10,7 +10,9 @@
 #include <ranges>
 
 #include "ingest/arrow_schema.hpp"
+#include "ingest/pandas_metadata.hpp"
 #include "ingest/parquet_pages.hpp"
+#include "ingest/parquet_ranges.hpp"
 #include "ingest/parquet_variant.hpp"
 #include "ingest/spark_metadata.hpp"
 #include "ingest/sql_function.hpp"
@@ -468,10 +470,17 @@ InputFile InspectParquetFile(IngestSession& session, const std::string& path) {
         if (const auto entry = entries.find("ARROW:schema"); entry != entries.end()) {
             RejectUnannotatedArrowTypes(entry->second, file.columns);
         }
+        if (const auto entry = entries.find("pandas"); entry != entries.end()) {
+            RejectPandasOnlyColumns(entry->second, file.columns, metadata.num_rows);
+        }
         RejectSparkIntervals(entries, file.columns);
         VerifyPageChecksums(reader);
         if (const auto copy_path = TranscodeLz4Pages(session, reader)) {
             file.original_path = std::exchange(file.path, *copy_path);
+            duckdb::ParquetReader copy_reader(*connection.context, file.path, reader.parquet_options);
+            VerifyValueRanges(*connection.context, copy_reader);
+        } else {
+            VerifyValueRanges(*connection.context, reader);
         }
         return file;
     } catch (const Error&) {
