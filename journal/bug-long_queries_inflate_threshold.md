@@ -11,6 +11,6 @@ so all stayed typical and held the room for started tasks.
 
 **Cost.** None beyond that of the other fix.
 
-**Test.** `tests/bugs/crashes/test_long_queries_inflate_threshold.py` also meets
-[short_query_waits_for_large_quota](bug-short_query_waits_for_large_quota.md), so it is expected to fail now and then. `FollowsCompletedQueriesButNotRunningOnes` in
+**Test.** `tests/bugs/crashes/test_long_queries_inflate_threshold.py` also checks
+[short_query_waits_for_large_quota](bug-short_query_waits_for_large_quota.md). `FollowsCompletedQueriesButNotRunningOnes` in
 `tests/unit/worker/run_queue_test.cpp` checks this fix alone.

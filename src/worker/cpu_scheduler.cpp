@@ -86,6 +86,20 @@ void ScheduledTask::RunBlocking(const std::function<void()>& operation) {
     operation();
 }
 
+void ScheduledTask::RunUncharged(const std::function<void()>& operation) {
+    {
+        const std::scoped_lock lock(scheduler_->mutex_);
+        is_uncharged_ = true;
+    }
+    const absl::Cleanup end_slice = [this] {
+        std::unique_lock lock(scheduler_->mutex_);
+        scheduler_->ReleaseSlot(*this);
+        is_uncharged_ = false;
+        scheduler_->WaitForSlot(*this, lock);
+    };
+    operation();
+}
+
 LoadPriority ScheduledTask::GetLoadPriority() const {
     const std::scoped_lock lock(scheduler_->mutex_);
     return {.start_time = group_->start_time, .delay_factor = scheduler_->run_queue_.ComputeDelayFactor(*group_)};
@@ -248,8 +262,11 @@ void CpuScheduler::EvictTask() {
     ScheduledTask* victim = nullptr;
     for (const Thread& thread : threads_) {
         ScheduledTask* task = thread.started_task;
-        if (task != nullptr && thread.running_task == nullptr && !task->ShouldExit() &&
-            task->group_->size_class == *size_class && (victim == nullptr || task->service_ < victim->service_)) {
+        if (task == nullptr || (task->group_->has_exempt_task && task->group_->started_task_count == 1)) {
+            continue;
+        }
+        if (thread.running_task == nullptr && !task->ShouldExit() && task->group_->size_class == *size_class &&
+            (victim == nullptr || task->service_ < victim->service_)) {
             victim = task;
         }
     }
@@ -277,7 +294,11 @@ void CpuScheduler::ChargeService(ScheduledTask& task) {
     const auto cpu_time = GetCpuTime(task.thread_->handle);
     const auto service = cpu_time - std::exchange(task.thread_->charged_cpu_time, cpu_time);
     task.service_ += service;
-    run_queue_.ChargeService(*task.group_, service);
+    if (task.is_uncharged_) {
+        run_queue_.ChargeShares(*task.group_, service);
+    } else {
+        run_queue_.ChargeService(*task.group_, service);
+    }
 }
 
 bool CpuScheduler::EnsureIdleThread() {

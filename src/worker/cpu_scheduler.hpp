@@ -27,6 +27,8 @@ public:
     bool YieldCpu();
     /// Releases the CPU slot for the duration of `operation`.
     void RunBlocking(const std::function<void()>& operation);
+    /// Runs `operation` in the task's slot, and ends the slice. That slice does not raise the query's service.
+    void RunUncharged(const std::function<void()>& operation);
     /// Returns the priority of the task's query, for the loads that it requests.
     [[nodiscard]] LoadPriority GetLoadPriority() const;
     /// Returns a token that is set when the task must exit, because its call is cancelled or it is evicted.
@@ -70,6 +72,7 @@ private:
     std::chrono::steady_clock::time_point slice_start_time_;
     std::chrono::nanoseconds service_{0};  ///< The work that an eviction would discard.
     bool is_blocked_ = false;
+    bool is_uncharged_ = false;
     bool is_evicted_ = false;
     bool is_promoted_ = false;
     bool should_restart_ = false;

@@ -121,7 +121,8 @@ PlanExecutorPool::PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem:
     }
 }
 
-PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor(IcuLibrary icu_library) {
+PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor(
+    IcuLibrary icu_library, const std::function<void(const std::function<void()>& operation)>& run_creation) {
     const auto release = [this, icu_library](PlanExecutor* executor) {
         ReleaseExecutor(icu_library, std::unique_ptr<PlanExecutor>(executor));
     };
@@ -133,7 +134,9 @@ PlanExecutorPool::Lease PlanExecutorPool::AcquireExecutor(IcuLibrary icu_library
             return lease;
         }
     }
-    return {CreateExecutor(icu_library).release(), release};
+    std::unique_ptr<PlanExecutor> executor;
+    run_creation([&] { executor = CreateExecutor(icu_library); });
+    return {executor.release(), release};
 }
 
 std::unique_ptr<PlanExecutor> PlanExecutorPool::CreateExecutor(IcuLibrary icu_library) {

@@ -68,7 +68,9 @@ public:
 
     PlanExecutorPool(uint64_t memory_limit_bytes, std::filesystem::path spill_directory, uint32_t initial_count);
 
-    Lease AcquireExecutor(IcuLibrary icu_library);
+    /// If no executor is idle, passes `run_creation` the operation that creates one.
+    Lease AcquireExecutor(IcuLibrary icu_library,
+                          const std::function<void(const std::function<void()>& operation)>& run_creation);
 
 private:
     std::unique_ptr<PlanExecutor> CreateExecutor(IcuLibrary icu_library);

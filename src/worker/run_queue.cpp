@@ -33,6 +33,8 @@ constexpr std::chrono::duration<double> kMinThreshold = std::chrono::millisecond
 constexpr double kMinTypicalService = 0.125;
 constexpr double kMaxLargeService = 8;
 constexpr double kMinBackgroundService = 32;
+/// Up to this service, a large query is barely large: by default its delay factor is below a quarter of the plateau's.
+constexpr double kMaxBarelyLargeService = 1.75;
 
 /// Keeps 4 significant bits.
 double RoundDelayFactor(double delay_factor) {
@@ -108,6 +110,12 @@ void RunQueue::RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicat
 void RunQueue::StartTask(Group& group) { AddStartedTasks(group, 1); }
 
 void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
+    ChargeShares(group, service);
+    RaiseService(group, group.attained_service + (service / options_.slot_count));
+    UpdateGroup(group);
+}
+
+void RunQueue::ChargeShares(const Group& group, std::chrono::nanoseconds service) {
     if (group.size_class == SizeClass::kBackground) {
         AddBackgroundDebt(service - options_.time_slice);
     } else if (background_debt_.count() > 0) {
@@ -120,8 +128,6 @@ void RunQueue::ChargeService(Group& group, std::chrono::nanoseconds service) {
         large_credit_ = std::min<std::chrono::duration<double>>(large_credit_ + (service * options_.large_share),
                                                                 options_.stall_timeout);
     }
-    RaiseService(group, group.attained_service + (service / options_.slot_count));
-    UpdateGroup(group);
 }
 
 void RunQueue::MarkGroupLarge(Group& group) {
@@ -150,7 +156,7 @@ void RunQueue::FinishTask(Group& group, TimePoint now) {
 std::optional<RunQueue::SizeClass> RunQueue::FindClassToEvict(uint32_t exiting_task_count) const {
     if (CountStartedTasks() >= options_.max_started_task_count + exiting_task_count) {
         for (const SizeClass size_class : {SizeClass::kBackground, SizeClass::kLarge}) {
-            if (started_task_counts_[static_cast<size_t>(size_class)] > GetQuota(size_class) + exiting_task_count) {
+            if (CountQuotaTasks(size_class) > GetQuota(size_class) + exiting_task_count) {
                 return size_class;
             }
         }
@@ -177,14 +183,32 @@ uint32_t RunQueue::GetQuota(SizeClass size_class) const {
     return std::max(options_.max_started_task_count >> static_cast<uint32_t>(size_class), options_.slot_count);
 }
 
+uint32_t RunQueue::CountQuotaTasks(SizeClass size_class) const {
+    return started_task_counts_[static_cast<size_t>(size_class)] -
+           (size_class == SizeClass::kLarge ? exempt_task_count_ : 0);
+}
+
+bool RunQueue::IsBarelyLarge(const Group& group) const {
+    return group.size_class == SizeClass::kLarge && group.min_size_class == SizeClass::kTypical &&
+           group.attained_service <= GetThreshold() * kMaxBarelyLargeService;
+}
+
+/// Without an exemption, a barely large query would wait for the end of a task of far lower priority. Exempt tasks take
+/// at most half of the room that the quotas leave to typical queries, and none from the quotas.
+bool RunQueue::CanExemptTask() const {
+    return GetQuota(SizeClass::kLarge) + GetQuota(SizeClass::kBackground) + (2 * (exempt_task_count_ + 1)) <=
+           options_.max_started_task_count;
+}
+
 bool RunQueue::CanStartTask(const PriorityClass& priority_class) const {
     const uint32_t total_count = CountStartedTasks();
-    const uint32_t class_count = started_task_counts_[static_cast<size_t>(priority_class.size_class)];
+    const uint32_t class_count = CountQuotaTasks(priority_class.size_class);
+    const bool is_exempt = priority_class.next_task == NextTask::kExemptible && CanExemptTask();
     // Without this exception, tasks that never end could keep the other queries of their class from running.
-    const bool can_exceed_quota = priority_class.next_task == NextTask::kFirstUnstarted &&
+    const bool can_exceed_quota = priority_class.next_task != NextTask::kFurtherUnstarted &&
                                   total_count + GetQuota(SizeClass::kBackground) < options_.max_started_task_count;
     return total_count < options_.max_started_task_count &&
-           (class_count < GetQuota(priority_class.size_class) || can_exceed_quota);
+           (class_count < GetQuota(priority_class.size_class) || can_exceed_quota || is_exempt);
 }
 
 void RunQueue::AddStartedTasks(Group& group, int task_count) {
@@ -195,8 +219,8 @@ void RunQueue::AddStartedTasks(Group& group, int task_count) {
 
 RunQueue::PriorityClass RunQueue::ClassifyGroup(const Group& group) const {
     const double user_factor = std::max(1.0, group.user->second / static_cast<double>(active_group_counts_.size()));
-    const NextTask unstarted_task =
-        group.started_task_count == 0 ? NextTask::kFirstUnstarted : NextTask::kFurtherUnstarted;
+    const NextTask first_task = IsBarelyLarge(group) ? NextTask::kExemptible : NextTask::kFirstUnstarted;
+    const NextTask unstarted_task = group.started_task_count == 0 ? first_task : NextTask::kFurtherUnstarted;
     return {.size_class = group.size_class,
             .next_task = group.started_tasks.empty() ? unstarted_task : NextTask::kStarted,
             .delay_factor = RoundDelayFactor(ComputeDelayFactor(group) * user_factor)};
@@ -206,6 +230,9 @@ bool RunQueue::UpdateGroup(Group& group) {
     started_task_counts_[static_cast<size_t>(group.size_class)] -= group.started_task_count;
     group.size_class = std::max(ClassifyService(group.attained_service / GetThreshold()), group.min_size_class);
     started_task_counts_[static_cast<size_t>(group.size_class)] += group.started_task_count;
+    exempt_task_count_ -= group.has_exempt_task ? 1 : 0;
+    group.has_exempt_task = group.started_task_count > 0 && IsBarelyLarge(group) && CanExemptTask();
+    exempt_task_count_ += group.has_exempt_task ? 1 : 0;
 
     const bool is_waiting = !group.started_tasks.empty() || !group.unstarted_tasks.empty();
     const auto priority_class = is_waiting ? std::optional(ClassifyGroup(group)) : std::nullopt;

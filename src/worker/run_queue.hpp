@@ -47,8 +47,8 @@ public:
     /// Large and background groups each have a quota of started tasks. Background groups get only idle time and
     /// `background_share`. Large groups get `large_share` in addition to what their priority gives them.
     enum class SizeClass : uint8_t { kTypical, kLarge, kBackground };
-    /// Why a waiting group may be unable to run.
-    enum class NextTask : uint8_t { kStarted, kFirstUnstarted, kFurtherUnstarted };
+    /// Why a waiting group may be unable to run. kExemptible is the first unstarted task of a barely large group.
+    enum class NextTask : uint8_t { kStarted, kExemptible, kFirstUnstarted, kFurtherUnstarted };
 
     struct Group;
 
@@ -72,6 +72,7 @@ public:
         std::chrono::nanoseconds attained_service{0};  ///< Per slot.
         SizeClass size_class = SizeClass::kTypical;
         SizeClass min_size_class = SizeClass::kTypical;
+        bool has_exempt_task = false;       ///< One of its started tasks does not count towards the large quota.
         bool uses_large_share = false;      ///< For its latest slice.
         bool can_record_completion = true;  ///< False once it is recorded, or if a task was cancelled.
         TimePoint last_finish_time;
@@ -90,6 +91,8 @@ public:
     void RemoveTasksIf(const std::function<bool(ScheduledTask*)>& predicate);
     void StartTask(Group& group);
     void ChargeService(Group& group, std::chrono::nanoseconds service);
+    /// Like ChargeService, but affects only the reserved shares, and not the group's attained service.
+    void ChargeShares(const Group& group, std::chrono::nanoseconds service);
     /// Subjects the group to the quota of large groups, whatever its service. Its priority does not change.
     void MarkGroupLarge(Group& group);
     /// Queues a started task.
@@ -108,6 +111,9 @@ private:
     [[nodiscard]] std::chrono::duration<double> GetThreshold() const;
     [[nodiscard]] uint32_t CountStartedTasks() const;
     [[nodiscard]] uint32_t GetQuota(SizeClass size_class) const;
+    [[nodiscard]] uint32_t CountQuotaTasks(SizeClass size_class) const;
+    [[nodiscard]] bool IsBarelyLarge(const Group& group) const;
+    [[nodiscard]] bool CanExemptTask() const;
     [[nodiscard]] bool CanStartTask(const PriorityClass& priority_class) const;
     void AddStartedTasks(Group& group, int task_count);
     [[nodiscard]] PriorityClass ClassifyGroup(const Group& group) const;
@@ -131,6 +137,7 @@ private:
     GroupsByClass waiting_groups_;
     std::map<std::string, uint32_t> active_group_counts_;  ///< Groups with unfinished tasks, by user.
     std::array<uint32_t, 3> started_task_counts_{};        ///< By SizeClass.
+    uint32_t exempt_task_count_ = 0;                       ///< Included in the count of SizeClass::kLarge.
     /// The service that other groups must attain before background groups have priority again.
     std::chrono::duration<double> background_debt_{0};
     /// The part of `large_share` that has accrued while large groups waited, and that they have not used.

@@ -51,6 +51,8 @@ public:
 
     /// Returns a runner that counts the duration of its operations as I/O.
     BlockingRunner MeasureIo(BlockingRunner run_blocking);
+    /// Omits the CPU time of `operation` from that of the task.
+    void RunUntimed(const std::function<void()>& operation) { cpu_timer_.RunUntimed(operation); }
 
     /// Enclose one execution of the task's plan. A failed execution needs no FinishPlan.
     void StartPlan(duckdb::ClientContext& context);

@@ -132,7 +132,8 @@ private:
     }
 
     void ProduceUnits() {
-        executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()));
+        executor_ = stage_.worker.executors.AcquireExecutor(SelectIcuLibrary(stage_.request.icu_version()),
+                                                            std::bind_front(&TaskExecution::RunUncharged, this));
         executor_->SetMemoryLimit(limits_.GetMemory().GetSpillLimitBytes());
         output_.emplace(stage_, task_);
         guard_.emplace(std::bind_front(&TaskLimits::CheckLimits, &limits_));
@@ -244,6 +245,12 @@ private:
         const auto relation = scan_task_.inputs.find(input_id);
         return relation != scan_task_.inputs.end() ? MakeRelationReader(relation->second)
                                                    : MakeDecodingReader(types, *position->second.batches);
+    }
+
+    /// Creating an executor takes more CPU time than the threshold of large queries can be. The coordinator derives the
+    /// query's service from the profiler's time, so both omit it.
+    void RunUncharged(const std::function<void()>& operation) {
+        profiler_.RunUntimed([&] { scheduled_task_.RunUncharged(operation); });
     }
 
     void RunBlocking(const std::function<void()>& operation) {

@@ -37,6 +37,13 @@ TaskCpuTimer::~TaskCpuTimer() {
     running.timers.erase(position_);
 }
 
+void TaskCpuTimer::RunUntimed(const std::function<void()>& operation) {
+    const auto initial_cpu_time = GetCpuTime();
+    operation();
+    const std::scoped_lock lock(GetRunningTimers().mutex);
+    start_time_ += GetCpuTime() - initial_cpu_time;
+}
+
 std::chrono::nanoseconds TaskCpuTimer::GetCpuTime() const {
     timespec time{};
     clock_gettime(clock_id_, &time);

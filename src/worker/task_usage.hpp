@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <list>
 
 #include "proto/config.pb.h"
@@ -19,7 +20,9 @@ public:
     TaskCpuTimer& operator=(const TaskCpuTimer&) = delete;
     ~TaskCpuTimer();
 
-    /// Thread-safe.
+    /// Subtracts the CPU time of `operation` once it returns. Only the creating thread can call it.
+    void RunUntimed(const std::function<void()>& operation);
+    /// Another thread must hold the lock of the running timers.
     [[nodiscard]] std::chrono::nanoseconds GetCpuTime() const;
     [[nodiscard]] const proto::RunTasksRequest& GetRequest() const { return request_; }
 

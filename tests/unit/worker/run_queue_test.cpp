@@ -230,6 +230,33 @@ TEST_P(RunQueueTest, StartsOneTaskOfEachQueryBesideTasksThatNeverEnd) {
     EXPECT_EQ(PopQuery(), "");
 }
 
+TEST_P(RunQueueTest, StartsOneTaskOfBarelyLargeQueryBesideFullQuotas) {
+    StartTasks("large", 4, /*service=*/10);
+    StartTasks("background", 2, /*service=*/1000);
+    AddQuery("other large", /*age=*/1000, /*service=*/10);
+    queue_.MarkGroupLarge(AddQuery("waits for memory", /*age=*/1000, /*service=*/2.5));
+    RunQueue::Group& group = StartTasks("barely large", 1, /*service=*/2.5);
+    ASSERT_EQ(group.size_class, RunQueue::SizeClass::kLarge);
+    AddQuery("next barely large", /*age=*/0, /*service=*/2.5);
+    EXPECT_EQ(PopQuery(), "");
+    StartTasks("small", 1);
+    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
+
+    queue_.FinishTask(group, now_);
+    RunQueue::Group& next_group = StartTasks("next barely large", 1, /*service=*/2.5);
+    EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);
+    queue_.ChargeService(next_group, 10 * time_unit_);
+    EXPECT_EQ(queue_.FindClassToEvict(0), RunQueue::SizeClass::kLarge);
+}
+
+TEST_P(RunQueueTest, ExemptTaskLeavesTheWholeQuotaToLargeQueries) {
+    StartTasks("barely large", 1, /*service=*/2.5);
+    StartTasks("large", 4, /*service=*/10);
+    AddQuery("large");
+    AddQuery("barely large");
+    EXPECT_EQ(PopQuery(), "");
+}
+
 TEST_P(RunQueueTest, EvictsTasksThatAQueryStartedBeforeItBecameLarge) {
     RunQueue::Group& group = StartTasks("growing", 8);
     EXPECT_EQ(queue_.FindClassToEvict(0), std::nullopt);

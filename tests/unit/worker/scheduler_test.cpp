@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "base/thread.hpp"
 #include "scan/lazy_value.hpp"
 #include "unit/error_matchers.hpp"
 #include "worker/cpu_scheduler.hpp"
@@ -94,6 +95,30 @@ TEST(CpuSchedulerTest, ReclaimsSlotOfTaskThatDoesNotYield) {
         scheduler.ReclaimStalledSlots();
     }
     EXPECT_TRUE(both_running.try_wait());
+}
+
+TEST(CpuSchedulerTest, UnchargedOperationDoesNotRaiseTheDelayFactor) {
+    std::latch finished(1);
+    CpuScheduler scheduler({.stall_timeout = 0ms});
+    const auto use_cpu_time = [&] {
+        const auto end_time = GetThreadCpuTime() + 50ms;
+        while (GetThreadCpuTime() < end_time) {
+            scheduler.ReclaimStalledSlots();  // Charges the running slice.
+        }
+    };
+    const auto check_delay_factors = [&](ScheduledTask& task) {
+        task.RunUncharged(use_cpu_time);
+        EXPECT_LE(task.GetLoadPriority().delay_factor, 1);
+        use_cpu_time();
+        task.RunBlocking([] {});
+        EXPECT_GE(task.GetLoadPriority().delay_factor, SchedulerOptions().large_query_delay_factor);
+    };
+    scheduler.SubmitTasks("alice", "0", {[&](ScheduledTask& task) {
+                              check_delay_factors(task);
+                              finished.count_down();
+                          }},
+                          {});
+    finished.wait();
 }
 
 TEST(CpuSchedulerTest, RefusesOverloadAndRunsCancelledTasksFirst) {
