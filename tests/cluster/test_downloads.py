@@ -122,8 +122,8 @@ def test_limit_stops_remote_work_early(counted_client, proxy, sql):
     result = fetch_result(counted_client, sql)
     assert len(result.rows) == 10
     assert proxy.bytes_downloaded <= compute_download_bound(result)
-    full_scan_row_count = ROW_COUNT * sql.count("wh.documents")
-    assert 0 < get_last_query(counted_client)["rows_scanned"] < full_scan_row_count / 2
+    # The stage widens only when a task ends below the limit, so the count does not depend on timing.
+    assert 0 < get_last_query(counted_client)["rows_scanned"] < ROW_COUNT / 20
 
 
 def test_keepalives_of_a_silent_query_are_within_the_promised_rate(cluster, client, counted_client, proxy):
