@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from functools import partial
 from pathlib import Path
 
@@ -155,6 +155,7 @@ def main() -> int:
     parser.add_argument("--fault-count", type=int, default=len(FAULT_TYPES))
     parser.add_argument("--max-round-size", type=int, default=3, help="the limit on concurrent faults")
     parser.add_argument("--filter", default="", help="a regular expression that selects faults by 'NAME ROLE ARGUMENT'")
+    parser.add_argument("--fault-seconds", type=float, help="the duration of every fault, instead of a random one")
     parser.add_argument("--relays", action="store_true", help="use relays: 6 workers, or 52 with --default-settings")
     parser.add_argument(
         "--default-settings", action="store_true", help="do not force shuffles, cache misses and short leases"
@@ -171,6 +172,8 @@ def main() -> int:
     with record_history(options), ThreadPoolExecutor(arguments.max_round_size) as executor:
         wait_for_progress(options.history_path)
         for faults in generate_schedule(arguments.seed, fault_types, arguments.fault_count, arguments.max_round_size):
+            if arguments.fault_seconds is not None:
+                faults[:] = [replace(fault, duration_seconds=arguments.fault_seconds) for fault in faults]
             list(executor.map(partial(inject_fault, options, hosts, lease_ttl_seconds=lease_ttl_seconds), faults))
             finish_round(options.history_path, hosts)
     record_compaction_progress(options)

@@ -34,3 +34,12 @@ def test_losing_one_worker_causes_no_error(tmp_path):
     arguments = ("--filter", "(_host|fill_disk) worker", "--fault-count", 7, "--max-round-size", 1)
     summary = run_module("fault.runner", tmp_path, *arguments)
     assert summary["read"]["errors"] == summary["poll"]["errors"] == summary["write"]["errors"] == {}
+
+
+def test_outage_beyond_the_default_lease_and_retry_limits_violates_no_promise(tmp_path):
+    # With this seed, both faults are in one round.
+    arguments = ("--filter", "kill_role (catalog|object_store)", "--fault-count", 2, "--max-round-size", 2, "--seed", 0)
+    summary = run_module("fault.runner", tmp_path, *arguments, "--default-settings", "--fault-seconds", 70)
+    assert summary["faults"] == {"kill_role": 2}
+    assert summary["write"]["errors"]
+    assert summary["compacted_table_count"] == 4
