@@ -6,6 +6,7 @@ keeps only 8 bits of an exponent.
 
 import ctypes
 import dis
+import functools
 import gc
 import sys
 from collections.abc import Callable
@@ -24,13 +25,18 @@ class SymbolInformation(ctypes.Structure):
     _fields_ = (("file_name", ctypes.c_char_p), ("other_fields", ctypes.c_void_p * 3))
 
 
+@functools.cache
+def is_duckdb_address(address: int) -> bool:
+    """`dladdr` scans a library's symbols, and Python never unloads a module, so each answer is kept."""
+    symbol = SymbolInformation()
+    is_known = PROCESS_SYMBOLS.dladdr(ctypes.c_void_p(address), ctypes.byref(symbol)) != 0
+    return is_known and b"/_duckdb." in symbol.file_name
+
+
 def is_duckdb_on_stack() -> bool:
     """Returns True if one of the innermost native frames belongs to DuckDB's module."""
-    addresses, symbol = (ctypes.c_void_p * NATIVE_FRAME_COUNT)(), SymbolInformation()
-    return any(
-        PROCESS_SYMBOLS.dladdr(ctypes.c_void_p(address), ctypes.byref(symbol)) and b"/_duckdb." in symbol.file_name
-        for address in addresses[: PROCESS_SYMBOLS.backtrace(addresses, NATIVE_FRAME_COUNT)]
-    )
+    addresses = (ctypes.c_void_p * NATIVE_FRAME_COUNT)()
+    return any(map(is_duckdb_address, addresses[: PROCESS_SYMBOLS.backtrace(addresses, NATIVE_FRAME_COUNT)]))
 
 
 def is_reading_as_tuple(frame: FrameType | None) -> bool:
