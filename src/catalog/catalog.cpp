@@ -7,6 +7,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
+#include "catalog/history_expiry.hpp"
 #include "catalog/pin_timers.hpp"
 
 namespace splitplan {
@@ -92,15 +93,19 @@ void PutRecord(EtcdTransaction& transaction, const proto::CommitRecord& record, 
 }
 
 /// Returns false, and deletes nothing, if a batch id changed during the call.
-bool TryDeleteRecords(EtcdClient& client, std::span<const proto::CommitRecord> records) {
-    EtcdTransaction reads;
-    EtcdTransaction deletions;
+bool TryDeleteRecords(EtcdClient& client, std::span<const proto::CommitRecord> records,
+                      const EtcdTransaction& conditions) {
+    EtcdTransaction reads = conditions;
+    EtcdTransaction deletions = conditions;
     for (const proto::CommitRecord& record : records) {
         reads.ReadRange({.begin = MakeBatchKey(BatchScope::kDatabase, record)});
         reads.ReadRange({.begin = MakeBatchKey(BatchScope::kTable, record)});
         deletions.DeleteRange({.begin = MakeHistoryKey(record.snapshot().snapshot_id())});
     }
     const auto response = client.RunTransaction(reads);
+    if (!response.succeeded()) {
+        return true;
+    }
     for (int index = 0; index < response.responses_size(); ++index) {
         for (const KeyValue& entry : response.responses(index).response_range().kvs()) {
             if (ParseEntry(entry).snapshot().snapshot_id() == records[index / 2].snapshot().snapshot_id()) {
@@ -237,9 +242,14 @@ void Catalog::InsertRecords(std::span<const proto::CommitRecord> records, const 
 }
 
 void Catalog::DeleteRecords(std::span<const proto::CommitRecord> records) {
+    DeleteCatalogRecords(client_, records, {});
+}
+
+void DeleteCatalogRecords(EtcdClient& client, std::span<const proto::CommitRecord> records,
+                          const EtcdTransaction& conditions) {
     while (!records.empty()) {
         const auto batch = records.first(std::min(records.size(), kRecordsPerTransaction));
-        if (TryDeleteRecords(client_, batch)) {
+        if (TryDeleteRecords(client, batch, conditions)) {
             records = records.subspan(batch.size());
         }
     }
@@ -299,14 +309,19 @@ std::vector<PinEntry> Catalog::ListPins() {
 uint64_t Catalog::ReadHorizon() { return std::stoull(client_.GetValue(kHorizonKey).value_or("0")); }
 
 void Catalog::AdvanceHorizon(uint64_t horizon, std::optional<LeaseId> writer_lease_id) {
-    EtcdTransaction transaction;
+    AdvanceCatalogHorizon(client_, horizon, writer_lease_id, {});
+}
+
+void AdvanceCatalogHorizon(EtcdClient& client, uint64_t horizon, std::optional<LeaseId> writer_lease_id,
+                           const EtcdTransaction& conditions) {
+    EtcdTransaction transaction = conditions;
     if (writer_lease_id) {
         transaction.RequirePresent(MakeWriterKey(*writer_lease_id));
     }
     transaction.RequireValue(kHorizonKey, Compare::LESS, EncodeId(horizon))
         .RequireAbsent({.begin = kPinPrefix, .end = kPinPrefix + EncodeId(horizon)})
         .PutValue(kHorizonKey, EncodeId(horizon));
-    client_.RunTransaction(transaction);
+    client.RunTransaction(transaction);
 }
 
 void Catalog::RestoreHorizon(uint64_t horizon) {

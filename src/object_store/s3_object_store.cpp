@@ -10,6 +10,7 @@
 #include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/AbortMultipartUploadRequest.h>
+#include <aws/s3/model/CopyObjectRequest.h>
 #include <aws/s3/model/CreateBucketRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
@@ -33,6 +34,7 @@
 #include "base/error.hpp"
 #include "base/failure_detector.hpp"
 #include "base/parallel_loop.hpp"
+#include "object_store/conditional_writer.hpp"
 #include "object_store/http_client.hpp"
 #include "object_store/object_store.hpp"
 #include "object_store/object_upload.hpp"
@@ -50,6 +52,8 @@ using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr auto kRetryTimeout = 15s;
+/// A slower BucketCheck can have spanned a pause of this process, so its result is discarded.
+constexpr auto kMaxCheckDuration = 5s;
 /// Content counts as lost once that was the result of every read for this long, and of at least this many reads.
 constexpr auto kLossConfirmationTime = 5s;
 constexpr int kLossConfirmationCount = 12;
@@ -188,7 +192,7 @@ public:
     }
 };
 
-class S3ObjectStore final : public ObjectStore {
+class S3ObjectStore final : public ObjectStore, public ConditionalWriter {
 public:
     explicit S3ObjectStore(const proto::ObjectStoreConfig& config)
         : config_(config), endpoints_(config.endpoints_size(), std::bind_front(&S3ObjectStore::ProbeEndpoint, this)) {
@@ -212,6 +216,10 @@ public:
     }
 
     void PutObject(const std::string& key, std::string_view content) override {
+        PutObjectAfterCheck(key, content, nullptr);
+    }
+
+    void PutObjectAfterCheck(const std::string& key, std::string_view content, const BucketCheck& check) override {
         if (content.size() > kMaxObjectBytes) {
             throw Error(ErrorCode::kLimitExceeded,
                         "object_key={} has {} bytes, but one upload holds at most {}; store smaller values", key,
@@ -222,10 +230,33 @@ public:
             return failure ? failure : VerifyContent(client, key, content);
         };
         // An endpoint hashes and replicates what it receives, so a single one would limit the rate of a bulk load.
-        const bool should_spread = content.size() >= kMinSpreadObjectBytes && clients_.size() > 1;
+        const bool should_spread = !check && content.size() >= kMinSpreadObjectBytes && clients_.size() > 1;
         if (!should_spread || RunAttempt(put_object, std::hash<std::string>()(key) % clients_.size())) {
-            CallWithRetries("PutObject", key, put_object);
+            CallWithRetries("PutObject", key, put_object, std::nullopt, check);
         }
+    }
+
+    bool TryCopyObject(const std::string& source_key, const std::string& key, std::string_view content) override {
+        auto request = model::CopyObjectRequest().WithBucket(config_.bucket()).WithKey(key);
+        request.SetCopySource(config_.bucket() + "/" + source_key);
+        bool is_copied = false;
+        CallWithRetries("CopyObject", key, [&](const S3Client& client) -> Failure {
+            const auto outcome = client.CopyObject(request);
+            if (!outcome.IsSuccess()) {
+                return IsRefused(outcome) ? std::nullopt : GetFailure(outcome);
+            }
+            const auto head_request = model::HeadObjectRequest().WithBucket(config_.bucket()).WithKey(key);
+            is_copied =
+                content.empty() ? client.HeadObject(head_request).IsSuccess() : !VerifyContent(client, key, content);
+            return std::nullopt;
+        });
+        return is_copied;
+    }
+
+    void TryDeleteObject(const std::string& key) override {
+        const auto request = CreateDeleteRequest({&key, 1});
+        RunAttempt([&](const S3Client& client) { return GetFailure(client.DeleteObjects(request)); },
+                   endpoints_.GetCurrentIndex());
     }
 
     std::string GetObject(const std::string& key) override {
@@ -270,7 +301,12 @@ public:
     }
 
     std::vector<std::string> DeleteObjects(const std::vector<std::string>& keys) override {
-        return DeleteInBatches(DeleteInBatches(keys));  // The failure of a single key can be transient.
+        return DeleteObjectsAfterCheck(keys, nullptr);
+    }
+
+    std::vector<std::string> DeleteObjectsAfterCheck(const std::vector<std::string>& keys,
+                                                     const BucketCheck& check) override {
+        return DeleteInBatches(DeleteInBatches(keys, check), check);  // The failure of a single key can be transient.
     }
 
     std::vector<IncompleteUpload> ListIncompleteUploads(const std::string& prefix) override {
@@ -350,10 +386,11 @@ private:
     }
 
     /// Returns the refused keys.
-    std::vector<std::string> DeleteInBatches(const std::vector<std::string>& keys) {
+    std::vector<std::string> DeleteInBatches(const std::vector<std::string>& keys, const BucketCheck& check) {
         std::vector<std::string> refused_keys;
         for (size_t index = 0; index < keys.size(); index += kMaxKeysPerDelete) {
-            DeleteBatch(std::span(keys).subspan(index, std::min(kMaxKeysPerDelete, keys.size() - index)), refused_keys);
+            DeleteBatch(std::span(keys).subspan(index, std::min(kMaxKeysPerDelete, keys.size() - index)), check,
+                        refused_keys);
         }
         return refused_keys;
     }
@@ -509,7 +546,7 @@ private:
         return content;
     }
 
-    void DeleteBatch(std::span<const std::string> keys, std::vector<std::string>& refused_keys) {
+    [[nodiscard]] UnindentedDeleteRequest CreateDeleteRequest(std::span<const std::string> keys) const {
         auto objects = model::Delete().WithQuiet(true);
         for (const auto& key : keys) {
             objects.AddObjects(model::ObjectIdentifier().WithKey(key));
@@ -520,7 +557,13 @@ private:
         using Aws::Utils::HashingUtils;
         request.SetAdditionalCustomHeaderValue(
             "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
-        CallWithRetries("DeleteObjects", keys.front(), [&](const S3Client& client) -> Failure {
+        return request;
+    }
+
+    void DeleteBatch(std::span<const std::string> keys, const BucketCheck& check,
+                     std::vector<std::string>& refused_keys) {
+        const auto request = CreateDeleteRequest(keys);
+        const auto delete_objects = [&](const S3Client& client) -> Failure {
             const auto outcome = client.DeleteObjects(request);
             if (!outcome.IsSuccess()) {
                 return GetFailure(outcome);
@@ -537,7 +580,8 @@ private:
                 refused_keys.push_back(error.GetKey());
             }
             return std::nullopt;
-        });
+        };
+        CallWithRetries("DeleteObjects", keys.front(), delete_objects, std::nullopt, check);
     }
 
     /// Garage answers this from its own copy of the bucket table.
@@ -567,15 +611,21 @@ private:
     }
 
     /// Invokes `attempt` on successive endpoints until it succeeds. Later calls start at the endpoint that succeeded.
-    /// With `endpoint_index`, it uses only that endpoint.
+    /// With `endpoint_index`, it uses only that endpoint. `check` precedes each attempt.
     void CallWithRetries(std::string_view operation, std::string_view key,
                          const std::function<Failure(const S3Client&)>& attempt,
-                         std::optional<size_t> endpoint_index = std::nullopt) {
+                         std::optional<size_t> endpoint_index = std::nullopt, const BucketCheck& check = nullptr) {
         std::optional<Clock::time_point> deadline;  // Counted from the first failure.
         Backoff backoff(10ms, 1s);
         while (true) {
+            const auto check_time = Clock::now();
+            if (check) {
+                check();
+            }
             const size_t index = endpoint_index.value_or(endpoints_.GetCurrentIndex());
-            const Failure failure = RunAttempt(attempt, index);
+            const Failure failure = check && Clock::now() - check_time > kMaxCheckDuration
+                                        ? std::format("the check of the bucket took over {}", kMaxCheckDuration)
+                                        : RunAttempt(attempt, index);
             if (!failure) {
                 return;
             }

@@ -30,6 +30,17 @@ bool HoldsCommit(ObjectStore& object_store, const proto::CommitRecord& head) {
            !IsBackupLocation(object_store);
 }
 
+/// Returns true if `head` or its parent has a record, as every swap of the head requires. A manifest alone can be a
+/// delayed write to a bucket that has replaced the commit's.
+bool HoldsRecentRecord(ObjectStore& object_store, const proto::CommitRecord& head) {
+    CommitLog commit_log(object_store);
+    const LogPosition position = GetLogPosition(head);
+    const LogPosition parent{.catalog_epoch = position.catalog_epoch, .snapshot_id = position.snapshot_id - 1};
+    return parent.snapshot_id == 0 || commit_log.HasRecord(position) || commit_log.HasRecord(parent) ||
+           std::ranges::any_of(commit_log.ListPositionsAtAllEndpoints(parent),
+                               [&](const LogPosition& other) { return other <= position; });
+}
+
 /// etcd keeps its cluster id on its disks, so those from before the database had an id also have it. It depends only on
 /// the members' addresses, so the catalogs of several databases can share it.
 std::string ReadCatalogClusterPrefix(Catalog& catalog) {
@@ -104,7 +115,8 @@ DatabaseIds ReadMatchingIds(Catalog& catalog, ObjectStore& object_store, const p
         ids.in_bucket = ids.in_catalog;
         return ids;
     }
-    if (((!ids.in_catalog || keys.empty()) && HoldsCommit(object_store, head)) ||
+    if (((!ids.in_catalog || (keys.empty() && HoldsRecentRecord(object_store, head))) &&
+         HoldsCommit(object_store, head)) ||
         (!ids.in_catalog && !keys.empty() && IsCollectedHead(catalog, object_store, head))) {
         if (!keys.empty()) {
             ids.in_bucket = keys.front().substr(std::string_view(kIdPrefix).size());
@@ -145,8 +157,10 @@ std::string ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto
     return *ids.in_catalog;
 }
 
+std::string MakeDatabaseIdKey(const std::string& database_id) { return kIdPrefix + database_id; }
+
 bool HasDatabaseId(ObjectStore& object_store, const std::string& database_id) {
-    const std::string key = kIdPrefix + database_id;
+    const std::string key = MakeDatabaseIdKey(database_id);
     return (!database_id.empty() && object_store.HasObject(key)) ||
            !object_store.ListObjectsAtAllEndpoints(key).empty();
 }

@@ -15,6 +15,8 @@ void CheckBucketOwner(Catalog& catalog, ObjectStore& object_store, const proto::
 /// Like CheckBucketOwner, and then stores the database's id wherever it is missing. Returns the id.
 std::string ClaimBucket(Catalog& catalog, ObjectStore& object_store, const proto::CommitRecord& head);
 
+std::string MakeDatabaseIdKey(const std::string& database_id);
+
 /// Returns true if an endpoint has `database_id`. The empty string matches any id.
 bool HasDatabaseId(ObjectStore& object_store, const std::string& database_id = "");
 

@@ -112,7 +112,10 @@ void CommitLog::WriteRecord(const proto::CommitRecord& record, Clock::time_point
     last_write_content_ = content;
     last_write_end_time_ = result.get_future();
     lock.unlock();
-    WriteRecordObject(object_store_, MakeRecordKey(GetLogPosition(record)), record);
+    if (record.snapshot().snapshot_id() == 1) {
+        writer_.CheckFirstCommit(record);
+    }
+    writer_.PutObject(MakeRecordKey(GetLogPosition(record)), EncodeRecordObject(record));
     end_time = Clock::now();
 }
 
@@ -143,7 +146,7 @@ bool CommitLog::HasRecord(const LogPosition& position) { return object_store_.Ha
 
 void CommitLog::WriteEpochStart(const LogPosition& start) {
     if (const std::string key = MakeKeyStem(start, kEpochStartPrefix); !object_store_.HasObject(key)) {
-        object_store_.PutObject(key, "");
+        writer_.PutObject(key, "");
     }
 }
 
@@ -157,14 +160,14 @@ std::vector<proto::CommitRecord> CommitLog::DeleteRecords(std::vector<proto::Com
     const auto get_key = [](const proto::CommitRecord& record) { return MakeRecordKey(GetLogPosition(record)); };
     std::vector<std::string> keys;
     std::ranges::transform(records, std::back_inserter(keys), get_key);
-    std::vector<std::string> refused_keys = object_store_.DeleteObjects(keys);
+    std::vector<std::string> refused_keys = writer_.DeleteObjects(keys);
     std::ranges::sort(refused_keys);
     std::erase_if(records,
                   [&](const auto& record) { return std::ranges::binary_search(refused_keys, get_key(record)); });
     return records;
 }
 
-void CommitLog::WriteFence(uint64_t catalog_epoch) { object_store_.PutObject(MakeFenceKey(catalog_epoch), ""); }
+void CommitLog::WriteFence(uint64_t catalog_epoch) { writer_.PutObject(MakeFenceKey(catalog_epoch), ""); }
 
 std::vector<LogPosition> CommitLog::ListPositions(const LogPosition& first) {
     if (auto positions = ProbePositions(object_store_, first)) {
@@ -190,14 +193,14 @@ std::vector<LogPosition> CommitLog::ListPositionsAtAllEndpoints(const LogPositio
 
 void CommitLog::WriteHorizon(uint64_t horizon) {
     const std::string key = MakeHorizonKey(horizon);
-    object_store_.PutObject(key, "");
+    writer_.PutObject(key, "");
     auto lower_keys = object_store_.ListObjects(kHorizonPrefix, "");
     lower_keys.erase(std::ranges::lower_bound(lower_keys, key), lower_keys.end());
-    object_store_.DeleteObjects(lower_keys);
+    writer_.DeleteObjects(lower_keys);
 }
 
 void CommitLog::DeleteHorizonsAbove(uint64_t horizon) {
-    object_store_.DeleteObjects(object_store_.ListObjectsAtAllEndpoints(kHorizonPrefix, MakeHorizonKey(horizon)));
+    writer_.DeleteObjects(object_store_.ListObjectsAtAllEndpoints(kHorizonPrefix, MakeHorizonKey(horizon)));
 }
 
 uint64_t CommitLog::ReadHorizon() {

@@ -10,6 +10,7 @@
 
 #include "object_store/object_store.hpp"
 #include "proto/manifest.pb.h"
+#include "storage/bucket_writer.hpp"
 
 namespace splitplan {
 
@@ -34,7 +35,10 @@ class CommitLog {
 public:
     using Clock = std::chrono::steady_clock;
 
-    explicit CommitLog(ObjectStore& object_store) : object_store_(object_store) {}
+    explicit CommitLog(ObjectStore& object_store) : object_store_(object_store), writer_(object_store) {}
+
+    /// Every change of the log goes through it.
+    BucketWriter& GetWriter() { return writer_; }
 
     /// Idempotent. Shares the result of a write of the same record that had not finished at `start_time`.
     void WriteRecord(const proto::CommitRecord& record, Clock::time_point start_time = Clock::now());
@@ -64,6 +68,7 @@ public:
 
 private:
     ObjectStore& object_store_;
+    BucketWriter writer_;
     std::mutex mutex_;
     std::string last_write_content_;
     std::shared_future<Clock::time_point> last_write_end_time_;  ///< The minimum value if the write failed.

@@ -36,9 +36,9 @@ std::vector<std::string> MakeBatchFingerprints(std::span<const proto::CommitReco
     return fingerprints;
 }
 
-void WriteExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints) {
+void WriteExpiredBatches(BucketWriter& writer, std::span<const std::string> fingerprints) {
     RunParallelLoop(fingerprints.size(), kWriteThreadCount,
-                    [&](size_t index) { object_store.PutObject(MakeKey(fingerprints[index]), ""); });
+                    [&](size_t index) { writer.PutObject(MakeKey(fingerprints[index]), ""); });
 }
 
 void ReplaceExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints) {
@@ -49,7 +49,8 @@ void ReplaceExpiredBatches(ObjectStore& object_store, std::span<const std::strin
     if (const auto refused_keys = object_store.DeleteObjects(keys); !refused_keys.empty()) {
         throw Error(ErrorCode::kUnavailable, "the object store refused to delete object_key={}", refused_keys.front());
     }
-    WriteExpiredBatches(object_store, fingerprints);
+    BucketWriter writer(object_store);
+    WriteExpiredBatches(writer, fingerprints);
 }
 
 bool HasExpiredBatch(ObjectStore& object_store, const std::string& fingerprint) {

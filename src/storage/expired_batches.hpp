@@ -5,6 +5,7 @@
 
 #include "object_store/object_store.hpp"
 #include "proto/manifest.pb.h"
+#include "storage/bucket_writer.hpp"
 
 namespace splitplan {
 
@@ -15,7 +16,7 @@ std::string MakeBatchFingerprint(const std::string& batch_id, const std::string&
 /// Omits the commits of maintenance, which no client can repeat.
 std::vector<std::string> MakeBatchFingerprints(std::span<const proto::CommitRecord> records);
 
-void WriteExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints);
+void WriteExpiredBatches(BucketWriter& writer, std::span<const std::string> fingerprints);
 /// Like WriteExpiredBatches, and deletes all other fingerprints.
 void ReplaceExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints);
 bool HasExpiredBatch(ObjectStore& object_store, const std::string& fingerprint);

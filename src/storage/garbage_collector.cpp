@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "catalog/history_expiry.hpp"
+#include "storage/bucket_ownership.hpp"
 #include "storage/expired_batches.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
@@ -25,6 +27,11 @@ uint64_t FindSnapshotOfAge(Database& database, std::chrono::seconds age) {
     return age == 0s ? database.PinHead()->GetId() : database.GetHeadTimeline().FindSnapshotOfAge(age).value_or(0);
 }
 
+/// Returns a transaction that does not apply to the catalog of a database that has replaced `database`.
+EtcdTransaction MakeOwnerTransaction(Database& database) {
+    return MakeDatabaseTransaction(database.GetCommitLog().GetWriter().GetDatabaseId());
+}
+
 void AdvanceHorizon(Database& database, const CollectionOptions& options) {
     database.AdvancePin();
     database.SaveHeadTimeline();
@@ -37,8 +44,8 @@ void AdvanceHorizon(Database& database, const CollectionOptions& options) {
         if (!is_blocked || !pins.front().holder.starts_with(kNodeHolderPrefix) ||
             std::chrono::steady_clock::now() >= deadline) {
             ReachFaultPoint("collection.before_horizon");
-            database.GetCatalog().AdvanceHorizon(is_blocked ? pins.front().snapshot_id : target_id,
-                                                 options.command_lease_id);
+            AdvanceCatalogHorizon(database.GetCatalog().GetClient(), is_blocked ? pins.front().snapshot_id : target_id,
+                                  options.command_lease_id, MakeOwnerTransaction(database));
             return;
         }
         std::this_thread::sleep_for(kPinPollInterval);
@@ -119,15 +126,16 @@ void ExcludeRetainedObjects(Database& database, const PinnedSnapshot& horizon, s
 
 /// Deletes the objects and the `uploads` with `object_keys`, which are sorted. The upload of any other key stays,
 /// because its abort could delete a committed object. Returns the number of keys that the object store refused.
-size_t DeleteKeys(ObjectStore& object_store, const std::vector<std::string>& object_keys,
+size_t DeleteKeys(Database& database, const std::vector<std::string>& object_keys,
                   const std::vector<IncompleteUpload>& uploads) {
     absl::flat_hash_set<std::string> refused_keys;
     for (const IncompleteUpload& upload : uploads) {
-        if (std::ranges::binary_search(object_keys, upload.key) && !object_store.AbortUpload(upload)) {
+        if (std::ranges::binary_search(object_keys, upload.key) && !database.GetObjectStore().AbortUpload(upload)) {
             refused_keys.insert(upload.key);
         }
     }
-    std::ranges::move(object_store.DeleteObjects(object_keys), std::inserter(refused_keys, refused_keys.end()));
+    std::ranges::move(database.GetCommitLog().GetWriter().DeleteObjects(object_keys),
+                      std::inserter(refused_keys, refused_keys.end()));
     return refused_keys.size();
 }
 
@@ -162,10 +170,10 @@ size_t ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOpti
         throw Error(ErrorCode::kLeaseExpired, "lease_id={} ended during the collection; repeat the command",
                     *options.command_lease_id);
     }
-    WriteExpiredBatches(database.GetObjectStore(), MakeBatchFingerprints(records));
+    WriteExpiredBatches(database.GetCommitLog().GetWriter(), MakeBatchFingerprints(records));
     const auto deleted_records = database.GetCommitLog().DeleteRecords(records);
     ReachFaultPoint("collection.before_batch_expiry");
-    database.GetCatalog().DeleteRecords(deleted_records);
+    DeleteCatalogRecords(database.GetCatalog().GetClient(), deleted_records, MakeOwnerTransaction(database));
     return records.size() - deleted_records.size();
 }
 
@@ -191,7 +199,7 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
         database.GetCommitLog().WriteEpochStart(*expired_epoch_start);
     }
     ReachFaultPoint("collection.before_deletion");
-    const size_t refused_object_count = DeleteKeys(database.GetObjectStore(), object_keys, uploads);
+    const size_t refused_object_count = DeleteKeys(database, object_keys, uploads);
     const size_t refused_record_count = ExpireBatchIds(database, horizon->GetId(), options);
     return {.horizon_snapshot_id = horizon->GetId(),
             .deleted_object_count = object_keys.size() - refused_object_count,

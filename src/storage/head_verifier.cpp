@@ -90,6 +90,31 @@ std::string HeadVerifier::GetDatabaseId() {
     return database_id_;
 }
 
+void HeadVerifier::CheckDatabaseId() {
+    const std::string database_id = GetDatabaseId();
+    if (HasDatabaseId(object_store_, database_id)) {
+        return;
+    }
+    owns_bucket_ = false;
+    CheckBucket(ReadCatalogHead());  // Stores the id again if the object store's disks predate it.
+    if (!HasDatabaseId(object_store_, database_id)) {
+        throw Error(ErrorCode::kUnavailable, "the bucket no longer holds database_id={}; repeat the request",
+                    database_id);
+    }
+}
+
+void HeadVerifier::CheckFirstCommit(const proto::CommitRecord& record) {
+    if (GetDatabaseId().empty()) {
+        CheckBucket(record);
+    }
+    // The id can be that of a database that replaced the commit's before any check saw an id.
+    const auto catalog_record = catalog_.FindRecord(record.snapshot().snapshot_id());
+    if (!catalog_record || catalog_record->snapshot().manifest_key() != record.snapshot().manifest_key()) {
+        throw Error(ErrorCode::kUnavailable, "the catalog no longer lists batch_id={} as snapshot_id={}",
+                    record.batch_id(), record.snapshot().snapshot_id());
+    }
+}
+
 void HeadVerifier::RecordDatabaseId(const std::string& database_id) {
     const std::scoped_lock lock(mutex_);
     if (database_id_.empty()) {

@@ -11,10 +11,17 @@ namespace splitplan {
 
 /// Belongs to the first database whose id it finds. Methods throw UNAVAILABLE for an outdated or fenced catalog and
 /// for another database, and the errors of CheckBucketOwner. Thread-safe.
-class HeadVerifier {
+class HeadVerifier final : public BucketOwner {
 public:
+    /// Becomes the owner of the writer of `commit_log`.
     HeadVerifier(Catalog& catalog, ObjectStore& object_store, CommitLog& commit_log)
-        : catalog_(catalog), object_store_(object_store), commit_log_(commit_log) {}
+        : catalog_(catalog), object_store_(object_store), commit_log_(commit_log) {
+        commit_log.GetWriter().SetOwner(*this);
+    }
+
+    std::string GetDatabaseId() override;
+    void CheckDatabaseId() override;
+    void CheckFirstCommit(const proto::CommitRecord& record) override;
 
     /// Asks one endpoint of the object store, and makes sure that `head` has a commit record.
     void VerifyHead(const proto::CommitRecord& head);
@@ -36,7 +43,6 @@ public:
 
 private:
     proto::CommitRecord ReadCatalogHead();
-    std::string GetDatabaseId();
     void CheckBucket(const proto::CommitRecord& head);
     /// Keeps the first `database_id`. A different one sets `is_database_replaced_`.
     void RecordDatabaseId(const std::string& database_id);

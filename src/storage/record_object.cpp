@@ -5,9 +5,13 @@
 
 namespace splitplan {
 
-void WriteRecordObject(ObjectStore& object_store, const std::string& key, const google::protobuf::Message& record) {
+std::string EncodeRecordObject(const google::protobuf::Message& record) {
     const std::string content = record.SerializeAsString();
-    object_store.PutObject(key, ComputeDigest(content) + content);
+    return ComputeDigest(content) + content;
+}
+
+void WriteRecordObject(ObjectStore& object_store, const std::string& key, const google::protobuf::Message& record) {
+    object_store.PutObject(key, EncodeRecordObject(record));
 }
 
 void ReadRecordObject(ObjectStore& object_store, const std::string& key, google::protobuf::Message& record) {

@@ -7,6 +7,8 @@
 
 namespace splitplan {
 
+std::string EncodeRecordObject(const google::protobuf::Message& record);
+
 void WriteRecordObject(ObjectStore& object_store, const std::string& key, const google::protobuf::Message& record);
 
 /// Throws CORRUPT_OBJECT if the object does not match its digest.
