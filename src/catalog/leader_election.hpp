@@ -17,6 +17,8 @@ public:
 
     /// Returns true if this process is, or has just become, the leader. It stays so until destruction or lease expiry.
     bool TryAcquireLeadership();
+    /// Returns true if any process is the leader.
+    bool HasLeader() { return client_.GetValue(key_).has_value(); }
     /// Returns a transaction that applies only while the leadership that TryAcquireLeadership last reported lasts.
     EtcdTransaction MakeLeaderTransaction();
 

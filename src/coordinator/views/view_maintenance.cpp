@@ -27,7 +27,7 @@ ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& commi
     : interval_(interval),
       committer_(committer),
       rewrites_(workers, nullptr, stop_source_.get_token()),
-      election_(committer.GetDatabase(), "views"),
+      election_(committer.GetDatabase(), workers.directory, workers.channels, "views"),
       task_("view maintenance", kPollInterval, [this] { RunPass(); }) {}
 
 void ViewMaintenance::RunPass() {

@@ -5,25 +5,44 @@ namespace {
 
 constexpr std::chrono::seconds kProbeInterval(3);
 constexpr std::chrono::seconds kProbeTimeout(15);
+constexpr std::chrono::milliseconds kConnectionTimeout(500);
 
 }  // namespace
 
-JobElection::JobElection(Database& database, std::string job_name)
+JobElection::JobElection(Database& database, const NodeDirectory& workers, ChannelPool& channels, std::string job_name)
     : database_(database),
+      workers_(workers),
+      channels_(channels),
       job_name_(std::move(job_name)),
       election_(CreateElection()),
       probe_task_("probe of the object store", kProbeInterval,
                   [this] {
+                      ProbeWorker();
                       database_.PinHead();
                       last_probe_time_ = Clock::now();
                   }),
       resignation_task_("resignation", kProbeInterval, [this] {
-          if (!HasRecentProbe()) {
+          if (!HasRecentProbe() || !HasRecentWorkerProbe()) {
               election_.exchange(CreateElection());  // The destruction of the previous one revokes its lease.
           }
       }) {}
 
-bool JobElection::TryAcquireLeadership() { return HasRecentProbe() && election_.load()->TryAcquireLeadership(); }
+bool JobElection::TryAcquireLeadership() {
+    const auto election = election_.load();
+    return HasRecentProbe() && (HasRecentWorkerProbe() ? election->TryAcquireLeadership() : !election->HasLeader());
+}
+
+void JobElection::ProbeWorker() {
+    const auto workers = workers_.ListNodes();
+    if (workers->empty() || channels_.GetChannel((*workers)[worker_index_ % workers->size()].address)
+                                ->WaitForConnected(std::chrono::system_clock::now() + kConnectionTimeout)) {
+        last_worker_probe_time_ = Clock::now();
+    } else {
+        ++worker_index_;
+    }
+}
+
+bool JobElection::HasRecentWorkerProbe() const { return Clock::now() - last_worker_probe_time_.load() < kProbeTimeout; }
 
 bool JobElection::HasRecentProbe() const { return Clock::now() - last_probe_time_.load() < kProbeTimeout; }
 

@@ -6,26 +6,35 @@
 
 #include "base/periodic_task.hpp"
 #include "catalog/leader_election.hpp"
+#include "catalog/membership.hpp"
 #include "storage/database.hpp"
 
 namespace splitplan {
 
-/// A coordinator resigns, and is no candidate, while it cannot verify the head in the object store. Thread-safe.
+/// A coordinator resigns, and is no candidate, while it cannot verify the head in the object store, or cannot connect
+/// to a registered worker. Thread-safe.
 class JobElection {
 public:
-    JobElection(Database& database, std::string job_name);
+    JobElection(Database& database, const NodeDirectory& workers, ChannelPool& channels, std::string job_name);
 
-    /// Returns true if this process is, or has just become, the leader.
+    /// Returns true if this process is, or has just become, the leader. One that lacks only the workers runs the jobs
+    /// while there is no leader, because all coordinators can lack them, and a collection needs none.
     bool TryAcquireLeadership();
 
 private:
     using Clock = std::chrono::steady_clock;
 
+    void ProbeWorker();
     [[nodiscard]] bool HasRecentProbe() const;
+    [[nodiscard]] bool HasRecentWorkerProbe() const;
     [[nodiscard]] std::shared_ptr<LeaderElection> CreateElection() const;
 
     Database& database_;
+    const NodeDirectory& workers_;
+    ChannelPool& channels_;
     std::string job_name_;
+    size_t worker_index_ = 0;  ///< Advances after each failed probe.
+    std::atomic<Clock::time_point> last_worker_probe_time_ = Clock::now();
     std::atomic<Clock::time_point> last_probe_time_ = Clock::now();
     std::atomic<std::shared_ptr<LeaderElection>> election_;
     PeriodicTask probe_task_;

@@ -38,7 +38,7 @@ Maintenance::Maintenance(const proto::MaintenanceConfig& config, Committer& comm
       collection_options_(GetCollectionOptions(config)),
       collection_idle_factor_(config.collection_interval_seconds() == 0 ? kCollectionIdleFactor : 0),
       rewrites_(workers, nullptr, stop_source_.get_token()),
-      election_(committer.GetDatabase(), "maintenance"),
+      election_(committer.GetDatabase(), workers.directory, workers.channels, "maintenance"),
       scrub_(config, committer.GetDatabase()),
       small_merge_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(MergeClass::kSmall); }),
       large_merge_task_("compaction", GetCompactionInterval(config), [this] { RunCompaction(MergeClass::kLarge); }),
