@@ -181,7 +181,7 @@ def test_background_collection_does_not_advance_restored_horizon(start_cluster, 
     ],
 )
 def test_delayed_request_does_not_change_restored_database(start_cluster, tmp_path, request_pattern, is_delivered):
-    """A proxy holds one request of a commit or collection during the replacement, and then forwards it or answers SlowDown."""
+    """A proxy holds one request during the replacement, and then forwards it or answers SlowDown."""
     bucket_config = start_unused_bucket(start_cluster)
     held_threads, is_released, lock = [], threading.Event(), threading.Lock()
 
