@@ -11,6 +11,7 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 | `ProbePositions` compares positions and not content, so a collection trusts a stale head | A stale head needs a restart of the catalog, after which `VerifyCatalog` compares the head's record by content, before any collection ([record](bug-old_catalog_with_stale_replicas.md)). | Read |
 | `deploy generate` accepts a changed bucket | It does, but coordinators refuse a bucket that does not hold the catalog's database, before any write or collection. | Read |
 | The file cache keeps a read that raced a rewrite | An entry is stored only if the file's version is the same after the scan. The racing query itself can see a mixture, as in plain DuckDB. The three reported mismatches were not repeated. | Read |
+| `ResidentMemory::WaitForDecoders` holds its CPU slot | It does, but `ReclaimStalledSlots` frees the slot after 25 to 50 ms. | Read |
 | The AVX2 and SSE4 kernels are not tested | `KernelsTest` runs once for every target that the machine supports. | It passed for both |
 
 One lead remains unchecked: a replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
@@ -21,4 +22,7 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 - A maintenance leader that is cut off only from the workers may never resign.
 - With 150 queries in flight on three cores, commits took a median of 15 s, and 500,000 rows were not yet covered by views.
 - The verifier of segments has a budget of 2 GiB whatever the coordinator's memory, and its queue can delay small commits behind a wide load.
-- `ResidentMemory::WaitForDecoders` appears to hold its CPU slot.
+- With an unclosed quote, `store_rejects` records an empty `csv_line` and a wrong position.
+- `connection.sql("SELECT year(day) ...")` fails on month-name dates, although `execute` works. `relation.query()` fails after `USE wh`.
+- One run of a client fuzzer stalled without an explanation; two reruns and 936 reconnections did not.
+- `load` decodes `k=a%20b` as `a b`, although fastparquet does not escape it. It stores duplicate map keys, and makes dates of versions such as `2024.10.3`.
