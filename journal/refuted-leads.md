@@ -18,8 +18,6 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 
 ## Not yet tried
 
-- After an interrupted `backup restore` of a newer backup that kept its batch records, an older backup is still refused.
-- A maintenance leader that is cut off only from the workers may never resign.
 - With 150 queries in flight on three cores, commits took a median of 15 s, and 500,000 rows were not yet covered by views.
 - The verifier of segments has a budget of 2 GiB whatever the coordinator's memory, and its queue can delay small commits behind a wide load.
 - With an unclosed quote, `store_rejects` records an empty `csv_line` and a wrong position.
