@@ -24,3 +24,6 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 - `connection.sql("SELECT year(day) ...")` fails on month-name dates, although `execute` works. `relation.query()` fails after `USE wh`.
 - One run of a client fuzzer stalled without an explanation; two reruns and 936 reconnections did not.
 - `load` decodes `k=a%20b` as `a b`, although fastparquet does not escape it. It stores duplicate map keys, and makes dates of versions such as `2024.10.3`.
+- `files` may list a copy of a corrected segment whose read-back failed, because it only tests that the key exists.
+- A backward jump of both the coordinators' and the store's clocks may change earlier `committed_at` values.
+- After an election has cleared the token cache, the renewal of a pin needs the object store.

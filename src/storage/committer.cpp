@@ -161,6 +161,7 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
         database_.GetCatalog().CheckQuota();
         // Not part of an attempt, which it can slow down. The swap requires the lease that keeps the segments.
         CheckSegmentsStored(commit.write.lease_id, commit.change);
+        ReachFaultPoint("commit.before_queue");
         if (auto record = AdvanceHead(commit)) {
             if (observer_.observe_segments) {
                 observer_.observe_segments(record->table_id(), commit.change.added_segments);
@@ -226,6 +227,9 @@ std::optional<proto::CommitRecord> Committer::AdvanceHead(Commit& commit) {
 proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSnapshot& parent) {
     const LeaseId lease_id = commit.write.lease_id;
     auto verification = std::async([&] { database_.VerifyHead(parent.GetRecord()); });
+    // A duplicate can have been committed, and its batch id can have expired, since FindCommit.
+    auto expiry_check =
+        std::async([&] { CheckNotExpired(database_.GetObjectStore(), commit.write, commit.change.table.name()); });
     const uint32_t format_version = std::max(parent.GetRecord().format_version(), database_.GetWritableFormatVersion());
     auto [manifest_content, record] =
         BuildLayer(database_.GetManifests(), parent, commit.change, lease_id, format_version);
@@ -242,6 +246,7 @@ proto::CommitRecord Committer::PrepareLayer(const Commit& commit, const PinnedSn
     record.mutable_snapshot()->set_manifest_digest(
         database_.GetManifests().WriteManifest(record.snapshot().manifest_key(), manifest_content));
     verification.get();
+    expiry_check.get();
     return std::move(record);
 }
 

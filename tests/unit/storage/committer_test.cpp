@@ -25,6 +25,18 @@ TEST_F(CommitterTest, AppliesBatchOnce) {
     EXPECT_EQ(node.CountRows(), 12);
 }
 
+TEST_F(CommitterTest, StalledDuplicateIsRefusedAfterItsBatchIdExpires) {
+    InjectAction("commit.before_queue", [&] {
+        EXPECT_EQ(node.AppendRows("a", 1), 1);
+        EXPECT_EQ(node.AppendRows("b", 10), 2);
+        CollectGarbage(node.database, {.retention = std::chrono::seconds(0),
+                                       .batch_id_retention = std::chrono::seconds(0),
+                                       .min_batch_id_count = 0});
+    });
+    EXPECT_THAT([&] { node.AppendRows("a", 1); }, ThrowsErrorCode(ErrorCode::kBatchIdReused));
+    EXPECT_EQ(node.CountRows(), 11);
+}
+
 TEST_F(CommitterTest, CompetingCoordinatorsCommitEachBatchOnce) {
     constexpr int kBatchCount = 20;
     const auto commit_batches = [&](const std::string& name) {
