@@ -10,6 +10,7 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/csv_diagnostics/error_hints.hpp"
+#include "extension/csv_fallback/date_casts.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/file_cache/pipe_registry.hpp"
 #include "extension/group_key_merging.hpp"
@@ -125,9 +126,13 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     const bool has_stale_schema = !VerifyCachedSchemas(context);
     if (has_stale_schema || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
         HandleCsvBinderError(context, error) || IsHandlingRepeatedGroupKey()) {
+        KeepViewTypes(context, statement);
         PivotLabels::Get(context)->InspectStatement(context, statement);
         if (has_stale_schema && error.Type() == duckdb::ExceptionType::BINDER) {
-            DetectCsvBinderError(context, statement);  // A failure of the rebind would be final.
+            // A failure of the rebind would be final.
+            DetectCsvBinderError(context, statement, EqualParameters::Get(context)->GetFailedBindingParameters());
+            KeepViewTypes(context, statement);
+            PivotLabels::Get(context)->InspectStatement(context, statement);  // The CSV reader can have changed.
         }
         if (MergeRepeatedGroupKeys(context, statement)) {
             EqualParameters::Get(context)->OnPlanningError(context, statement, error);  // Renews its copy.

@@ -89,6 +89,7 @@ duckdb::RebindQueryInfo EqualParameters::OnPlanningError(duckdb::ClientContext& 
 void EqualParameters::QueryEnd() {
     statement_.reset();
     planning_error_ = nullptr;
+    failed_binding_parameters_.clear();
     is_interrupted_ = false;
 }
 
@@ -102,6 +103,7 @@ void EqualParameters::InterruptBinding() {
 
 duckdb::BoundStatement EqualParameters::BindStatement(duckdb::ClientContext& context, duckdb::Binder& binder) {
     if (!std::exchange(is_interrupted_, false)) {
+        failed_binding_parameters_ = binder.parameters ? binder.parameters->GetParameterData() : ParameterValues();
         return {};
     }
     duckdb::Planner planner(context);

@@ -7,6 +7,8 @@
 
 #include <exception>
 
+#include "extension/variable_binding.hpp"
+
 namespace splitplan {
 
 /// An extension sees those values only after a binder error. So a plan that can hold merged aggregates fails the first
@@ -22,6 +24,8 @@ public:
     void InterruptBinding();
     /// Completes that attempt with the separated parameters of `binder`. Returns no plan after any other error.
     duckdb::BoundStatement BindStatement(duckdb::ClientContext& context, duckdb::Binder& binder);
+    /// Returns the parameters of the statement's latest binding that failed.
+    [[nodiscard]] const ParameterValues& GetFailedBindingParameters() const { return failed_binding_parameters_; }
 
     duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
                                             duckdb::ErrorData& error) override;
@@ -31,6 +35,7 @@ public:
 private:
     bool is_interrupted_ = false;
     std::exception_ptr planning_error_;
+    ParameterValues failed_binding_parameters_;
     duckdb::unique_ptr<duckdb::SQLStatement> statement_;
 };
 

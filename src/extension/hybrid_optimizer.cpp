@@ -15,11 +15,13 @@
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/csv_diagnostics/date_order.hpp"
+#include "extension/csv_fallback/date_casts.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
 #include "planner/corrections/collated_arguments.hpp"
+#include "planner/corrections/repeated_group_keys.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/folded_labels.hpp"
 #include "planner/placement/local_statistics.hpp"
@@ -71,7 +73,7 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     const auto state = ConnectionState::Get(input.context);
     const auto pins = StatementPins::Get(input.context);
     pins->InspectPlan(input.context, *plan);
-    PivotLabels::Get(input.context)->InspectBoundPlan(*plan);
+    PivotLabels::Get(input.context)->InspectBoundPlan(input.context, *plan);
     state->is_bound_to_remote_table = ContainsRemoteTable(*plan);
     state->bound_tables.clear();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
@@ -89,6 +91,21 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
             RequireCurrentSchemas(input.context);
         }
         HideLocalStatistics(input.optimizer, plan);
+    }
+}
+
+/// The errors that request a rebind leave `plan` intact, and precede the inspection of its date casts.
+void PrepareBoundPlanOrRebind(duckdb::OptimizerExtensionInput& input, Plan& plan) {
+    try {
+        PrepareBoundPlan(input, plan);
+    } catch (const RepeatedGroupKeyError&) {
+        EnableDateFormats(input.context, *plan);
+        throw;
+    } catch (const Error& error) {
+        if (error.GetCode() == ErrorCode::kSchemaChanged) {
+            EnableDateFormats(input.context, *plan);
+        }
+        throw;
     }
 }
 
@@ -152,7 +169,7 @@ void RegisterHybridOptimizer(duckdb::DatabaseInstance& database) {
     ObserveReplacementScans(database);
     RegisterCollationTags(database);
     duckdb::OptimizerExtension extension;
-    extension.pre_optimize_function = PrepareBoundPlan;
+    extension.pre_optimize_function = PrepareBoundPlanOrRebind;
     extension.optimize_function = SplitOptimizedPlan;
     duckdb::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <duckdb/catalog/catalog_entry/type_catalog_entry.hpp>
+#include <duckdb/main/client_data.hpp>
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/prepared_statement_data.hpp>
 #include <duckdb/main/relation/create_table_relation.hpp>
@@ -84,6 +85,8 @@ duckdb::LogicalType ComputeEnumType(duckdb::ClientContext& context, const duckdb
 
     duckdb::Connection connection(*context.db);
     connection.context->config.set_variables = context.config.set_variables;
+    // The plan can scan a temporary table of `context`, and a transaction cannot use two databases of one name.
+    duckdb::ClientData::Get(*connection.context).temporary_objects = duckdb::ClientData::Get(context).temporary_objects;
     connection.BeginTransaction();
     StatementPins::Get(*connection.context)->CopyPins(*StatementPins::Get(context));
     const auto rows = RunNestedQuery(
@@ -106,7 +109,8 @@ duckdb::shared_ptr<PivotLabels> PivotLabels::Get(duckdb::ClientContext& context)
     return context.registered_state->GetOrCreate<PivotLabels>("splitplan_pivot_labels");
 }
 
-void PivotLabels::InspectBoundPlan(duckdb::LogicalOperator& plan) {
+void PivotLabels::InspectBoundPlan(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    labels_read_csv_file_ = CreatesPivotEnum(plan) && CsvFallback::CanApply(context, plan);
     can_contain_pivot_ = !enums_.empty() && CanContainPivot(plan);
     if (*can_contain_pivot_ && plan.type == duckdb::LogicalOperatorType::LOGICAL_PREPARE) {
         plan.Cast<duckdb::LogicalPrepare>().prepared->properties.always_require_rebind = true;
@@ -118,7 +122,7 @@ void PivotLabels::InspectPlan(duckdb::ClientContext& context, const duckdb::Logi
     if (!is_executing || !ConnectionState::Get(context)->CanRebind()) {
         return;
     }
-    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) ||
+    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) || labels_read_csv_file_ ||
         can_contain_pivot_.value_or(false) ||
         std::ranges::any_of(FindEnums(context, context.GetCurrentQuery() + '\n' + replacement_sql_),
                             [&](size_t index) { return CanUseEnum(context, enums_[index]); })) {
@@ -172,6 +176,7 @@ void PivotLabels::QueryBegin(duckdb::ClientContext& context) {
 bool PivotLabels::CanRequestRebind() {
     replacement_sql_.clear();
     can_contain_pivot_.reset();
+    labels_read_csv_file_ = false;
     return false;
 }
 
@@ -221,13 +226,18 @@ bool PivotLabels::CanUseEnum(duckdb::ClientContext& context, const PivotEnum& pi
 }
 
 void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement) {
-    PivotEnum pivot_enum{.name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
-                         .definition = statement.Copy(),
-                         .statement = statement_};
+    const auto reader_changes = CsvFallback::Get(context).GetReaderChanges();
+    PivotEnum pivot_enum{
+        .name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
+        .definition = statement.Copy(),
+        .statement = statement_,
+        // A statement that is not yet bound can read any file.
+        .reads_csv_file = labels_read_csv_file_ || !can_contain_pivot_ || !reader_changes.copied_patterns.empty(),
+        .reader_changes = reader_changes};
     for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
         pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
     }
-    if (pivot_enum.snapshots.empty()) {
+    if (pivot_enum.snapshots.empty() && !pivot_enum.reads_csv_file) {
         return;
     }
     std::erase_if(enums_, [&](const PivotEnum& other) { return other.name == pivot_enum.name; });
@@ -237,6 +247,9 @@ void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::Creat
 void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
     auto indexes = FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_);
     std::erase_if(indexes, [&](size_t index) { return !CanUseEnum(context, enums_[index]); });
+    for (const size_t index : indexes) {
+        MatchCsvReader(context, statement, enums_[index]);
+    }
     const auto is_valid = [&](size_t index) { return HasSameLabels(context, enums_[index]); };
     const auto outdated = std::ranges::find_if_not(indexes, is_valid);
     if (outdated == indexes.end()) {
@@ -260,6 +273,42 @@ void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLSt
                 "the columns with IN");
 }
 
+void PivotLabels::MatchCsvReader(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
+                                 PivotEnum& pivot_enum) {
+    if (!pivot_enum.reads_csv_file || pivot_enum.reader_changes == CsvFallback::Get(context).GetReaderChanges()) {
+        return;
+    }
+    const auto has_changed = [&](const auto& entry) {
+        return RemoteTransaction::Get(context, entry.first).PinSnapshot(context).manifest_key() !=
+               entry.second.manifest_key();
+    };
+    if (std::ranges::any_of(pivot_enum.snapshots, has_changed)) {
+        return;  // HasSameLabels computes them.
+    }
+    duckdb::CreateTypeInfo info(pivot_enum.name, ComputeLabels(context, pivot_enum));
+    if (info.type == GetEnumType(context, pivot_enum.name)) {
+        return;
+    }
+    if (statement.type == duckdb::StatementType::RELATION_STATEMENT ||
+        GetStatementSql(statement).find(pivot_enum.name) == std::string::npos) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "the columns of a PIVOT relation were computed with other types for a CSV file than its query "
+                    "uses; pass dateformat or types to read_csv, or run the PIVOT with execute()");
+    }
+    info.catalog = TEMP_CATALOG;
+    info.schema = DEFAULT_SCHEMA;
+    info.temporary = true;
+    info.on_conflict = duckdb::OnCreateConflict::REPLACE_ON_CONFLICT;
+    pivot_enum.reader_changes.reset();
+    duckdb::Catalog::GetCatalog(context, TEMP_CATALOG).CreateType(context, info);
+}
+
+duckdb::LogicalType PivotLabels::ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum) {
+    active_replacements_ = &pivot_enum.statement->replacements;
+    const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
+    return ComputeEnumType(context, *pivot_enum.definition);
+}
+
 bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum) {
     auto snapshots = pivot_enum.snapshots;
     bool is_same_snapshot = true;
@@ -271,10 +320,11 @@ bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot
     if (is_same_snapshot) {
         return true;
     }
-    active_replacements_ = &pivot_enum.statement->replacements;
-    const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
-    if (ComputeEnumType(context, *pivot_enum.definition) != GetEnumType(context, pivot_enum.name)) {
+    if (ComputeLabels(context, pivot_enum) != GetEnumType(context, pivot_enum.name)) {
         return false;
+    }
+    if (pivot_enum.reader_changes != CsvFallback::Get(context).GetReaderChanges()) {
+        pivot_enum.reader_changes.reset();
     }
     pivot_enum.snapshots = std::move(snapshots);
     return true;

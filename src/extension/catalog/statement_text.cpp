@@ -83,6 +83,21 @@ bool IsFilteredStar(const std::vector<Token>& tokens, size_t index) {
            previous == ".";
 }
 
+/// Visits the views and macros of the local databases, and the entries that share their catalog sets.
+void ScanLocalDefinitions(duckdb::ClientContext& context, const std::function<void(duckdb::CatalogEntry&)>& visit) {
+    for (const auto& database : duckdb::DatabaseManager::Get(context).GetDatabases(context)) {
+        if (database->IsSystem() || !database->GetCatalog().IsDuckCatalog()) {
+            continue;
+        }
+        for (duckdb::SchemaCatalogEntry& schema : database->GetCatalog().GetSchemas(context)) {
+            for (const auto type : {duckdb::CatalogType::VIEW_ENTRY, duckdb::CatalogType::MACRO_ENTRY,
+                                    duckdb::CatalogType::TABLE_MACRO_ENTRY}) {
+                schema.Scan(context, type, visit);
+            }
+        }
+    }
+}
+
 /// Returns the SQL of the connection's prepared statements and of the views and macros that users have created.
 std::multimap<std::string, std::string> ListDefinitions(duckdb::ClientContext& context) {
     std::multimap<std::string, std::string> definitions;
@@ -98,17 +113,7 @@ std::multimap<std::string, std::string> ListDefinitions(duckdb::ClientContext& c
             definitions.emplace(entry.name, view != nullptr && view->query ? view->query->ToString() : entry.ToSQL());
         }
     };
-    for (const auto& database : duckdb::DatabaseManager::Get(context).GetDatabases(context)) {
-        if (database->IsSystem() || !database->GetCatalog().IsDuckCatalog()) {
-            continue;
-        }
-        for (duckdb::SchemaCatalogEntry& schema : database->GetCatalog().GetSchemas(context)) {
-            for (const auto type : {duckdb::CatalogType::VIEW_ENTRY, duckdb::CatalogType::MACRO_ENTRY,
-                                    duckdb::CatalogType::TABLE_MACRO_ENTRY}) {
-                schema.Scan(context, type, add_entry);
-            }
-        }
-    }
+    ScanLocalDefinitions(context, add_entry);
     return definitions;
 }
 
@@ -140,6 +145,14 @@ duckdb::unique_ptr<duckdb::TableRef> RunObservedScan(duckdb::ClientContext& cont
 }
 
 }  // namespace
+
+bool HasLocalView(duckdb::ClientContext& context) {
+    bool has_view = false;
+    ScanLocalDefinitions(context, [&](const duckdb::CatalogEntry& entry) {
+        has_view = has_view || (!entry.internal && entry.type == duckdb::CatalogType::VIEW_ENTRY);
+    });
+    return has_view;
+}
 
 void ObserveReplacementScans(duckdb::DatabaseInstance& database) {
     // The list must not grow, because a replacement scan can be what loads this extension.

@@ -34,6 +34,9 @@ private:
     uint64_t max_position_ = 0;
 };
 
+/// Returns true if a local database has a view that a user has created.
+bool HasLocalView(duckdb::ClientContext& context);
+
 /// Makes the replacement scans of `database`, such as Python's, record that they have supplied SQL to a connection.
 void ObserveReplacementScans(duckdb::DatabaseInstance& database);
 

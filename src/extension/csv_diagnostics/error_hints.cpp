@@ -5,6 +5,7 @@
 
 #include "extension/csv_diagnostics/csv_call.hpp"
 #include "extension/csv_fallback/csv_fallback.hpp"
+#include "extension/csv_fallback/date_casts.hpp"
 #include "ingest/ingest_session.hpp"
 #include "ingest/text_notation.hpp"
 
@@ -124,9 +125,15 @@ bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorDat
     return has_fallback;
 }
 
-void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
+void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
+                          const ParameterValues& parameters) {
     try {
-        duckdb::Planner(context).CreatePlan(statement.Copy());
+        duckdb::Planner planner(context);
+        planner.parameter_data = parameters;
+        planner.CreatePlan(statement.Copy());
+        if (planner.plan) {
+            EnableDateFormats(context, *planner.plan);
+        }
     } catch (const std::exception& exception) {
         const duckdb::ErrorData error(exception);
         if (error.Type() != duckdb::ExceptionType::BINDER) {

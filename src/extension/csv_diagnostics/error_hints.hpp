@@ -5,6 +5,8 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
+#include "extension/variable_binding.hpp"
+
 namespace splitplan {
 
 /// Records a call of the CSV reader until its statement ends. It does no I/O.
@@ -14,7 +16,9 @@ void RecordCsvCall(duckdb::ClientContext& context, const duckdb::TableFunctionBi
 /// bound again with a CsvFallback. If no such file has one, throws `error` with hints that name the options.
 bool HandleCsvBinderError(duckdb::ClientContext& context, const duckdb::ErrorData& error);
 
-/// Binds `statement`, and passes a binder error to HandleCsvBinderError. Throws any other error.
-void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
+/// Binds `statement` with `parameters`, and passes a binder error to HandleCsvBinderError, or the plan to
+/// EnableDateFormats. Throws any other error.
+void DetectCsvBinderError(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
+                          const ParameterValues& parameters);
 
 }  // namespace splitplan

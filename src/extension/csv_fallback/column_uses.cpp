@@ -4,10 +4,12 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
+#include <duckdb/planner/operator/logical_pivot.hpp>
 
 #include <deque>
 #include <set>
 
+#include "planner/placement/subexpressions.hpp"
 #include "planner/plan_builder.hpp"
 
 namespace splitplan {
@@ -36,12 +38,6 @@ struct Lineage {
     std::set<ScannedColumn*> text_sources;  ///< The columns from whose text it is computed, including `column`.
     std::set<ScannedColumn*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
 };
-
-bool IsCsvScan(LogicalOperator& node) {
-    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
-    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
-           get->named_parameters.empty();
-}
 
 /// Such an operator writes or prepares the rows of its children, and has no real column bindings.
 bool IsStatement(const LogicalOperator& node) {
@@ -72,6 +68,61 @@ bool IsComparison(const Expression& expression) {
            expression.type == ExpressionType::COMPARE_IN || expression.type == ExpressionType::COMPARE_NOT_IN;
 }
 
+enum class LabelKind : uint8_t { kUnknown, kText, kIsoDate };
+
+/// A PIVOT with many labels is a LogicalPivot. It joins the labels of several keys with '_'.
+LabelKind GetLabelKind(const duckdb::LogicalPivot& pivot) {
+    const auto is_date = [](const std::string& text) {
+        return duckdb::Value(text).DefaultTryCastAs(duckdb::LogicalType::DATE);
+    };
+    const auto has_date = [&](const std::string& label) {
+        return std::ranges::any_of(duckdb::StringUtil::Split(label, '_'), is_date);
+    };
+    const auto& labels = pivot.bound_pivot.pivot_values;
+    if (std::ranges::none_of(labels, has_date)) {
+        return LabelKind::kText;
+    }
+    const auto is_one_date = [&](const std::string& label) {
+        return label.find('_') == std::string::npos && is_date(label);
+    };
+    return std::ranges::all_of(labels, is_one_date) ? LabelKind::kIsoDate : LabelKind::kUnknown;
+}
+
+/// The keys of a LogicalPivot have this alias, and are then only matched with its labels.
+bool IsPivotKey(const Expression& expression) {
+    return expression.type == ExpressionType::BOUND_COLUMN_REF && expression.alias.starts_with("__internal_pivot_ref");
+}
+
+bool IsDateOrTimestamp(const Expression& expression) {
+    return expression.return_type == duckdb::LogicalType::DATE ||
+           expression.return_type == duckdb::LogicalType::TIMESTAMP;
+}
+
+/// The first operator that has keys belongs to `pivot`, and a later one to a PIVOT in its source.
+bool HasDateKey(duckdb::LogicalPivot& pivot) {
+    bool has_key = false;
+    bool has_date_key = false;
+    for (LogicalOperator* node = &pivot; !has_key && !node->children.empty(); node = node->children[0].get()) {
+        ForEachSubexpression(*node, [&](Expression& expression) {
+            has_key = has_key || IsPivotKey(expression);
+            has_date_key = has_date_key || (IsPivotKey(expression) && IsDateOrTimestamp(expression));
+        });
+    }
+    return has_date_key;
+}
+
+/// A PIVOT with few labels filters each aggregate with `key IS NOT DISTINCT FROM label`.
+bool IsTextLabelTest(const Expression& expression) {
+    if (expression.type != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
+        return false;
+    }
+    const Expression* label = expression.Cast<duckdb::BoundComparisonExpression>().right.get();
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(label)) {
+        label = cast->child.get();
+    }
+    return label->type == ExpressionType::VALUE_CONSTANT && !IsDateLiteral(*label);
+}
+
 bool IsIndependentOfOperandType(const Expression& expression) {
     const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&expression);
     return (call != nullptr && call->function.name == "count") || expression.type == ExpressionType::OPERATOR_IS_NULL ||
@@ -81,6 +132,8 @@ bool IsIndependentOfOperandType(const Expression& expression) {
 /// Visits a plan from its scans upwards.
 class ColumnTracer {
 public:
+    explicit ColumnTracer(const DateFormatsByPattern& applied_formats) : applied_formats_(applied_formats) {}
+
     std::map<CsvColumnName, CsvColumnUses> TracePlan(LogicalOperator& plan) {
         TraceOperator(plan);
         ReturnColumns(plan);
@@ -104,9 +157,14 @@ private:
     };
 
     void TraceOperator(LogicalOperator& node) {
+        const LabelKind outer_label_kind = label_kind_;
+        if (const auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
+            label_kind_ = GetLabelKind(*pivot);
+        }
         TraceChildren(node);
+        label_kind_ = outer_label_kind;
         operator_ = &node;
-        if (IsCsvScan(node)) {
+        if (IsCsvScan(node) || IsScanWithAppliedFormats(node)) {
             TraceScan(node.Cast<duckdb::LogicalGet>());
         } else if (auto* projection = dynamic_cast<duckdb::LogicalProjection*>(&node)) {
             DefineColumns(projection->table_index, TraceExpressions(node.expressions));
@@ -132,6 +190,14 @@ private:
         }
     }
 
+    /// CsvFallback::TryApplyDateFormats generates such a call. The casts of its other columns must still be parsed.
+    [[nodiscard]] bool IsScanWithAppliedFormats(LogicalOperator& node) const {
+        const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
+        return get != nullptr && get->function.name == "read_csv" && !get->parameters.empty() &&
+               get->named_parameters.size() == 1 && get->named_parameters.contains("auto_detect") &&
+               applied_formats_.contains(get->parameters[0].ToString());
+    }
+
     void TraceChildren(LogicalOperator& node) {
         const auto outer_columns = correlated_columns_;
         for (const auto& child : node.children) {
@@ -153,6 +219,10 @@ private:
         for (size_t index = 0; index < get.GetColumnIds().size(); ++index) {
             if (const auto& id = get.GetColumnIds()[index];
                 !id.IsVirtualColumn() && get.returned_types[id.GetPrimaryIndex()] == duckdb::LogicalType::VARCHAR) {
+                if (!get.named_parameters.empty() &&
+                    applied_formats_.at(get.parameters[0].ToString()).contains(get.GetColumnName(id))) {
+                    continue;
+                }
                 auto* column =
                     &columns_.emplace_back(CsvColumnName(get.parameters[0].ToString(), get.GetColumnName(id)));
                 lineages_[{get.table_index, index}] = {.column = column, .text_sources = {column}};
@@ -212,6 +282,11 @@ private:
     /// `is_caught` tells whether TRY encloses `expression`.
     Lineage TraceExpression(Expression& expression, bool is_caught) {
         if (const auto* reference = dynamic_cast<duckdb::BoundColumnRefExpression*>(&expression)) {
+            if (label_kind_ != LabelKind::kUnknown && IsPivotKey(*reference)) {
+                label_kind_ == LabelKind::kText ? MarkUsedAsText(lineages_[reference->binding])
+                                                : MarkCompared(lineages_[reference->binding]);
+                return {.cast_columns = lineages_[reference->binding].cast_columns};
+            }
             return lineages_[reference->binding];
         }
         std::vector<Operand> operands;
@@ -225,7 +300,9 @@ private:
             return lineage;
         }
         if (IsComparison(expression)) {
-            MarkComparison(operands, IsEquality(expression.type), true);
+            const bool is_label_test =
+                operator_->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY && IsTextLabelTest(expression);
+            MarkComparison(operands, IsEquality(expression.type), !is_label_test);
         } else if (!IsIndependentOfOperandType(expression)) {
             const bool is_aggregate = expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE ||
                                       expression.GetExpressionClass() == ExpressionClass::BOUND_WINDOW;
@@ -402,7 +479,9 @@ private:
         return lineages;
     }
 
-    const LogicalOperator* operator_ = nullptr;  ///< The one whose expressions are being traced.
+    const DateFormatsByPattern& applied_formats_;
+    const LogicalOperator* operator_ = nullptr;   ///< The one whose expressions are being traced.
+    LabelKind label_kind_ = LabelKind::kUnknown;  ///< Of the innermost LogicalPivot above that operator.
     std::deque<ScannedColumn> columns_;
     duckdb::column_binding_map_t<Lineage> lineages_;
     std::map<uint64_t, std::vector<Lineage>> cte_columns_;  ///< By table index.
@@ -412,9 +491,35 @@ private:
 
 }  // namespace
 
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan) {
-    return ContainsOperator(plan, IsCsvScan) ? ColumnTracer().TracePlan(plan)
-                                             : std::map<CsvColumnName, CsvColumnUses>();
+bool IsCsvScan(LogicalOperator& node) {
+    const auto* get = dynamic_cast<duckdb::LogicalGet*>(&node);
+    return get != nullptr && get->function.name.starts_with("read_csv") && !get->parameters.empty() &&
+           get->named_parameters.empty();
+}
+
+bool HasTextLabelForDateKey(LogicalOperator& plan) {
+    return ContainsOperator(plan, [](LogicalOperator& node) {
+        if (auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
+            return GetLabelKind(*pivot) == LabelKind::kText && HasDateKey(*pivot);
+        }
+        bool has_label = false;
+        if (node.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+            ForEachSubexpression(node, [&](Expression& test) {
+                const auto* key = IsTextLabelTest(test) ? dynamic_cast<duckdb::BoundCastExpression*>(
+                                                              test.Cast<duckdb::BoundComparisonExpression>().left.get())
+                                                        : nullptr;
+                has_label = has_label || (key != nullptr && key->return_type == duckdb::LogicalType::VARCHAR &&
+                                          IsDateOrTimestamp(*key->child));
+            });
+        }
+        return has_label;
+    });
+}
+
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan,
+                                                         const DateFormatsByPattern& applied_formats) {
+    return !applied_formats.empty() || ContainsOperator(plan, IsCsvScan) ? ColumnTracer(applied_formats).TracePlan(plan)
+                                                                         : std::map<CsvColumnName, CsvColumnUses>();
 }
 
 }  // namespace splitplan

@@ -14,6 +14,9 @@ namespace splitplan {
 /// The path as the statement gives it, and the name of the column. It covers every scan of the file.
 using CsvColumnName = std::pair<std::string, std::string>;
 
+/// By the path as the statement gives it, and then by column name.
+using DateFormatsByPattern = std::map<std::string, std::map<std::string, std::string>>;
+
 struct CsvColumnUses {
     std::vector<duckdb::BoundCastExpression*> date_casts;  ///< Those that can fail: not TRY_CAST, and not under TRY.
     /// The text sources of the keys that an equality join matches with the text; an empty name if that is no CSV
@@ -28,7 +31,15 @@ struct CsvColumnUses {
     bool needs_date_type = false;
 };
 
-/// Covers the calls of read_csv that have no options. `plan` must be bound and not yet optimized.
-std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan);
+/// Returns true for a call of read_csv that has no options.
+bool IsCsvScan(duckdb::LogicalOperator& node);
+
+/// Returns true if a PIVOT of the bound `plan` has a DATE or TIMESTAMP key, and a label that is not in ISO 8601.
+bool HasTextLabelForDateKey(duckdb::LogicalOperator& plan);
+
+/// Covers the scans for which IsCsvScan is true, and the text columns of those that were bound with `applied_formats`.
+/// `plan` must be bound and not yet optimized.
+std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan,
+                                                         const DateFormatsByPattern& applied_formats = {});
 
 }  // namespace splitplan

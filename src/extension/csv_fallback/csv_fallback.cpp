@@ -5,10 +5,13 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
 
+#include "extension/csv_fallback/column_uses.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "ingest/schema_inference.hpp"
 #include "ingest/type_widening.hpp"
+#include "planner/plan_builder.hpp"
 
 namespace splitplan {
 namespace {
@@ -76,6 +79,20 @@ std::map<std::string, std::string> DetectDateFormats(const std::string& path) {
 
 CsvFallback& CsvFallback::Get(duckdb::ClientContext& context) {
     return *context.registered_state->GetOrCreate<CsvFallback>("splitplan_csv_fallback");
+}
+
+bool CsvFallback::CanApply(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
+        return IsCsvScan(node) && FindLocalFile(context, node.Cast<duckdb::LogicalGet>().parameters[0].ToString());
+    });
+}
+
+CsvFallback::ReaderChanges CsvFallback::GetReaderChanges() const {
+    ReaderChanges changes{.formats_by_pattern = enabled_formats_};
+    for (const auto& [pattern, copy] : enabled_copies_) {
+        changes.copied_patterns.insert(pattern);
+    }
+    return changes;
 }
 
 bool CsvFallback::TryEnable(duckdb::ClientContext& context, const std::string& pattern,

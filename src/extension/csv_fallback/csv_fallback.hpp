@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "ingest/temporary_directory.hpp"
 
@@ -14,7 +15,21 @@ namespace splitplan {
 /// Applies only to a call without options whose argument names one local file. Not thread-safe.
 class CsvFallback final : public duckdb::ClientContextState {
 public:
+    using DateFormats = std::map<std::string, std::string>;  ///< By column name.
+
+    /// How a statement's reading of its CSV files differs from DuckDB's.
+    struct ReaderChanges {
+        std::set<std::string> copied_patterns;
+        std::map<std::string, DateFormats> formats_by_pattern;
+
+        bool operator==(const ReaderChanges&) const = default;
+    };
+
     static CsvFallback& Get(duckdb::ClientContext& context);
+
+    /// Returns true if the bound `plan` has a call to which a fallback can apply.
+    static bool CanApply(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+    [[nodiscard]] ReaderChanges GetReaderChanges() const;
 
     /// Makes the statement's later binds of `pattern` read the copy, and requests a rebind. Returns false if `load`
     /// refuses the file.
@@ -23,6 +38,7 @@ public:
     /// Makes the statement's later binds of `pattern` parse the column with `format`, and requests a rebind. The other
     /// columns stay as DuckDB reads them.
     void EnableDateFormat(const std::string& pattern, const std::string& column_name, const std::string& format);
+    void DisableDateFormats() { enabled_formats_.clear(); }
 
     /// Returns the format that `load` detects for the column, if DuckDB's cast lacks it.
     std::optional<std::string> FindDateFormat(duckdb::ClientContext& context, const std::string& pattern,
@@ -44,8 +60,6 @@ public:
     };
 
 private:
-    using DateFormats = std::map<std::string, std::string>;  ///< By column name.
-
     std::map<std::string, std::pair<std::string, DateFormats>> versions_and_formats_by_path_;
     std::map<std::string, DateFormats> enabled_formats_;  ///< By pattern.
     bool has_used_date_format_ = false;

@@ -7,7 +7,11 @@
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/operator/logical_prepare.hpp>
+#include <duckdb/planner/planner.hpp>
 
+#include "base/error.hpp"
+#include "extension/catalog/statement_text.hpp"
+#include "extension/connection_state.hpp"
 #include "extension/csv_fallback/column_uses.hpp"
 #include "extension/csv_fallback/csv_fallback.hpp"
 #include "planner/plan_builder.hpp"
@@ -46,12 +50,29 @@ bool ComparesText(duckdb::ClientContext& context, const CsvColumnUses& uses, con
     return uses.is_compared || (uses.casts_unmatched_rows && !std::ranges::all_of(uses.joined_columns, has_format));
 }
 
+/// Labels that DuckDB computes are corrected only when the statement is executed; see PivotLabels.
+void RejectUnmatchableLabels(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    const auto patterns = CsvFallback::Get(context).GetReaderChanges().copied_patterns;
+    if (!patterns.empty() && context.transaction.GetActiveQuery() != duckdb::MAXIMUM_QUERY_ID &&
+        HasTextLabelForDateKey(plan)) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "the dates of path={} are read as DATE or TIMESTAMP, so a label of the PIVOT matches no row; list "
+                    "the labels as YYYY-MM-DD with IN, or pass dateformat to read_csv",
+                    *patterns.begin());
+    }
+}
+
+bool CanChangeViewTypes(duckdb::ClientContext& context) {
+    return !CsvFallback::Get(context).GetReaderChanges().formats_by_pattern.empty() && HasLocalView(context);
+}
+
 void InspectDateCasts(duckdb::OptimizerExtensionInput& input, OperatorPointer& plan) {
-    for (const auto& [column, uses] : FindCsvColumnUses(*plan)) {
+    RejectUnmatchableLabels(input.context, *plan);
+    CsvFallback& fallback = CsvFallback::Get(input.context);
+    for (const auto& [column, uses] : FindCsvColumnUses(*plan, fallback.GetReaderChanges().formats_by_pattern)) {
         if (uses.date_casts.empty() || (uses.is_compared && !uses.needs_date_type)) {
             continue;
         }
-        CsvFallback& fallback = CsvFallback::Get(input.context);
         const auto format = fallback.FindDateFormat(input.context, column.first, column.second);
         if (!format) {
             continue;
@@ -69,9 +90,39 @@ void InspectDateCasts(duckdb::OptimizerExtensionInput& input, OperatorPointer& p
             }
         }
     }
+    // DuckDB shows a statement to an extension only after a planning error.
+    if (ConnectionState::Get(input.context)->CanRebind() && CanChangeViewTypes(input.context)) {
+        throw Error(ErrorCode::kSchemaChanged, "the types of the views on a CSV file must be checked");
+    }
 }
 
 }  // namespace
+
+void KeepViewTypes(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
+    if (!CanChangeViewTypes(context)) {
+        return;
+    }
+    try {
+        duckdb::Planner(context).CreatePlan(statement.Copy());
+    } catch (const std::exception& exception) {
+        // The rebind reports any other error.
+        if (duckdb::ErrorData(exception).RawMessage().starts_with("Contents of view were altered: types")) {
+            CsvFallback::Get(context).DisableDateFormats();
+        }
+    }
+}
+
+void EnableDateFormats(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    for (const auto& [column, uses] : FindCsvColumnUses(plan)) {
+        if (uses.date_casts.empty() || !uses.needs_date_type) {
+            continue;
+        }
+        CsvFallback& fallback = CsvFallback::Get(context);
+        if (const auto format = fallback.FindDateFormat(context, column.first, column.second)) {
+            fallback.EnableDateFormat(column.first, column.second, *format);
+        }
+    }
+}
 
 void RegisterDateCastInspection(duckdb::DatabaseInstance& database) {
     database.config.optimizer_extensions.emplace_back().pre_optimize_function = InspectDateCasts;
