@@ -13,6 +13,7 @@
 #include "planner/lateral_functions.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/column_names.hpp"
+#include "planner/placement/column_origins.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/download_reduction.hpp"
 #include "planner/placement/enum_definitions.hpp"
@@ -76,6 +77,17 @@ bool CallsClientFunction(duckdb::ClientContext& context, duckdb::LogicalOperator
     });
 }
 
+/// Returns true if an operator above remote rows has an expression with a client-only function and a local column.
+bool HasJoinedLocalCall(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
+    const ColumnOrigins origins(plan);
+    return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
+        return HasExpression(node, [&](auto& root) {
+            return FindClientOnlyFunction(context, root) && origins.GetOrigin(root).is_local &&
+                   ContainsRemoteTable(node);
+        });
+    });
+}
+
 /// Rewrites `plan` so that its client operators keep as little work as possible from the cluster.
 void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_values) {
     const bool has_client_function = CallsClientFunction(binder.context, *plan);
@@ -84,6 +96,11 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_value
     while (InlineDownloadedCte(binder, plan)) {
         has_copies = true;
         NarrowCteScopes(plan);
+    }
+    // A call that its copy of the CTE does not need would count as a download, and prevent a semi-join. Without that
+    // download, a call on a local column could be tabulated, which uploads its results.
+    if (has_client_function && has_copies && !HasJoinedLocalCall(binder.context, *plan)) {
+        PruneUnusedColumns(binder.context, *plan);
     }
     if (has_client_function) {
         PullUpClientFunctions(binder, plan);
