@@ -19,6 +19,7 @@
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/deferred_steps.hpp"
+#include "planner/placement/group_counts.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -33,6 +34,9 @@ using duckdb::JoinType;
 using duckdb::LogicalOperator;
 using Plan = duckdb::unique_ptr<LogicalOperator>;
 using enum duckdb::LogicalOperatorType;
+
+/// The keys of this many groups fit the fixed allowance of the download bound.
+constexpr uint64_t kMaxUnreducedGroupCount = 2048;
 
 bool IsClientFilter(duckdb::ClientContext& context, LogicalOperator& node) {
     return node.type == LOGICAL_FILTER && FindLocalReason(context, node) && ContainsRemoteTable(node);
@@ -111,7 +115,8 @@ bool CanGuardSteps(const DeferredSteps& steps) {
 /// needs their results.
 class FunctionPullup {
 public:
-    FunctionPullup(duckdb::Binder& binder, LogicalOperator& plan) : binder_(binder), editor_(binder) {
+    FunctionPullup(duckdb::Binder& binder, LogicalOperator& plan, bool can_upload_values)
+        : binder_(binder), editor_(binder), can_upload_values_(can_upload_values) {
         FindClientColumns(plan);
     }
 
@@ -122,17 +127,29 @@ private:
     struct Consumers {
         bool drops_rows = false;
         bool has_limit = false;
+        bool joins_client_calls = false;  ///< The other side of a join has client operators and remote rows.
     };
 
     struct Rows {
         DeferredSteps steps;
         bool is_remote = false;  ///< Before `steps`.
         uint64_t largest_table_row_count = 0;
+        bool has_raw_rows = false;  ///< No aggregate, DISTINCT or LIMIT has reduced the rows of some remote table.
+        uint64_t largest_source_row_count = 0;  ///< Counts the output of such an operator instead of its tables.
 
         void AddInput(Rows input) {
             std::ranges::move(input.steps, std::back_inserter(steps));
             is_remote |= input.is_remote;
             largest_table_row_count = std::max(largest_table_row_count, input.largest_table_row_count);
+            has_raw_rows |= input.has_raw_rows;
+            largest_source_row_count = std::max(largest_source_row_count, input.largest_source_row_count);
+        }
+
+        [[nodiscard]] Rows CopyWithoutSteps() const {
+            return {.is_remote = is_remote,
+                    .largest_table_row_count = largest_table_row_count,
+                    .has_raw_rows = has_raw_rows,
+                    .largest_source_row_count = largest_source_row_count};
         }
     };
 
@@ -185,6 +202,22 @@ private:
     }
 
     Rows RewriteOperator(Plan& plan, Consumers consumers) {
+        const auto reduced_row_count = EstimateReducedRowCount(binder_.context, *plan);
+        const bool is_reducer =
+            reduced_row_count ||
+            ((plan->type == LOGICAL_FILTER || staging::IsJoin(*plan)) &&
+             HasExpression(*plan, [&](duckdb::Expression& expression) { return DependsOnClient(expression); }));
+        const bool had_reducer = std::exchange(is_below_reducer_, is_below_reducer_ || is_reducer);
+        Rows rows = RewriteByType(plan, consumers);
+        is_below_reducer_ = had_reducer;
+        if (reduced_row_count) {
+            rows.has_raw_rows = false;
+            rows.largest_source_row_count = std::min(rows.largest_source_row_count, *reduced_row_count);
+        }
+        return rows;
+    }
+
+    Rows RewriteByType(Plan& plan, Consumers consumers) {
         if (plan->type == LOGICAL_PROJECTION) {
             return RewriteProjection(*plan, consumers);
         }
@@ -202,10 +235,12 @@ private:
             return RewriteUnion(plan->Cast<duckdb::LogicalSetOperation>(), consumers);
         }
         if (!depends_on_client && (plan->type == LOGICAL_LIMIT || plan->type == LOGICAL_TOP_N)) {
-            return RewriteRowSelection(*plan, {.drops_rows = true, .has_limit = true});
+            return RewriteRowSelection(
+                *plan, {.drops_rows = true, .has_limit = true, .joins_client_calls = consumers.joins_client_calls});
         }
         if (!depends_on_client && (plan->type == LOGICAL_DISTINCT || plan->type == LOGICAL_SAMPLE)) {
-            return RewriteRowSelection(*plan, {.drops_rows = true, .has_limit = consumers.has_limit});
+            consumers.drops_rows = true;
+            return RewriteRowSelection(*plan, consumers);
         }
         if (!depends_on_client && consumers.drops_rows &&
             (plan->type == LOGICAL_ORDER_BY || plan->type == LOGICAL_WINDOW)) {
@@ -216,15 +251,16 @@ private:
 
     Rows RewriteOtherOperator(LogicalOperator& node) {
         if (const auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(&node)) {
-            const auto [is_remote, row_count] = cte_sources_[reader->cte_index];
-            return {.is_remote = is_remote, .largest_table_row_count = row_count};
+            return cte_sources_[reader->cte_index].CopyWithoutSteps();
         }
         Rows rows{.is_remote = FindRemoteTable(node) != nullptr,
                   .largest_table_row_count = node.type == LOGICAL_GET ? CountTableRows(node) : 0};
+        rows.has_raw_rows = rows.is_remote;
+        rows.largest_source_row_count = rows.largest_table_row_count;
         for (auto& child : node.children) {
             rows.AddInput(RewriteInput(child));
             if (const auto* cte = dynamic_cast<duckdb::LogicalCTE*>(&node)) {
-                cte_sources_.try_emplace(cte->table_index, rows.is_remote, rows.largest_table_row_count);
+                cte_sources_.try_emplace(cte->table_index, rows.CopyWithoutSteps());
             }
         }
         editor_.UpdateReferences(node);
@@ -288,13 +324,19 @@ private:
     }
 
     Rows RewriteJoin(LogicalOperator& join, Consumers consumers) {
+        std::array<Consumers, 2> side_consumers = {consumers, consumers};
+        for (size_t side = 0; side < 2; ++side) {
+            side_consumers[side].joins_client_calls |= CanContainDownload(*join.children[1 - side]);
+        }
         std::array<Rows, 2> sides;
         for (size_t side = 0; side < 2; ++side) {
-            sides[side] = RewriteChild(join, side, {.drops_rows = true, .has_limit = consumers.has_limit});
+            Consumers child_consumers = side_consumers[side];
+            child_consumers.drops_rows = true;
+            sides[side] = RewriteChild(join, side, child_consumers);
             DeferJoinOperands(join, side, sides[side]);
         }
-        const std::array passes_steps = {ShouldPassJoin(join, 0, sides, consumers),
-                                         ShouldPassJoin(join, 1, sides, consumers)};
+        const std::array passes_steps = {ShouldPassJoin(join, 0, sides, side_consumers[0]),
+                                         ShouldPassJoin(join, 1, sides, side_consumers[1])};
         Rows rows;
         for (size_t side = 0; side < 2; ++side) {
             if (!passes_steps[side]) {
@@ -364,6 +406,30 @@ private:
                                          : CommutesWithFilter(type, side) || type == JoinType::SINGLE;
     }
 
+    bool CanContainDownload(LogicalOperator& plan) const {
+        return ContainsRemoteTable(plan) && ContainsOperator(plan, [&](LogicalOperator& node) {
+                   return !node.children.empty() && FindLocalReason(binder_.context, node);
+               });
+    }
+
+    /// Returns true if the steps of `side` read groups, and would download the other side's raw rows above `join`.
+    /// Below it, they get no more rows than it outputs, but more than a later operator may leave. Their download also
+    /// keeps ReduceDownloads from copying them for a semi-join.
+    bool ShouldStayOnGroups(LogicalOperator& join, size_t side, const std::array<Rows, 2>& sides,
+                            Consumers consumers) const {
+        if (!can_upload_values_ || sides[side].has_raw_rows || !sides[1 - side].has_raw_rows ||
+            !sides[1 - side].is_remote || !sides[1 - side].steps.empty() || consumers.joins_client_calls) {
+            return false;
+        }
+        // If all downloaded rows reach the result, an upload of the steps' results would save nothing.
+        if (!is_below_reducer_ && !HasPredicate(sides[side].steps)) {
+            return false;
+        }
+        return sides[side].largest_source_row_count <= kMaxUnreducedGroupCount ||
+               (!consumers.drops_rows && join.type == LOGICAL_COMPARISON_JOIN &&
+                !staging::GetKeyConditions(join).empty());
+    }
+
     /// Steps that stay below a join get only its matching rows too, from ReduceDownloads, and get each row once. So
     /// they pass a join that can repeat their rows only to reach another operator, to save an upload, or if
     /// ReduceDownloads cannot copy the other side.
@@ -382,7 +448,8 @@ private:
         if (!SubtreeCopier::CanCopy(*join.children[1 - side], 1)) {
             return true;
         }
-        return sides[side].largest_table_row_count >= sides[1 - side].largest_table_row_count &&
+        return !ShouldStayOnGroups(join, side, sides, consumers) &&
+               sides[side].largest_table_row_count >= sides[1 - side].largest_table_row_count &&
                (consumers.drops_rows || sides[1 - side].is_remote || join.type != LOGICAL_COMPARISON_JOIN);
     }
 
@@ -444,8 +511,11 @@ private:
 
     duckdb::Binder& binder_;
     StepEditor editor_;
+    bool can_upload_values_;
+    /// The visited operator or one above it is an aggregate, DISTINCT or LIMIT, or has a condition on a client column.
+    bool is_below_reducer_ = false;
     BindingList client_columns_;  ///< The columns that depend on a client-only function, by their original bindings.
-    std::map<duckdb::idx_t, std::pair<bool, uint64_t>> cte_sources_;  ///< The fields of Rows, by CTE index.
+    std::map<duckdb::idx_t, Rows> cte_sources_;  ///< By CTE index.
 };
 
 }  // namespace
@@ -480,6 +550,8 @@ void RemovePushdownBarriers(Plan& plan) {
     }
 }
 
-void PullUpClientFunctions(duckdb::Binder& binder, Plan& plan) { FunctionPullup(binder, *plan).RewritePlan(plan); }
+void PullUpClientFunctions(duckdb::Binder& binder, Plan& plan, bool can_upload_values) {
+    FunctionPullup(binder, *plan, can_upload_values).RewritePlan(plan);
+}
 
 }  // namespace splitplan

@@ -12,7 +12,9 @@ void BlockClientFilterPushdown(duckdb::ClientContext& context, duckdb::LogicalOp
 void RemovePushdownBarriers(duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
 
 /// Moves client-only predicates and columns on remote rows above the filters, joins and limits that do not depend on
-/// them. The plan's result is unchanged, but its operators can output unused columns.
-void PullUpClientFunctions(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan);
+/// them. The plan's result is unchanged, but its operators can output unused columns. With `can_upload_values`,
+/// a call on groups can stay below a join with raw rows, which then reads an upload of its results.
+void PullUpClientFunctions(duckdb::Binder& binder, duckdb::unique_ptr<duckdb::LogicalOperator>& plan,
+                           bool can_upload_values);
 
 }  // namespace splitplan

@@ -103,7 +103,7 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_value
         PruneUnusedColumns(binder.context, *plan);
     }
     if (has_client_function) {
-        PullUpClientFunctions(binder, plan);
+        PullUpClientFunctions(binder, plan, can_upload_values);
         ReduceDownloads(binder, plan);
         // A semi-join can have added a reader below a download.
         while (InlineDownloadedCte(binder, plan)) {
