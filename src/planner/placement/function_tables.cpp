@@ -16,6 +16,7 @@
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
+#include "planner/placement/remote_table.hpp"
 #include "planner/placement/site_assignment.hpp"
 #include "planner/placement/subtree_copies.hpp"
 #include "planner/placement/value_domains.hpp"
@@ -168,6 +169,12 @@ bool CanDropRows(const LogicalOperator& node) {
            node.type == LOGICAL_SAMPLE || (node.children.size() > 1 && node.type != LOGICAL_MATERIALIZED_CTE);
 }
 
+std::vector<OperatorPointer*> ListDelimScans(OperatorPointer& plan) {
+    auto scans = ListSubtrees(plan);
+    std::erase_if(scans, [](const OperatorPointer* node) { return (*node)->type != LOGICAL_DELIM_GET; });
+    return scans;
+}
+
 class FunctionTabulator {
 public:
     FunctionTabulator(duckdb::Binder& binder, OperatorPointer& plan, bool can_upload_values)
@@ -188,15 +195,21 @@ private:
     struct FunctionTable {
         SubtreeCopier copier;
         duckdb::idx_t cte_index = 0;
-        OperatorPointer definition;
+        OperatorPointer definition;  ///< nullptr if only the CTEs of `copier` need a definition.
     };
 
+    bool IsPortableAfterTabulation(LogicalOperator& node) const {
+        return IsAllowedOperator(node.type) && !HasExpression(node, [&](auto& expression) {
+                   return !CanTabulateFunctions(binder_.context, origins_, expression) ||
+                          (node.children.size() != 1 && FindClientOnlyFunction(binder_.context, expression));
+               });
+    }
+
     void RewriteSubtree(OperatorPointer& node, Consumers consumers) {
-        const bool is_portable =
-            IsAllowedOperator(node->type) && !HasExpression(*node, [&](auto& expression) {
-                return !CanTabulateFunctions(binder_.context, origins_, expression) ||
-                       (node->children.size() != 1 && FindClientOnlyFunction(binder_.context, expression));
-            });
+        const bool is_portable = IsPortableAfterTabulation(*node);
+        if (node->type == LOGICAL_DELIM_JOIN && is_portable && consumers.drops_rows && can_upload_values_) {
+            ReplaceDelimJoin(node->Cast<duckdb::LogicalComparisonJoin>());
+        }
         consumers = is_portable ? Consumers{.drops_rows = consumers.drops_rows || CanDropRows(*node),
                                             .can_need_values = consumers.can_need_values || CanNeedValues(*node)}
                                 : Consumers();
@@ -210,9 +223,66 @@ private:
             }
         }
         if (consumers.drops_rows && (can_upload_values_ || !consumers.can_need_values) &&
-            FindLocalReason(binder_.context, *node) && CanCopyInput(*node)) {
+            FindLocalReason(binder_.context, *node) && !HasVolatileExpression(*node) &&
+            CanCopyRows(*node->children[0], 1)) {
             TabulateCalls(node);
         }
+    }
+
+    /// Returns true if `subquery` has calls above its DELIM_GET operators, and only those keep it on the client.
+    /// It then has no delim join of its own.
+    bool CanTabulateSubquery(OperatorPointer& subquery) const {
+        bool has_call = false;
+        for (auto* subtree : ListSubtrees(subquery)) {
+            auto& node = **subtree;
+            if (FindRemoteTable(node) != nullptr || node.type == LOGICAL_RECURSIVE_CTE ||
+                node.type == LOGICAL_DELIM_JOIN) {
+                return false;
+            }
+            if (ListDelimScans(*subtree).empty() || !FindLocalReason(binder_.context, node)) {
+                continue;
+            }
+            const bool is_repeatable = node.children.size() == 1 && !IsSorted(*node.children[0]) &&
+                                       !ContainsOperator(*node.children[0], [](LogicalOperator& input) {
+                                           return input.type != LOGICAL_GET && !IsDeterministicOperator(input);
+                                       });
+            if (!is_repeatable || HasVolatileExpression(node) || !IsPortableAfterTabulation(node)) {
+                return false;
+            }
+            has_call = true;
+        }
+        return has_call;
+    }
+
+    /// A DELIM_GET cannot be copied out of its join. If that prevents the tabulation of a call, replaces each with the
+    /// distinct keys of a copy of the outer rows, which makes `join` a plain one.
+    void ReplaceDelimJoin(duckdb::LogicalComparisonJoin& join) {
+        auto& outer_rows = join.children[join.delim_flipped ? 1 : 0];
+        auto& subquery = join.children[join.delim_flipped ? 0 : 1];
+        if (join.join_type == duckdb::JoinType::MARK || !CanTabulateSubquery(subquery)) {
+            return;
+        }
+        const auto scans = ListDelimScans(subquery);
+        // The table of a call copies each replacement again.
+        if (!CanCopyRows(*outer_rows, 4 * scans.size())) {
+            return;
+        }
+        tables_.push_back({.copier = SubtreeCopier(binder_, *plan_, outer_rows)});
+        for (auto* scan : scans) {
+            auto rows = tables_.back().copier.MakeCopy();
+            ExpressionList keys;
+            for (const auto& key : join.duplicate_eliminated_columns) {
+                keys.push_back(SubstituteColumns(*key, outer_rows->GetColumnBindings(), MakeOutputReferences(*rows)));
+            }
+            auto grouping = MakeGrouping((*scan)->GetTableIndex()[0], binder_.GenerateTableIndex(), std::move(keys));
+            grouping->SetEstimatedCardinality((*scan)->EstimateCardinality(binder_.context));
+            grouping->AddChild(std::move(rows));
+            *scan = std::move(grouping);
+        }
+        join.type = LOGICAL_COMPARISON_JOIN;
+        join.duplicate_eliminated_columns.clear();
+        join.delim_flipped = false;
+        origins_ = ColumnOrigins(*plan_);
     }
 
     /// Returns false only if opaque ids certainly suffice for `node`.
@@ -228,11 +298,10 @@ private:
                HasExpression(node, needs_values);
     }
 
-    bool CanCopyInput(LogicalOperator& node) const {
+    bool CanCopyRows(LogicalOperator& input, size_t copy_count) const {
         const SiteAssignment sites(binder_.context, *plan_);
-        auto& input = *node.children[0];
-        return !sites.GetSite(input).empty() && !sites.ContainsDownload(input) && !HasVolatileExpression(node) &&
-               !IsSorted(input) && SubtreeCopier::CanCopy(input, 1);
+        return !sites.GetSite(input).empty() && !sites.ContainsDownload(input) && !IsSorted(input) &&
+               SubtreeCopier::CanCopy(input, copy_count);
     }
 
     void TabulateCalls(OperatorPointer& node) {
@@ -331,9 +400,11 @@ private:
     void DefineTables(OperatorPointer& scope, size_t outer_table_count) {
         for (; tables_.size() > outer_table_count; tables_.pop_back()) {
             auto& [copier, cte_index, definition] = tables_.back();
-            const size_t column_count = definition->expressions.size();
-            scope = duckdb::make_uniq<duckdb::LogicalMaterializedCTE>(
-                "function_results", cte_index, column_count, std::move(definition), std::move(scope), kMaterialize);
+            if (definition) {
+                const size_t column_count = definition->expressions.size();
+                scope = duckdb::make_uniq<duckdb::LogicalMaterializedCTE>(
+                    "function_results", cte_index, column_count, std::move(definition), std::move(scope), kMaterialize);
+            }
             copier.DefineLocalCtes(scope);
         }
     }
