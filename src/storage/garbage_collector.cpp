@@ -181,6 +181,7 @@ size_t ExpireBatchIds(Database& database, uint64_t horizon, const CollectionOpti
 
 CollectionResult CollectGarbage(Database& database, const CollectionOptions& options) {
     const proto::CommitRecord initial_head = database.PinHead()->GetRecord();
+    database.VerifyHead(initial_head);  // Obtains the database id, which another coordinator can just have created.
     AdvanceHorizon(database, options);
     ReachFaultPoint("collection.before_listing");
     const auto uploads = TryListUploads(database.GetObjectStore());

@@ -1,0 +1,26 @@
+"""`gc --retention 0` advances the horizon on a coordinator that did not make the database's first commit (S7)."""
+
+import json
+
+import pytest
+
+from bugs.faults_support import get_process, write_settings
+from bugs.operator_support import SMALL_CLUSTER, append_rows
+from harness.bucket import Bucket
+
+# A coordinator learns the database id within 2 s, so one attempt can miss the race.
+ATTEMPT_COUNT = 5
+
+
+@pytest.mark.parametrize("collector_name", ["coordinator-1", pytest.param("coordinator-0", id="control")])
+def test_collection_follows_first_commits(start_cluster, tmp_path, collector_name):
+    settings_path = write_settings(tmp_path, maintenance={"is_disabled": True})
+    for _ in range(ATTEMPT_COUNT):
+        cluster = start_cluster(*SMALL_CLUSTER, "--coordinators", 2, "--settings", settings_path)
+        cluster.environment["SPLITPLAN_ENDPOINT"] = get_process(cluster, "coordinator-0")["address"]
+        append_rows(cluster, "numbers", 0, 10)
+        cluster.run_command("table", "drop", "numbers")
+        cluster.environment["SPLITPLAN_ENDPOINT"] = get_process(cluster, collector_name)["address"]
+        assert json.loads(cluster.run_command("gc", "--retention", 0).stdout)["horizon_snapshot_id"] == 2
+        assert Bucket(cluster).list_keys(".parquet") == []
+        cluster.stop()
