@@ -7,7 +7,7 @@
 **Cause.** The fix of [json_format_omits_empty_result](bug-json_format_omits_empty_result.md) takes a query without output on stdout for an
 empty result. That also describes a redirected result and the shell's own queries.
 
-**Fix.** A script with a dot command gets the shell's output unchanged.
+**Fix.** A script with a command that redirects results or runs queries gets the shell's output unchanged.
 
 **Open.** Such a script prints nothing for an empty result. A script that `splitplan sql` does not read in advance, an open stream or a file over
 4 MiB, still gets the extra `[]`.

@@ -16,6 +16,10 @@ constexpr auto kWarehouseReferences = std::to_array<std::string_view>(
      // The shell accepts abbreviations of its commands .read, .cd, .open and .safe_mode.
      ".re", ".cd", ".op", ".sa"});
 
+constexpr auto kOutputCommands =
+    std::to_array<std::string_view>({".once", ".output", ".excel", ".mode", ".read", ".import", ".dump", ".schema",
+                                     ".fullschema", ".tables", ".indexes", ".indices", ".databases"});
+
 /// Converts to lowercase, and separates words with one space. Keeps a colon, and a dot at the start of a line.
 std::string NormalizeScript(const std::string& script) {
     std::string words = " ";
@@ -39,14 +43,12 @@ bool CanDeferWarehouse(const std::string& script) {
            std::ranges::none_of(kWarehouseReferences, is_in_script);
 }
 
-bool HasDotCommand(const std::string& script) {
-    const auto is_name_character = [](unsigned char character) {
-        return std::islower(character) != 0 || character == '_';
-    };
+bool HasOutputCommand(const std::string& script) {
     std::istringstream lines(script);
     for (std::string line; std::getline(lines, line);) {
         const std::string word = line.substr(0, line.find_first_of(" \t\r"));
-        if (word.size() > 1 && word.front() == '.' && std::ranges::all_of(word.substr(1), is_name_character)) {
+        const auto is_abbreviation = [&](std::string_view command) { return command.starts_with(word); };
+        if (word.size() > 1 && std::ranges::any_of(kOutputCommands, is_abbreviation)) {
             return true;
         }
     }

@@ -89,7 +89,7 @@ std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
     const bool is_batch = mode == ShellMode::kBatch;
     const std::string script = is_batch ? ReadScript(arguments) : "";
     // A dot command can redirect a result or run queries of its own, and both would pass for empty results.
-    const bool marks_results = is_batch && arguments.format == "json" && !HasDotCommand(script);
+    const bool marks_results = is_batch && arguments.format == "json" && !HasOutputCommand(script);
     const std::string output_sql = std::format("; PRAGMA check_format({}){}", quote_text(arguments.format),
                                                marks_results ? "; PRAGMA mark_results" : "");
     if (is_batch && CanDeferWarehouse(script)) {

@@ -45,6 +45,9 @@ public:
         } else if (auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
                    insert != nullptr && insert->select_statement) {
             AddStatement(context, *insert->select_statement);
+            for (const auto& [name, cte] : insert->cte_map.map) {
+                AddQuery(*cte->query->node);
+            }
         } else if (auto* copy = dynamic_cast<duckdb::CopyStatement*>(&statement);
                    copy != nullptr && copy->info->select_statement) {
             AddQuery(*copy->info->select_statement);

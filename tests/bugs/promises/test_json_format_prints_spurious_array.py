@@ -30,9 +30,15 @@ def test_output_is_one_array(loaded_cluster, tmp_path, prefix):
     assert [json.loads(line) for line in output.splitlines()] == [[{"row_count": 10}]]
 
 
-@pytest.mark.xfail(reason="json_format_prints_spurious_array", strict=True)
-def test_empty_result_beside_dot_command_is_an_array(loaded_cluster):
-    script = f".timer off\nFROM wh.shipments WHERE route_id < 0;\n{COUNT_QUERY}\n"
+@pytest.mark.parametrize(
+    "command",
+    [
+        ".timer off",
+        pytest.param(".output", marks=pytest.mark.xfail(reason="json_format_prints_spurious_array", strict=True)),
+    ],
+)
+def test_empty_result_beside_dot_command_is_an_array(loaded_cluster, command):
+    script = f"{command}\nFROM wh.shipments WHERE route_id < 0;\n{COUNT_QUERY}\n"
     script_path = loaded_cluster.directory / "empty_result.sql"
     script_path.write_text(script)
     output = loaded_cluster.run_command("sql", "--format", "json", "-f", script_path).stdout
