@@ -24,6 +24,12 @@ std::set<std::string> ListRetainingAddresses(const TaskState& task) {
     return addresses;
 }
 
+std::shared_ptr<WorkerStatus> FindWorker(const WorkerList& workers, const std::string& address) {
+    const auto worker =
+        std::ranges::find(workers, address, [](const auto& item) { return item->GetDescription().address; });
+    return worker == workers.end() ? nullptr : *worker;
+}
+
 /// Creating the tasks of a large scan as they are needed lets it start at once, and follow the workers' loads.
 bool NeedsTasks(const StageState& stage) { return !stage.HasAllTasks() && stage.pending_task_indexes.empty(); }
 
@@ -69,7 +75,8 @@ void QueryScheduler::StartRunnableTasks(bool should_hedge, SchedulerTime now) {
         }
         auto tasks = should_hedge ? SelectLateTasks(*stage, now) : std::vector<TaskState*>();
         if (!tasks.empty() || !stage->pending_task_indexes.empty()) {
-            const WorkerList workers = SelectUsableWorkers(RefreshWorkers(), probe_worker_, now);
+            const WorkerList workers =
+                fetch_failures_.RemoveExcludedWorkers(SelectUsableWorkers(RefreshWorkers(), probe_worker_, now));
             std::ranges::copy(SelectPendingTasks(*stage, workers, now), std::back_inserter(tasks));
             StartAttempts(*stage, tasks, workers, now);
         }
@@ -153,9 +160,10 @@ void QueryScheduler::StartAttempts(StageState& stage, const std::vector<TaskStat
         Attempt attempt{.start_time = now};
         for (auto& [worker, row_groups] : AssignAttempt(*task, task->has_started ? candidates : workers, routes_)) {
             worker->RecordStartedTask(now);
+            const auto relay = CanUseRelay(*task) ? routes_.SelectRelay(worker, now) : worker;
             attempt.parts.push_back({.attempt_id = next_attempt_id_++,
                                      .worker = worker,
-                                     .relay = CanUseRelay(*task) ? routes_.SelectRelay(worker, now) : worker});
+                                     .relay = fetch_failures_.IsExcluded(relay) ? worker : relay});
             assignments.push_back({.task = task,
                                    .part = attempt.parts.back(),
                                    .row_groups = std::move(row_groups),
@@ -237,6 +245,8 @@ void QueryScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
             RecordReportedError(task, *FindAttempt(task, part.attempt_id), error, now);
         }
         RecordTaskFailure(task, error, now);
+    } else if (const auto producer = FindWorker(*workers_, outcome.result.lost_units(0).worker_address())) {
+        fetch_failures_.RecordFailure(part.worker, producer, error, now);
     }
     task.retry_cause = {.name = error.GetCodeName(), .worker = failed_worker};
     if (outcome.result.worker_state() != proto::TaskResult::RESPONSIVE) {

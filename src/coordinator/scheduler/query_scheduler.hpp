@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/error.hpp"
+#include "coordinator/scheduler/fetch_failures.hpp"
 #include "coordinator/scheduler/task_creation.hpp"
 #include "dispatch/task_outcome.hpp"
 
@@ -93,6 +94,7 @@ private:
     size_t delivered_task_count_ = 0;
     /// By stage_id: how long each finished task of a running scan took.
     std::map<uint32_t, std::vector<TaskLatency>> scan_latencies_;
+    FetchFailures fetch_failures_;
     QueryRoutes routes_;
     TaskGraph graph_;
 };
