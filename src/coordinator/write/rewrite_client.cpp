@@ -107,11 +107,12 @@ void RewriteClient::RunRewrite(proto::RewriteSegmentsRequest request, size_t wor
 void RewriteClient::CallWithFailover(const WorkerCall& call, size_t worker_index, bool is_background) const {
     RetryBudget budget;
     size_t crash_count = 0;
+    std::vector<std::string> unavailable_worker_names;
     for (size_t attempt_index = 0;; ++attempt_index) {
         const auto start_time = std::chrono::steady_clock::now();
         bool has_lost_worker = false;
         try {
-            CallWorker(call, worker_index + attempt_index, has_lost_worker);
+            CallWorker(call, worker_index, attempt_index, has_lost_worker, unavailable_worker_names);
             return;
         } catch (const Error& error) {
             if (!error.IsRetryable()) {
@@ -136,13 +137,15 @@ void RewriteClient::CallWithFailover(const WorkerCall& call, size_t worker_index
     }
 }
 
-void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index, bool& has_lost_worker) const {
+void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index, size_t attempt_index, bool& has_lost_worker,
+                               std::vector<std::string>& unavailable_worker_names) const {
     CheckNotCancelled();
     const auto workers = workers_.directory.ListNodes();
     if (workers->empty()) {
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
-    const NodeDescription& worker = (*workers)[worker_index % workers->size()];
+    const NodeDescription& worker = workers_.rewrite_placement->SelectWorker(*workers, worker_index, attempt_index,
+                                                                             std::chrono::steady_clock::now());
     CheckExchangeVersion(worker.name, worker.exchange_version);
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();
@@ -152,7 +155,11 @@ void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index, bool
     proto::CompactionService::Stub stub(channel);
     const grpc::Status status = call(stub, *context);
     has_lost_worker = was_connected && status.error_code() == grpc::StatusCode::UNAVAILABLE;
+    if (const auto error = Error::Parse(status.error_message()); error && error->GetCode() == ErrorCode::kUnavailable) {
+        unavailable_worker_names.push_back(worker.name);
+    }
     CheckStatus(status, worker.name);
+    workers_.rewrite_placement->RecordSuccess(worker.name, unavailable_worker_names, std::chrono::steady_clock::now());
 }
 
 }  // namespace splitplan

@@ -10,6 +10,7 @@
 #include "bridge/batch_buffer.hpp"
 #include "catalog/membership.hpp"
 #include "coordinator/scheduler/worker_pool.hpp"
+#include "coordinator/write/rewrite_placement.hpp"
 #include "planner/stage_planner.hpp"
 #include "proto/compaction.grpc.pb.h"
 #include "rpc/channel.hpp"
@@ -25,6 +26,7 @@ struct WorkerAccess {
     WorkerPool& pool;
     BatchStorage& result_storage;
     StagePlannerOptions planner_options;  ///< Only the size limits are set.
+    std::shared_ptr<RewritePlacement> rewrite_placement = std::make_shared<RewritePlacement>();
 };
 
 struct Rewrite {
@@ -66,8 +68,10 @@ private:
 
     /// Throws WORKERS_CRASHED if the call is the likely cause of lost workers.
     void CallWithFailover(const WorkerCall& call, size_t worker_index, bool is_background) const;
-    /// Sets `has_lost_worker` if an established connection fails during the call.
-    void CallWorker(const WorkerCall& call, size_t worker_index, bool& has_lost_worker) const;
+    /// Sets `has_lost_worker` if an established connection fails during the call. Appends the worker to
+    /// `unavailable_worker_names`, those of the earlier attempts, if it reports UNAVAILABLE itself.
+    void CallWorker(const WorkerCall& call, size_t worker_index, size_t attempt_index, bool& has_lost_worker,
+                    std::vector<std::string>& unavailable_worker_names) const;
 
     const WorkerAccess& workers_;
     const grpc::ServerContext* parent_call_;
