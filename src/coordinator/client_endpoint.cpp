@@ -18,6 +18,15 @@ void ClientEndpoint::OpenPorts() {
     }
     OpenClientPort();
     is_diverted_ = false;
+    is_unhealthy_ = false;
+}
+
+void ClientEndpoint::CloseHealthPort(std::string_view reason) {
+    if (!std::exchange(is_unhealthy_, true)) {
+        spdlog::warn("closing health_address={}: {}", config_.coordinator().health_address(), reason);
+    }
+    health_server_.reset();
+    OpenClientPort();
 }
 
 void ClientEndpoint::DivertClients(std::string_view reason) {

@@ -25,7 +25,9 @@ public:
     /// Like ClosePorts, but a call some seconds later reopens the client port, for the clients that have no
     /// alternative.
     void DivertClients(std::string_view reason);
-    [[nodiscard]] bool IsServing() const { return server_ && !is_diverted_; }
+    /// Makes load balancers move their clients. The client port is open afterwards, for those that connect directly.
+    void CloseHealthPort(std::string_view reason);
+    [[nodiscard]] bool IsServing() const { return server_ && !is_diverted_ && !is_unhealthy_; }
 
 private:
     void OpenClientPort();
@@ -36,6 +38,7 @@ private:
     std::optional<HealthServer> health_server_;
     std::chrono::steady_clock::time_point close_time_;
     bool is_diverted_ = false;
+    bool is_unhealthy_ = false;
 };
 
 }  // namespace splitplan

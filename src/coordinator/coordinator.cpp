@@ -12,6 +12,7 @@
 #include "catalog/partition_detector.hpp"
 #include "coordinator/admin/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
+#include "coordinator/connectivity_detector.hpp"
 #include "coordinator/history/history_service.hpp"
 #include "coordinator/history/view_advice_service.hpp"
 #include "coordinator/query/query_service.hpp"
@@ -38,7 +39,7 @@ uint64_t ChooseMetadataCacheBytes() {
 /// Returns after a shutdown signal or the replacement of `database`, once the running calls have drained.
 void ServeClients(const proto::NodeConfig& config, const Database& database, std::vector<grpc::Service*> services,
                   PartitionDetector& partition_detector, StarvationDetector& starvation_detector,
-                  const NodeDirectory& coordinators) {
+                  ConnectivityDetector& connectivity_detector, const NodeDirectory& coordinators) {
     ClientEndpoint endpoint(config, std::move(services));
     endpoint.OpenPorts();
     const PeriodicTask peer_comparison("peer comparison", kPeerComparisonInterval, [&] {
@@ -46,10 +47,14 @@ void ServeClients(const proto::NodeConfig& config, const Database& database, std
             endpoint.ClosePorts("the catalog answers another coordinator, but not this one");
         } else if (starvation_detector.DetectStarvation(*coordinators.ListNodes())) {
             endpoint.DivertClients("this coordinator waits far longer for a core than another");
+        } else if (connectivity_detector.IsPartitioned()) {
+            endpoint.CloseHealthPort(
+                "another coordinator reaches the workers and the object store, but this one does not");
         } else {
             endpoint.OpenPorts();
         }
         starvation_detector.SetServing(endpoint.IsServing());
+        connectivity_detector.SetServing(endpoint.IsServing());
     });
     while (!WaitForShutdownSignal(kReplacementCheckInterval)) {
         if (database.IsReplaced()) {
@@ -117,14 +122,16 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
     StarvationDetector starvation_detector(config, channels);
+    ConnectivityDetector connectivity_detector(config, channels, worker_directory,
+                                               registry_service.GetCoordinatorDirectory());
     const auto internal_server =
         StartInternalServer(config.internal_address(), config.security(),
                             {&upload_service, &registry_service, &membership_service, &partition_detector,
-                             &starvation_detector, &manifest_service, &history_peer_service});
+                             &starvation_detector, &connectivity_detector, &manifest_service, &history_peer_service});
     ServeClients(
         config, database,
         {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
-        partition_detector, starvation_detector, registry_service.GetCoordinatorDirectory());
+        partition_detector, starvation_detector, connectivity_detector, registry_service.GetCoordinatorDirectory());
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

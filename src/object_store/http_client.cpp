@@ -133,4 +133,24 @@ std::string FetchUrl(const std::string& url, std::chrono::milliseconds timeout) 
     return body;
 }
 
+bool CanConnect(const std::string& address, std::chrono::milliseconds timeout) {
+    const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
+    char* port = nullptr;
+    const absl::Cleanup free_port = [&] { curl_free(port); };
+    // The scheme determines the default port, and is then replaced by one without a TLS handshake.
+    if (curl_url_set(url.get(), CURLUPART_URL, address.c_str(), CURLU_DEFAULT_SCHEME) != CURLUE_OK ||
+        curl_url_get(url.get(), CURLUPART_PORT, &port, CURLU_DEFAULT_PORT) != CURLUE_OK ||
+        curl_url_set(url.get(), CURLUPART_PORT, port, 0) != CURLUE_OK ||
+        curl_url_set(url.get(), CURLUPART_SCHEME, "http", 0) != CURLUE_OK) {
+        return false;
+    }
+    const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(), curl_easy_cleanup);
+    curl_easy_setopt(handle.get(), CURLOPT_CURLU, url.get());
+    curl_easy_setopt(handle.get(), CURLOPT_NOPROXY, "*");
+    curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle.get(), CURLOPT_CONNECT_ONLY, 1L);
+    curl_easy_setopt(handle.get(), CURLOPT_CONNECTTIMEOUT_MS, timeout.count());
+    return curl_easy_perform(handle.get()) == CURLE_OK;
+}
+
 }  // namespace splitplan

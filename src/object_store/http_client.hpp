@@ -26,4 +26,8 @@ RequestLimits& GetRequestLimits();
 /// Returns the body of one GET request, which uses no proxy. Throws UNAVAILABLE unless it succeeds within `timeout`.
 std::string FetchUrl(const std::string& url, std::chrono::milliseconds timeout);
 
+/// Returns true if `address`, a URL or host:port, accepts a TCP connection within `timeout`. Sends nothing, and uses no
+/// proxy.
+bool CanConnect(const std::string& address, std::chrono::milliseconds timeout);
+
 }  // namespace splitplan
