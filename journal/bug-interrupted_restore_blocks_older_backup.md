@@ -9,11 +9,12 @@ would have refused batches that the older backup lacks as already committed.
 
 **Fix.** A restore deletes the horizons above its snapshot and the fingerprints that its backup lacks.
 
-The first fix still refused the cluster as not empty if the interrupted restore had left commit records that the older backup lacks. A restore now
-stores `unfinished_restore` before its records, and deletes it after the last. If that key exists and every record is below the horizon,
-no database has used them, and the next restore deletes them. Neither condition suffices: the key can outlive its restore, and a damaged database can
-lack its last record. A restore that has stored its last record has left a whole database, which only the same backup can continue.
+**Open.** If the first restore left commit
+records that the older backup lacks, the cluster is still refused as not empty, before any change.
 
-**Cost.** A few more requests in a restore.
+**Failed attempt.** 0bb36cd let the second restore delete those records. A first restore that was only paused then overwrote the second's; see
+[resumed_restore_overwrites_other_backup](bug-resumed_restore_overwrites_other_backup.md). It was undone.
+
+**Cost.** Two more listings in a restore.
 
 **Test.** `tests/bugs/promises/test_interrupted_restore_blocks_older_backup.py`

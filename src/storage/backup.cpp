@@ -3,8 +3,6 @@
 #include <absl/strings/strip.h>
 #include <absl/time/clock.h>
 
-#include <set>
-
 #include "base/error.hpp"
 #include "base/parallel_loop.hpp"
 #include "storage/bucket_ownership.hpp"
@@ -21,8 +19,6 @@ namespace splitplan {
 namespace {
 
 constexpr const char* kBackupSuffix = ".backup";
-/// Exists while a restore has stored commit records of its backup, but not the last.
-constexpr const char* kUnfinishedRestoreKey = "unfinished_restore";
 /// Each holds one object in memory.
 constexpr size_t kCopyThreadCount = 8;
 
@@ -149,42 +145,8 @@ std::string MakeBackupId(ObjectStore& repository, uint64_t snapshot_id) {
     return std::format("{}-{}", absl::FormatTime(kTimeFormat, time, absl::UTCTimeZone()), snapshot_id);
 }
 
-/// Returns the commit records of a restore that did not store its backup's head, so that no database has used them.
-std::vector<LogPosition> ListUnfinishedRecords(ObjectStore& object_store, CommitLog& commit_log) {
-    if (!object_store.HasObject(kUnfinishedRestoreKey)) {
-        return {};
-    }
-    std::vector<LogPosition> positions = commit_log.ListPositions();
-    std::erase_if(positions, [](const LogPosition& position) { return position.snapshot_id == 0; });
-    // The key can outlive its restore, but every database has a record at or above its horizon.
-    const uint64_t horizon = commit_log.ReadHorizon();
-    if (std::ranges::any_of(positions, [&](const LogPosition& position) { return position.snapshot_id >= horizon; })) {
-        return {};
-    }
-    return positions;
-}
-
-/// Keeps the records that the earlier batches of `backup` will overwrite.
-void DeleteUnfinishedRecords(ObjectStore& object_store, CommitLog& commit_log, const proto::BackupRecord& backup) {
-    std::set<LogPosition> kept_positions;
-    std::ranges::transform(backup.earlier_batches(), std::inserter(kept_positions, kept_positions.end()),
-                           GetLogPosition);
-    std::vector<proto::CommitRecord> records;
-    for (const LogPosition& position : ListUnfinishedRecords(object_store, commit_log)) {
-        if (!kept_positions.contains(position)) {
-            records.push_back(MakeCommitRecord(position, "", backup.head().format_version()));
-        }
-    }
-    if (const size_t deleted_count = commit_log.DeleteRecords(records).size(); deleted_count < records.size()) {
-        throw Error(ErrorCode::kUnavailable,
-                    "the object store refused to delete {} commit records of an interrupted restore",
-                    records.size() - deleted_count);
-    }
-}
-
-/// Accepts the commit records of an interrupted restore of `backup`, and those of ListUnfinishedRecords.
-void RequireEmptyDatabase(Catalog& catalog, ObjectStore& object_store, CommitLog& commit_log,
-                          const proto::BackupRecord& backup) {
+/// Accepts the commit records of an interrupted restore of `backup`.
+void RequireEmptyDatabase(Catalog& catalog, CommitLog& commit_log, const proto::BackupRecord& backup) {
     uint64_t snapshot_id = catalog.ReadHead().head.value_or(proto::CommitRecord()).snapshot().snapshot_id();
     std::vector<LogPosition> positions = commit_log.ListPositions();
     std::erase_if(positions, [](const LogPosition& position) { return position.snapshot_id == 0; });
@@ -198,8 +160,7 @@ void RequireEmptyDatabase(Catalog& catalog, ObjectStore& object_store, CommitLog
         const auto is_last_record = [&](const auto& record) {
             return record.snapshot().manifest_key() == manifest_key;
         };
-        if (!is_last_record(backup.head()) && std::ranges::none_of(backup.earlier_batches(), is_last_record) &&
-            ListUnfinishedRecords(object_store, commit_log).empty()) {
+        if (!is_last_record(backup.head()) && std::ranges::none_of(backup.earlier_batches(), is_last_record)) {
             snapshot_id = positions.back().snapshot_id;
         }
     }
@@ -264,7 +225,7 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
     const SnapshotObjects objects = ListStoredObjects(repository, backup.head());
     CommitLog commit_log(object_store);
     RequireNoBackups(object_store);
-    RequireEmptyDatabase(catalog, object_store, commit_log, backup);
+    RequireEmptyDatabase(catalog, commit_log, backup);
     // The fences stop commits, and the collection that would delete objects of unregistered writers.
     for (uint64_t epoch = 2; epoch <= backup.head().snapshot().catalog_epoch() + 1; ++epoch) {
         commit_log.WriteFence(epoch);
@@ -273,16 +234,18 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
     for (const LeaseId lease_id : catalog.ListWriters()) {
         catalog.DeregisterWriter(lease_id);
     }
-    RequireEmptyDatabase(catalog, object_store, commit_log,
-                         backup);  // A commit can have swapped the head in the meantime.
+    RequireEmptyDatabase(catalog, commit_log, backup);  // A commit can have swapped the head in the meantime.
 
     BackupResult result = MakeResult(backup_id, backup.head(), objects);
     CopyObjects(objects, repository, object_store, result);
-    DeleteUnfinishedRecords(object_store, commit_log, backup);
+    // This command can have been paused while another restored a backup, so each later step repeats the check.
+    ReachFaultPoint("backup.after_restored_objects");
+    RequireEmptyDatabase(catalog, commit_log, backup);
     const auto& fingerprints = backup.expired_batch_fingerprints();
     // An interrupted restore of a later backup leaves fingerprints of batches that this one lacks, and its horizon.
     ReplaceExpiredBatches(object_store, std::vector(fingerprints.begin(), fingerprints.end()));
-    object_store.PutObject(kUnfinishedRestoreKey, "");
+    RequireEmptyDatabase(catalog, commit_log, backup);
+    ReachFaultPoint("backup.before_restored_horizon");
     // With this horizon, RestoreCatalog refuses the log until it has the head's record.
     commit_log.WriteHorizon(result.snapshot_id);
     RunParallelLoop(backup.earlier_batches_size(), kCopyThreadCount,
@@ -290,8 +253,8 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
     commit_log.DeleteHorizonsAbove(result.snapshot_id);
     InitializeDatabaseId(object_store);
     ReachFaultPoint("backup.before_restored_head");
+    RequireEmptyDatabase(catalog, commit_log, backup);
     commit_log.WriteRecord(backup.head());
-    object_store.DeleteObjects({kUnfinishedRestoreKey});
     RestoreCatalog(catalog, object_store, {}, TokenPolicy::kKeep);
     return result;
 }

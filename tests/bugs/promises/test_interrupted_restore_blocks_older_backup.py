@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, get_config_path, kill_role
 from harness.bucket import Bucket
 from harness.catalog import read_catalog
@@ -43,6 +45,7 @@ def create_two_backups(source, directory):
             assert run_backup_command(source, "create", directory / name).returncode == 0
 
 
+@pytest.mark.xfail(reason="interrupted_restore_blocks_older_backup", strict=True, raises=AssertionError)
 def test_older_backup_replaces_batch_records_of_interrupted_restore(start_cluster, tmp_path):
     source, target = start_cluster(*SMALL_CLUSTER), start_cluster(*SMALL_CLUSTER)
     create_two_backups(source, tmp_path)
@@ -72,8 +75,6 @@ def test_older_backup_keeps_records_of_database_without_catalog(start_cluster, t
         assert "already has snapshot_id" in run_backup_command(cluster, "restore", tmp_path / "older").stderr
         assert bucket.list_keys() == keys
 
-    bucket.put_object("unfinished_restore", b"")
     check_refusal()
-    bucket.delete_object("unfinished_restore")
     bucket.delete_object(bucket.list_keys(".commit")[-1])
     check_refusal()
