@@ -1,10 +1,13 @@
 #include "storage/catalog_restore.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <ranges>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/parallel_loop.hpp"
+#include "base/polling.hpp"
 #include "catalog/leader_election.hpp"
 #include "storage/bucket_ownership.hpp"
 #include "storage/commit_log.hpp"
@@ -17,6 +20,7 @@ namespace {
 
 constexpr size_t kReadThreadCount = 16;
 constexpr std::chrono::milliseconds kElectionPollInterval(500);
+constexpr std::chrono::seconds kReadRepairTimeout(30);
 
 void RequireLeadership(Catalog& catalog, const EtcdTransaction& leader_conditions) {
     if (!catalog.GetClient().RunTransaction(leader_conditions).succeeded()) {
@@ -72,10 +76,46 @@ void CheckChain(const std::vector<LogPosition>& chain, uint64_t horizon) {
     }
 }
 
-std::vector<proto::CommitRecord> ReadRecords(CommitLog& commit_log, const std::vector<LogPosition>& chain) {
-    std::vector<proto::CommitRecord> records(chain.size());
-    RunParallelLoop(chain.size(), kReadThreadCount,
-                    [&](size_t index) { records[index] = commit_log.ReadRecord(chain[index]); });
+/// Adds the records at `positions` to `records`. Returns the positions below `horizon` that no endpoint has.
+std::set<LogPosition> ReadRecords(CommitLog& commit_log, const std::vector<LogPosition>& positions, uint64_t horizon,
+                                  std::vector<proto::CommitRecord>& records) {
+    std::set<LogPosition> missing_positions;
+    std::mutex mutex;
+    RunParallelLoop(positions.size(), kReadThreadCount, [&](size_t index) {
+        try {
+            proto::CommitRecord record = commit_log.ReadRecord(positions[index]);
+            const std::scoped_lock lock(mutex);
+            records.push_back(std::move(record));
+        } catch (const Error& error) {
+            if (error.GetCode() != ErrorCode::kObjectNotFound || positions[index].snapshot_id >= horizon) {
+                throw;
+            }
+            const std::scoped_lock lock(mutex);
+            missing_positions.insert(positions[index]);
+        }
+    });
+    return missing_positions;
+}
+
+/// A Garage replica that missed the expiry of a record lists it until a read repairs that replica. A record that stays
+/// listed can hold an unexpired batch id, so only one below `horizon` that is neither returned nor listed is skipped.
+std::vector<proto::CommitRecord> ReadChain(CommitLog& commit_log, const std::vector<LogPosition>& chain,
+                                           uint64_t horizon) {
+    std::vector<proto::CommitRecord> records;
+    std::set<LogPosition> missing_positions = ReadRecords(commit_log, chain, horizon, records);
+    const auto try_read_listed_records = [&] {
+        std::vector<LogPosition> positions = commit_log.ListPositions();
+        std::erase_if(positions, [&](const LogPosition& position) { return !missing_positions.contains(position); });
+        missing_positions = ReadRecords(commit_log, positions, horizon, records);
+        return missing_positions.empty();
+    };
+    if (!missing_positions.empty() && !WaitUntil(try_read_listed_records, kReadRepairTimeout)) {
+        throw Error(ErrorCode::kUnavailable,
+                    "the object store lists the commit record of snapshot_id={}, but no endpoint returns it; repeat "
+                    "`splitplan catalog restore` when its replicas have synchronized",
+                    missing_positions.begin()->snapshot_id);
+    }
+    std::ranges::sort(records, {}, GetLogPosition);
     return records;
 }
 
@@ -124,7 +164,8 @@ RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store, std::c
     const uint64_t horizon = commit_log.ReadHorizon();
     const std::vector<LogPosition> chain = SelectChain(commit_log.ListPositions());
     CheckChain(chain, horizon);
-    std::vector<proto::CommitRecord> records = ReadRecords(commit_log, chain);
+    std::vector<proto::CommitRecord> records = ReadChain(commit_log, chain, horizon);
+    const size_t commit_count = records.size();
     const proto::SnapshotReference last_snapshot = records.back().snapshot();
 
     ManifestStore manifests(object_store);
@@ -144,7 +185,7 @@ RestoreResult RestoreCatalog(Catalog& catalog, ObjectStore& object_store, std::c
     RequireLeadership(catalog, leader_conditions);
     return {.head = head.snapshot(),
             .horizon_snapshot_id = horizon,
-            .commit_count = chain.size(),
+            .commit_count = commit_count,
             .missing_object_keys = std::move(missing_object_keys)};
 }
 

@@ -215,6 +215,69 @@ TEST_F(CatalogRestoreTest, EmptyDatabaseKeepsObjectsOfUnfinishedBackup) {
     EXPECT_THAT([&] { ClaimBackupLocation(store); }, ThrowsErrorCode(ErrorCode::kInvalidArgument));
 }
 
+/// Denies the existence of a listed object for a number of reads, after which a deleted one is no longer listed.
+class StaleListingStore final : public MemoryObjectStore {
+public:
+    void FailReads(uint64_t snapshot_id, int read_count, bool is_deleted) {
+        key_ = std::format("commits/{:010}/{:020}.commit", 1, snapshot_id);
+        remaining_read_count_ = read_count;
+        is_deleted_ = is_deleted;
+    }
+
+    std::string GetObject(const std::string& key) override {
+        if (key == key_ && remaining_read_count_ > 0) {
+            if (--remaining_read_count_ == 0 && is_deleted_) {
+                DeleteObjects({key});
+            }
+            throw Error(ErrorCode::kObjectNotFound, "object_key={}", key);
+        }
+        return MemoryObjectStore::GetObject(key);
+    }
+
+private:
+    std::string key_;
+    std::atomic<int> remaining_read_count_ = 0;
+    bool is_deleted_ = false;
+};
+
+/// Has three commits, and the horizon at the second.
+struct StaleListingRestoreTest : testing::Test {
+    StaleListingRestoreTest() {
+        node.AppendRows("a", 1);
+        node.AppendRows("b", 2);
+        node.CollectAllGarbage();
+        node.AppendRows("c", 4);
+        node.database.GetCatalog().ClearDatabase();
+    }
+
+    RestoreResult RestoreClearedCatalog() { return RestoreCatalog(node.database.GetCatalog(), store); }
+
+    EtcdServer server;
+    StaleListingStore store;
+    TestNode node{server, store};
+};
+
+TEST_F(StaleListingRestoreTest, SkipsDeletedRecordBelowHorizon) {
+    store.FailReads(1, 3, /*is_deleted=*/true);
+    EXPECT_EQ(RestoreClearedCatalog().commit_count, 2);
+    EXPECT_EQ(TestNode(server, store).CountRows(), 7);
+}
+
+TEST_F(StaleListingRestoreTest, KeepsBatchIdOfRecordThatStaysListed) {
+    store.FailReads(1, 3, /*is_deleted=*/false);
+    EXPECT_EQ(RestoreClearedCatalog().commit_count, 3);
+    TestNode restored_node(server, store);
+    EXPECT_EQ(restored_node.AppendRows("a", 1), 1);
+    EXPECT_EQ(restored_node.CountRows(), 7);
+}
+
+TEST_F(StaleListingRestoreTest, NeverSkipsRetainedRecord) {
+    for (const uint64_t snapshot_id : {2U, 3U}) {
+        store.FailReads(snapshot_id, 1, /*is_deleted=*/snapshot_id == 3);
+        EXPECT_THAT([&] { RestoreClearedCatalog(); }, ThrowsErrorCode(ErrorCode::kObjectNotFound));
+    }
+}
+
 TEST_F(CatalogRestoreTest, ReportsDamagedObjects) {
     const std::string segment_key = node.database.PinHead()->FindSegments(1, {}).CopySegments().at(0).object_key();
     const std::string record_key = store.ListObjects("commits/", "").front();
