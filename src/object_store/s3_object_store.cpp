@@ -52,7 +52,7 @@ using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
 constexpr auto kRetryTimeout = 15s;
-/// A slower BucketCheck can have spanned a pause of this process, so its result is discarded.
+/// A slower BucketCheck can have spanned a pause of this process, so it is repeated.
 constexpr auto kMaxCheckDuration = 5s;
 /// Content counts as lost once that was the result of every read for this long, and of at least this many reads.
 constexpr auto kLossConfirmationTime = 5s;
@@ -178,6 +178,19 @@ std::string ReadUnlessLost(const std::function<std::string()>& read) {
         }
         backoff.WaitBeforeRetry();
     }
+}
+
+/// Returns a failure unless the result of `check` is recent. A check that is slow twice in a row indicates a slow store
+/// rather than a pause, so the repetition has the limit of a request.
+Failure RunBucketCheck(const BucketCheck& check) {
+    for (const milliseconds max_duration : {milliseconds(kMaxCheckDuration), kMaxProgressTimeout}) {
+        const auto start_time = Clock::now();
+        check();
+        if (Clock::now() - start_time <= max_duration) {
+            return std::nullopt;
+        }
+    }
+    return std::format("the check of the bucket took over {}", kMaxProgressTimeout);
 }
 
 /// Garage refuses the whitespace that the SDK puts between XML elements.
@@ -618,14 +631,9 @@ private:
         std::optional<Clock::time_point> deadline;  // Counted from the first failure.
         Backoff backoff(10ms, 1s);
         while (true) {
-            const auto check_time = Clock::now();
-            if (check) {
-                check();
-            }
+            const Failure check_failure = check ? RunBucketCheck(check) : std::nullopt;
             const size_t index = endpoint_index.value_or(endpoints_.GetCurrentIndex());
-            const Failure failure = check && Clock::now() - check_time > kMaxCheckDuration
-                                        ? std::format("the check of the bucket took over {}", kMaxCheckDuration)
-                                        : RunAttempt(attempt, index);
+            const Failure failure = check_failure ? check_failure : RunAttempt(attempt, index);
             if (!failure) {
                 return;
             }
