@@ -9,8 +9,9 @@
 **Fix.** Both forms count. Every `DISTINCT ON` in a plan with a `MERGE` was exempt too. Now only the outermost ones are, one for each
 unique index of the target, which is the most that the binder adds to an upsert.
 
-**Open.** The plan of an upsert has the same form as that of a `MERGE` with its own `DISTINCT ON`. That one is therefore exempt if the
-target has a unique index.
+That still exempted a user's own `DISTINCT ON` in a `MERGE`, whose plan has the same operators as an upsert's. The binder selects from a
+subquery named `excluded`, and that name remains in the alias of each target, so the exemption now also requires it. A user's
+subquery of that name is treated as an upsert's source. Parsing the statement's text was rejected: DuckDB has no current query during `Prepare`.
 
 **Cost.** Such a filter or `DISTINCT ON` needs `splitplan_max_download_bytes` above 1 MiB even if it keeps every row.
 

@@ -21,13 +21,19 @@ An equality without a constant operand is measured too.
 sent nothing before. A filter that discards the first 1 MiB and keeps the later rows, such as a range on the load order, now needs
 `splitplan_max_download_bytes`: the rows read so far do not distinguish it from one that keeps nothing.
 
+**Third fix.** A lateral join, window or sort can read its whole input before the filter above it sees a row, so a count comes too late:
+`LIKE` above `json_each`, or `QUALIFY rank() OVER (ORDER BY udf(x)) <= 3`, downloaded a table for a few rows. Such a filter now counts
+whatever its form, unless the cluster has applied it. `column IS NOT NULL`, which the binder adds to an `UNPIVOT`, and `column <> ''` do not count.
+
+**Cost.** Such a filter needs `splitplan_max_download_bytes` above 1 MiB even if it keeps every row.
+
 **Open.**
 
 - That filter on later rows.
 - An equality with a constant, an `IN` list, a join, `GROUP BY` or `DISTINCT` on a UDF's result is refused even if it keeps every row.
   Measuring the first two would replace a refusal that sends nothing with one that sends megabytes.
-- A lateral join, window or sort can read its whole input before the filter above it sees a row, so a count would come too late.
-  A filter there that does not count by its form, such as `LIKE` above `json_each`, downloads its input for an empty result.
-  Counting every such filter would again refuse statements that keep their rows.
+- So is a filter above a lateral join, window or sort.
+- Those two tests for a missing value there, and a filter of no selective form above only an outer join or a correlated subquery, download their
+  input even if they keep few rows. Counting them would refuse common statements that keep their rows, such as `LEFT JOIN ... WHERE name IS NULL`.
 
 **Tests.** `tests/bugs/promises/test_upsert_with_sequence_is_refused.py` and `tests/cluster/test_raw_downloads.py`

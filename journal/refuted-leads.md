@@ -13,6 +13,8 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 | The file cache keeps a read that raced a rewrite | An entry is stored only if the file's version is the same after the scan. The racing query itself can see a mixture, as in plain DuckDB. The three reported mismatches were not repeated. | Read |
 | `ResidentMemory::WaitForDecoders` holds its CPU slot | It does, but `ReclaimStalledSlots` frees the slot after 25 to 50 ms. | Read |
 | The AVX2 and SSE4 kernels are not tested | `KernelsTest` runs once for every target that the machine supports. | It passed for both |
+| The limit of raw rows refuses `FROM wh.t, json_each(doc) LIMIT 10`, which c996b9a answered with a small download | The lateral join reads its whole input before the `LIMIT`. `FROM (FROM wh.t LIMIT 10), json_each(doc)` runs. | On 1,000,000 rows, c996b9a downloaded all of them: 49.9 MB on the socket, or 17.5 MB for `value` alone |
+| It likewise refuses a `UNION ALL` with a UDF branch under `ORDER BY ... LIMIT` | It does if the UDF yields a sort key or filters a branch, or if another branch is local. c996b9a downloaded a whole branch in those cases. | Of 18 forms on 1,000,000 rows, c996b9a downloaded 3.2 to 38.5 MB for the 7 that are refused. The other 11 download under 0.01 MB in both versions |
 
 One lead remains unchecked: a replaced built-in overload is a [documented limit](../docs/guarantees.md), whose test needs a second C++ extension.
 

@@ -48,6 +48,10 @@ def counted_client(cluster, proxy):
         ("WITH c AS MATERIALIZED (SELECT copy_text(note) AS t FROM wh.parcels) SELECT max(t) FROM c", "AGGREGATE"),
         (f"SELECT p.id FROM {LATERAL_JOIN} WHERE e.value = '1'", "(FILTER|JOIN)"),
         (f"SELECT max(e.value) FROM {LATERAL_JOIN}", "AGGREGATE"),
+        (f"SELECT p.id FROM {LATERAL_JOIN} WHERE e.value LIKE 'x%'", "(FILTER|JOIN)"),
+        ("SELECT p.id FROM wh.parcels p LEFT JOIN json_each(p.document) e ON true WHERE e.value IS NULL", "FILTER"),
+        ("SELECT id FROM wh.parcels QUALIFY row_number() OVER (ORDER BY copy_text(note)) <= 3", "FILTER"),
+        ("SELECT id FROM wh.parcels QUALIFY lag(copy_text(note)) OVER () > 'z'", "FILTER"),
     ],
 )
 def test_reduced_raw_rows_need_the_setting(counted_client, proxy, sql, operator_name):
@@ -69,6 +73,10 @@ def test_reduced_raw_rows_need_the_setting(counted_client, proxy, sql, operator_
         ("SELECT note FROM wh.parcels UNION SELECT name FROM depots", ROW_COUNT + 9),
         (f"SELECT e.value FROM {LATERAL_JOIN}", ROW_COUNT),
         (f"SELECT e.value FROM {LATERAL_JOIN} WHERE p.id >= 10000", 90_000),
+        (f"SELECT e.value FROM {LATERAL_JOIN} WHERE p.depot <> 0 AND e.value IS NOT NULL", 90_000),
+        ("SELECT word FROM wh.parcels, unnest(string_split(copy_text(note), ' ')) t(word) WHERE word <> ''", ROW_COUNT),
+        ("UNPIVOT (SELECT id, lag(copy_text(note)) OVER (ORDER BY id) AS note FROM wh.parcels) ON note", ROW_COUNT - 1),
+        ("SELECT note, rank() OVER (ORDER BY note) FROM wh.parcels WHERE copy_text(note) NOT LIKE 'x%'", ROW_COUNT),
         (f"SELECT e.value, name FROM (SELECT depot, e.value FROM {LATERAL_JOIN}) e JOIN depots USING (depot)", 90_000),
         ("SELECT max(copy_text(note)) FROM (SELECT DISTINCT note FROM wh.parcels)", 1),
         ("SELECT note FROM wh.parcels WHERE copy_text(note) < '8' LIMIT 10", 10),

@@ -5,6 +5,9 @@
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_conjunction_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
@@ -97,13 +100,59 @@ bool HasUnknownSelectivity(LogicalOperator& node) {
            });
 }
 
+/// Returns true for `column IS NOT NULL`, which the binder adds to an UNPIVOT, and for `column <> ''`.
+bool IsMissingValueTest(const duckdb::Expression& predicate) {
+    if (predicate.type == duckdb::ExpressionType::OPERATOR_IS_NOT_NULL) {
+        return GetReferencedBinding(*predicate.Cast<duckdb::BoundOperatorExpression>().children[0]).has_value();
+    }
+    if (predicate.type != duckdb::ExpressionType::COMPARE_NOTEQUAL) {
+        return false;
+    }
+    const auto& comparison = predicate.Cast<duckdb::BoundComparisonExpression>();
+    return GetReferencedBinding(*comparison.left) &&
+           comparison.right->Equals(duckdb::BoundConstantExpression(duckdb::Value("")));
+}
+
+/// Returns true if `node` is a filter that can discard rows with a value. One with constant predicates only selects
+/// columns.
+bool IsValueFilter(LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER && std::ranges::any_of(node.expressions, [](const auto& predicate) {
+               return !predicate->IsFoldable() && !IsMissingValueTest(*predicate);
+           });
+}
+
 bool ExpandsRows(LogicalOperator& node) {
     return node.type == LOGICAL_UNNEST || (node.type == LOGICAL_GET && !node.children.empty());
+}
+
+/// Returns true for a lateral join, window or sort. A count of the rows that a filter keeps of its output would follow
+/// the whole download.
+bool PreventsRowCounting(LogicalOperator& node) {
+    if (node.type == LOGICAL_DELIM_JOIN) {
+        return std::ranges::any_of(node.children, [&](const auto& child) {
+            return IsDelimReaderChild(node, *child) && ContainsOperator(*child, ExpandsRows);
+        });
+    }
+    return node.type == LOGICAL_WINDOW || node.type == LOGICAL_ORDER_BY || IsLateralCall(node);
 }
 
 bool IsDistinctOn(const LogicalOperator& node) {
     return node.type == LOGICAL_DISTINCT &&
            node.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT_ON;
+}
+
+/// Returns true if `node` is a DISTINCT ON of the subquery `excluded`, the binder's name for the source of an upsert.
+/// The alias of a target is the text of its select item.
+bool DeduplicatesExcludedRows(const LogicalOperator& node) {
+    if (!IsDistinctOn(node)) {
+        return false;
+    }
+    bool reads_excluded = false;
+    for (const auto& target : node.Cast<duckdb::LogicalDistinct>().distinct_targets) {
+        duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+            *target, [&](const auto& column) { reads_excluded |= column.GetAlias().starts_with("excluded."); });
+    }
+    return reads_excluded;
 }
 
 /// The binder turns an upsert into a MERGE, and adds at most one DISTINCT ON per unique index above its source.
@@ -124,7 +173,8 @@ bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
     if (join.type == LOGICAL_DELIM_JOIN && type == JoinType::INNER &&
         IsDelimReaderChild(join, *join.children[1 - child_index])) {
         auto& lateral_side = *join.children[1 - child_index];
-        return !ContainsOperator(lateral_side, ExpandsRows) || ContainsOperator(lateral_side, IsSelectiveFilter);
+        return !ContainsOperator(lateral_side, ExpandsRows) || ContainsOperator(lateral_side, IsSelectiveFilter) ||
+               ContainsOperator(lateral_side, IsValueFilter);
     }
     return type == JoinType::ANTI || type == JoinType::RIGHT_ANTI ||
            !staging::PreservesUnmatchedRows(type, child_index);
@@ -198,12 +248,14 @@ private:
         std::vector<const LogicalOperator*> reduced_downloads;  ///< The cluster has applied its condition to these.
         /// The client counts the rows that it keeps of the visited operator, and limits that download during execution.
         bool is_measured = false;
+        /// A filter whose form is not selective. It counts only below an operator that PreventsRowCounting.
+        bool is_deferred = false;
     };
     using Reducers = std::vector<Reducer>;  ///< Outermost first.
 
-    /// Collects the `key_count` outermost DISTINCT ON operators on each path from `node`.
+    /// Collects the `key_count` outermost deduplications of an upsert's source on each path from `node`.
     void FindUpsertDeduplications(LogicalOperator& node, size_t key_count) {
-        if (key_count > 0 && IsDistinctOn(node)) {
+        if (key_count > 0 && DeduplicatesExcludedRows(node)) {
             upsert_deduplications_.insert(&node);
             --key_count;
         }
@@ -212,11 +264,28 @@ private:
         }
     }
 
+    /// As ListReducedDownloads, but the cluster need not have applied a filter's tests for missing values.
+    std::vector<const LogicalOperator*> ListExemptDownloads(LogicalOperator& node, size_t child_index) {
+        if (!IsValueFilter(node)) {
+            return ListReducedDownloads(binder_, plan_, sites_, node, child_index);
+        }
+        ExpressionList predicates;
+        for (const auto& predicate : node.expressions) {
+            if (!IsMissingValueTest(*predicate)) {
+                predicates.push_back(predicate->Copy());
+            }
+        }
+        std::swap(node.expressions, predicates);
+        auto downloads = ListReducedDownloads(binder_, plan_, sites_, node, child_index);
+        node.expressions = std::move(predicates);
+        return downloads;
+    }
+
     /// `feeds_limit` is true if a LIMIT can end the execution of `node`.
     void VisitOperator(LogicalOperator& node, const Reducers& reducers, bool feeds_limit) {
         const auto reducer = std::ranges::find_if(reducers | std::views::reverse, [&](const Reducer& candidate) {
             return std::ranges::count(candidate.reduced_downloads, &node) == 0 && !candidate.is_measured &&
-                   (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
+                   !candidate.is_deferred && (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
         });
         if (HasRawRows(node)) {
             auto& download = downloads_[&node];
@@ -226,9 +295,11 @@ private:
         }
         if (node.type == LOGICAL_CTE_REF) {
             // A reader that keeps all rows relates the size of the definition to that of the result.
+            Reducers reader_reducers = reducers;
+            std::erase_if(reader_reducers, [](const Reducer& candidate) { return candidate.is_deferred; });
             auto& cte_reducers =
-                cte_reducers_.try_emplace(node.Cast<duckdb::LogicalCTERef>().cte_index, reducers).first->second;
-            if (reducers.empty()) {
+                cte_reducers_.try_emplace(node.Cast<duckdb::LogicalCTERef>().cte_index, reader_reducers).first->second;
+            if (reader_reducers.empty()) {
                 cte_reducers.clear();
             }
         }
@@ -238,13 +309,16 @@ private:
             const bool is_definition = node.type == LOGICAL_MATERIALIZED_CTE && index == 0;
             Reducers child_reducers =
                 is_definition ? cte_reducers_[node.Cast<duckdb::LogicalCTE>().table_index] : reducers;
-            if (CanReduceRows(node, index) && !upsert_deduplications_.contains(&node)) {
-                child_reducers.push_back(
-                    {.node = &node,
-                     .reduced_downloads = ListReducedDownloads(binder_, plan_, sites_, node, index),
-                     .is_measured = HasUnknownSelectivity(node)});
+            const bool can_reduce = CanReduceRows(node, index) && !upsert_deduplications_.contains(&node);
+            if (can_reduce || IsValueFilter(node)) {
+                child_reducers.push_back({.node = &node,
+                                          .reduced_downloads = ListExemptDownloads(node, index),
+                                          .is_measured = HasUnknownSelectivity(node),
+                                          .is_deferred = !can_reduce});
             }
+            const bool prevents_counting = PreventsRowCounting(node);
             for (auto& child_reducer : child_reducers) {
+                child_reducer.is_deferred &= !prevents_counting;
                 child_reducer.is_measured &= index == 0 && IsUnbufferedOperator(node);
             }
             VisitOperator(child, child_reducers,

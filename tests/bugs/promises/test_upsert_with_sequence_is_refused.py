@@ -45,8 +45,9 @@ def test_upsert_with_sequence_default(parcels_cluster, upsert_name):
         "SELECT id, part FROM wh.parcels, range(length(copy_text(note)) // 64) t(part)",
         "FROM wh.parcels WHERE copy_text(note) = note",
         pytest.param("FROM wh.parcels WHERE length(copy_text(note)) = 64", marks=OPEN_MARK),
+        pytest.param("FROM wh.parcels, json_each(to_json([note])) WHERE value LIKE '\"%'", marks=OPEN_MARK),
     ],
-    ids=["lateral_unnest", "unpivot", "filter", "lateral_range", "equality", "constant_equality"],
+    ids=["lateral_unnest", "unpivot", "filter", "lateral_range", "equality", "constant_equality", "lateral_filter"],
 )
 def test_result_with_every_downloaded_row(parcels_cluster, sql):
     assert len(connect_client(parcels_cluster).execute(sql).fetchall()) == ROW_COUNT
@@ -77,7 +78,6 @@ def test_filter_that_keeps_only_later_rows(parcels_cluster):
     assert len(connect_client(parcels_cluster).execute(sql).fetchall()) == ROW_COUNT - 60_000
 
 
-@OPEN_MARK
 @pytest.mark.parametrize(
     "source",
     [
@@ -89,3 +89,17 @@ def test_filter_that_keeps_only_later_rows(parcels_cluster):
 def test_selective_filter_above_lateral_join_is_refused(parcels_cluster, source):
     with pytest.raises(duckdb.Error, match="raw rows"):
         connect_client(parcels_cluster).execute(f"SELECT note FROM wh.parcels, {source}").fetchall()
+
+
+@OPEN_MARK
+@pytest.mark.parametrize(
+    "source",
+    [
+        "LEFT JOIN (VALUES ('a', 'b')) t(code, name) ON copy_text(note) = code WHERE name LIKE 'x%' OR note > 'z'",
+        ", unnest([nullif(copy_text(note), note)]) t(word) WHERE word IS NOT NULL",
+    ],
+    ids=["outer_join", "missing_value"],
+)
+def test_other_selective_filter_above_join_is_refused(parcels_cluster, source):
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connect_client(parcels_cluster).execute(f"SELECT note FROM wh.parcels {source}").fetchall()

@@ -39,10 +39,7 @@ def test_distinct_on_in_merge_is_refused(parcels_cluster):
     "sql",
     [
         "INSERT OR IGNORE INTO samples {source}",
-        pytest.param(
-            "MERGE INTO samples USING ({source}) USING (note) WHEN NOT MATCHED THEN INSERT",
-            marks=pytest.mark.xfail(reason="in_list_skips_raw_row_limit", strict=True),
-        ),
+        "MERGE INTO samples USING ({source}) USING (note) WHEN NOT MATCHED THEN INSERT",
     ],
     ids=["upsert", "merge"],
 )
@@ -57,4 +54,20 @@ def test_upsert_with_two_keys_is_not_refused(parcels_cluster):
     connection = parcels_cluster.connect().execute("CREATE TABLE samples (id BIGINT PRIMARY KEY, note VARCHAR UNIQUE)")
     connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
     sql = "INSERT OR IGNORE INTO samples SELECT id, copy_text(note) FROM wh.parcels"
+    assert connection.execute(sql).fetchall() == [(100_000,)]
+
+
+def test_distinct_on_is_refused_in_upsert_with_conflict_target(parcels_cluster):
+    connection = parcels_cluster.connect().execute("CREATE TABLE samples (code TEXT PRIMARY KEY, note TEXT UNIQUE)")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    source = "SELECT DISTINCT ON (code) copy_text(note)[1] AS code, note FROM wh.parcels"
+    with pytest.raises(duckdb.Error, match="raw rows"):
+        connection.execute(f"INSERT INTO samples {source} ON CONFLICT (code) DO NOTHING")
+
+
+@pytest.mark.parametrize("definition", ['"select" VARCHAR PRIMARY KEY', "note VARCHAR COLLATE nocase PRIMARY KEY"])
+def test_upsert_with_quoted_or_collated_key_is_not_refused(parcels_cluster, definition):
+    connection = parcels_cluster.connect().execute(f"CREATE TABLE samples ({definition})")
+    connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+    sql = "INSERT OR IGNORE INTO samples SELECT copy_text(note) FROM wh.parcels"
     assert connection.execute(sql).fetchall() == [(100_000,)]
