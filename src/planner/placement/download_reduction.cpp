@@ -145,8 +145,41 @@ bool NeedsTry(Expression& predicate) {
     return has_cast || CanFail(predicate);
 }
 
-bool IsAboveLateralCall(LogicalOperator& node) {
-    return node.type == LOGICAL_FILTER && ContainsOperator(node, IsLateralCall);
+/// Returns true for an inner or left lateral join, flipped or not, that a client function keeps on the client.
+bool IsClientLateralJoin(duckdb::ClientContext& context, LogicalOperator& node) {
+    if (node.type != LOGICAL_DELIM_JOIN) {
+        return false;
+    }
+    const auto type = staging::GetJoinType(node);
+    return (type == JoinType::INNER || type == JoinType::LEFT || type == JoinType::RIGHT) &&
+           CallsClientFunction(context, node);
+}
+
+bool IsAboveClientLateral(duckdb::ClientContext& context, LogicalOperator& node) {
+    return node.type == LOGICAL_FILTER && ContainsOperator(node, [&](LogicalOperator& input) {
+               return IsLateralCall(input) || IsClientLateralJoin(context, input);
+           });
+}
+
+/// Returns true if one of the output `columns` of `node` can depend on a column that is uploaded to `site`.
+bool CanReadUpload(const SiteAssignment& sites, const Site& site, LogicalOperator& node, const BindingList& columns) {
+    if (sites.GetSite(node) != site) {
+        return true;
+    }
+    return std::ranges::any_of(columns, [&](const duckdb::ColumnBinding& column) {
+        if (node.type == LOGICAL_PROJECTION) {
+            return CanReadUpload(sites, site, *node.children[0],
+                                 ListReferences(*node.expressions[column.column_index]));
+        }
+        for (auto& child : node.children) {
+            if (std::ranges::count(child->GetColumnBindings(), column) > 0) {
+                return CanReadUpload(sites, site, *child, {column});
+            }
+        }
+        return ContainsOperator(node, [&](LogicalOperator& input) {
+            return sites.GetSite(input) != site || input.type == LOGICAL_CTE_REF || input.type == LOGICAL_DELIM_GET;
+        });
+    });
 }
 
 /// Returns the downloads in the input of `filter`, each with the predicates that can be repeated below it.
@@ -161,9 +194,15 @@ std::vector<Download> FindFilteredDownloads(duckdb::ClientContext& context, Logi
     const SiteAssignment sites(context, plan);
     const ColumnOrigins origins(plan);
     auto downloads = FindDownloads(context, sites, filter.children[0], std::move(predicates));
-    for (auto& [rows, keys] : downloads) {
-        // A copy could upload the values of a column for which ids suffice otherwise.
-        std::erase_if(keys, [&](const auto& key) { return origins.GetOrigin(*key.second).is_local; });
+    const bool has_lateral_call = ContainsOperator(filter, IsLateralCall);
+    for (auto& download : downloads) {
+        auto& rows = **download.rows;
+        // A copy could upload the values of a column for which ids suffice otherwise. The origin of a client function's
+        // result, or of another warehouse's column, is remote.
+        std::erase_if(download.keys, [&](const auto& key) {
+            return origins.GetOrigin(*key.second).is_local ||
+                   (!has_lateral_call && CanReadUpload(sites, sites.GetSite(rows), rows, ListReferences(*key.second)));
+        });
     }
     return downloads;
 }
@@ -275,9 +314,16 @@ private:
 
 bool IsLateralCall(const LogicalOperator& node) { return node.type == LOGICAL_GET && !node.children.empty(); }
 
+bool CallsClientFunction(duckdb::ClientContext& context, LogicalOperator& plan) {
+    return ContainsOperator(plan, [&](LogicalOperator& node) {
+        return IsLateralCall(node) ||
+               HasExpression(node, [&](auto& root) { return FindClientOnlyFunction(context, root).has_value(); });
+    });
+}
+
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
     for (auto* subtree : ListSubtrees(plan)) {
-        if (IsAboveLateralCall(**subtree)) {
+        if (IsAboveClientLateral(binder.context, **subtree)) {
             RepeatPredicates(binder.context, *plan, **subtree);
         }
         auto* join = dynamic_cast<Join*>(subtree->get());
@@ -294,7 +340,7 @@ std::vector<const LogicalOperator*> ListReducedDownloads(duckdb::Binder& binder,
                                                          size_t child_index) {
     auto* join = dynamic_cast<Join*>(&node);
     std::vector<Download> downloads;
-    if (IsAboveLateralCall(node)) {
+    if (IsAboveClientLateral(binder.context, node)) {
         downloads = FindFilteredDownloads(binder.context, plan, node);
     } else if (join != nullptr && !join->predicate && !staging::PreservesUnmatchedRows(join->join_type, child_index) &&
                sites.ContainsDownload(node)) {

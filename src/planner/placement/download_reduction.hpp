@@ -11,8 +11,12 @@ namespace splitplan {
 /// Returns true for a table function that reads the rows of another operator, and therefore runs on the client.
 bool IsLateralCall(const duckdb::LogicalOperator& node);
 
+/// Returns true if `plan` has a lateral call or calls a client-only function.
+bool CallsClientFunction(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
 /// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
-/// side below that download. Repeats there the predicates on remote columns that follow a lateral call.
+/// side below that download. Repeats there the predicates on remote columns that follow a lateral call, or a
+/// lateral join with a client-only function.
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan);
 
 /// Returns the downloads in the child `child_index` of `node` below which ReduceDownloads has repeated the whole

@@ -70,13 +70,6 @@ void SeparateInListBindings(duckdb::Binder& binder, duckdb::LogicalOperator& pla
     });
 }
 
-bool CallsClientFunction(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
-    return ContainsOperator(plan, [&](duckdb::LogicalOperator& node) {
-        return IsLateralCall(node) ||
-               HasExpression(node, [&](auto& root) { return FindClientOnlyFunction(context, root).has_value(); });
-    });
-}
-
 /// Returns true if an operator above remote rows has an expression with a client-only function and a local column.
 bool HasJoinedLocalCall(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
     const ColumnOrigins origins(plan);
