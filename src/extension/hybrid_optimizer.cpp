@@ -24,6 +24,7 @@
 #include "planner/corrections/repeated_group_keys.hpp"
 #include "planner/placement/client_function_pullup.hpp"
 #include "planner/placement/folded_labels.hpp"
+#include "planner/placement/in_list_filters.hpp"
 #include "planner/placement/local_statistics.hpp"
 #include "planner/placement/placement.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -126,6 +127,7 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     }
     RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
+    PushFiltersBelowClientInLists(input.context, *plan);
     EnableFileCacheRecording(*plan);
     PlacementOptions options{.can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
     if (ConnectionState::Get(input.context)->can_fold_enum_labels) {
