@@ -19,7 +19,6 @@
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
 #include "planner/placement/deferred_steps.hpp"
-#include "planner/placement/group_counts.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 #include "planner/placement/remote_table.hpp"
@@ -34,9 +33,6 @@ using duckdb::JoinType;
 using duckdb::LogicalOperator;
 using Plan = duckdb::unique_ptr<LogicalOperator>;
 using enum duckdb::LogicalOperatorType;
-
-/// The keys of this many groups fit the fixed allowance of the download bound.
-constexpr uint64_t kMaxUnreducedGroupCount = 2048;
 
 bool IsClientFilter(duckdb::ClientContext& context, LogicalOperator& node) {
     return node.type == LOGICAL_FILTER && FindLocalReason(context, node) && ContainsRemoteTable(node);
@@ -135,21 +131,18 @@ private:
         bool is_remote = false;  ///< Before `steps`.
         uint64_t largest_table_row_count = 0;
         bool has_raw_rows = false;  ///< No aggregate, DISTINCT or LIMIT has reduced the rows of some remote table.
-        uint64_t largest_source_row_count = 0;  ///< Counts the output of such an operator instead of its tables.
 
         void AddInput(Rows input) {
             std::ranges::move(input.steps, std::back_inserter(steps));
             is_remote |= input.is_remote;
             largest_table_row_count = std::max(largest_table_row_count, input.largest_table_row_count);
             has_raw_rows |= input.has_raw_rows;
-            largest_source_row_count = std::max(largest_source_row_count, input.largest_source_row_count);
         }
 
         [[nodiscard]] Rows CopyWithoutSteps() const {
             return {.is_remote = is_remote,
                     .largest_table_row_count = largest_table_row_count,
-                    .has_raw_rows = has_raw_rows,
-                    .largest_source_row_count = largest_source_row_count};
+                    .has_raw_rows = has_raw_rows};
         }
     };
 
@@ -202,18 +195,16 @@ private:
     }
 
     Rows RewriteOperator(Plan& plan, Consumers consumers) {
-        const auto reduced_row_count = EstimateReducedRowCount(binder_.context, *plan);
+        const bool reduces_raw_rows = plan->type == LOGICAL_AGGREGATE_AND_GROUP_BY || plan->type == LOGICAL_DISTINCT ||
+                                      plan->type == LOGICAL_LIMIT || plan->type == LOGICAL_TOP_N;
         const bool is_reducer =
-            reduced_row_count ||
+            reduces_raw_rows ||
             ((plan->type == LOGICAL_FILTER || staging::IsJoin(*plan)) &&
              HasExpression(*plan, [&](duckdb::Expression& expression) { return DependsOnClient(expression); }));
         const bool had_reducer = std::exchange(is_below_reducer_, is_below_reducer_ || is_reducer);
         Rows rows = RewriteByType(plan, consumers);
         is_below_reducer_ = had_reducer;
-        if (reduced_row_count) {
-            rows.has_raw_rows = false;
-            rows.largest_source_row_count = std::min(rows.largest_source_row_count, *reduced_row_count);
-        }
+        rows.has_raw_rows &= !reduces_raw_rows;
         return rows;
     }
 
@@ -256,7 +247,6 @@ private:
         Rows rows{.is_remote = FindRemoteTable(node) != nullptr,
                   .largest_table_row_count = node.type == LOGICAL_GET ? CountTableRows(node) : 0};
         rows.has_raw_rows = rows.is_remote;
-        rows.largest_source_row_count = rows.largest_table_row_count;
         for (auto& child : node.children) {
             rows.AddInput(RewriteInput(child));
             if (const auto* cte = dynamic_cast<duckdb::LogicalCTE*>(&node)) {
@@ -425,9 +415,8 @@ private:
         if (!is_below_reducer_ && !HasPredicate(sides[side].steps)) {
             return false;
         }
-        return sides[side].largest_source_row_count <= kMaxUnreducedGroupCount ||
-               (!consumers.drops_rows && join.type == LOGICAL_COMPARISON_JOIN &&
-                !staging::GetKeyConditions(join).empty());
+        return !consumers.drops_rows && join.type == LOGICAL_COMPARISON_JOIN &&
+               !staging::GetKeyConditions(join).empty();
     }
 
     /// Steps that stay below a join get only its matching rows too, from ReduceDownloads, and get each row once. So
