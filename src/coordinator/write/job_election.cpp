@@ -1,11 +1,12 @@
 #include "coordinator/write/job_election.hpp"
 
+#include "dispatch/worker_client.hpp"
+
 namespace splitplan {
 namespace {
 
 constexpr std::chrono::seconds kProbeInterval(3);
 constexpr std::chrono::seconds kProbeTimeout(15);
-constexpr std::chrono::milliseconds kConnectionTimeout(500);
 
 }  // namespace
 
@@ -34,15 +35,24 @@ bool JobElection::TryAcquireLeadership() {
 
 void JobElection::ProbeWorker() {
     const auto workers = workers_.ListNodes();
-    if (workers->empty() || channels_.GetChannel((*workers)[worker_index_ % workers->size()].address)
-                                ->WaitForConnected(std::chrono::system_clock::now() + kConnectionTimeout)) {
-        last_worker_probe_time_ = Clock::now();
-    } else {
+    if (workers->empty()) {
+        *worker_response_time_ = Clock::now();
+        return;
+    }
+    if (worker_response_time_->load() < std::exchange(worker_request_time_, Clock::now())) {
         ++worker_index_;
     }
+    // An idle connection has no keepalive, so only a response shows that the worker is reachable. A release of no
+    // queries needs no CPU slot, and a late response counts too.
+    WorkerClient(channels_, (*workers)[worker_index_ % workers->size()].address)
+        .ReleaseQueries({}, [response_time = worker_response_time_](bool is_ok, const grpc::ClientContext&) {
+            if (is_ok) {
+                *response_time = Clock::now();
+            }
+        });
 }
 
-bool JobElection::HasRecentWorkerProbe() const { return Clock::now() - last_worker_probe_time_.load() < kProbeTimeout; }
+bool JobElection::HasRecentWorkerProbe() const { return Clock::now() - worker_response_time_->load() < kProbeTimeout; }
 
 bool JobElection::HasRecentProbe() const { return Clock::now() - last_probe_time_.load() < kProbeTimeout; }
 

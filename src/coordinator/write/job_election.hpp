@@ -11,8 +11,8 @@
 
 namespace splitplan {
 
-/// A coordinator resigns, and is no candidate, while it cannot verify the head in the object store, or cannot connect
-/// to a registered worker. Thread-safe.
+/// A coordinator resigns, and is no candidate, while it cannot verify the head in the object store, or no registered
+/// worker answers it. Thread-safe.
 class JobElection {
 public:
     JobElection(Database& database, const NodeDirectory& workers, ChannelPool& channels, std::string job_name);
@@ -33,8 +33,11 @@ private:
     const NodeDirectory& workers_;
     ChannelPool& channels_;
     std::string job_name_;
-    size_t worker_index_ = 0;  ///< Advances after each failed probe.
-    std::atomic<Clock::time_point> last_worker_probe_time_ = Clock::now();
+    size_t worker_index_ = 0;  ///< Advances after each probe interval without a response.
+    Clock::time_point worker_request_time_;
+    /// Shared with the pending calls, which can outlive this object.
+    std::shared_ptr<std::atomic<Clock::time_point>> worker_response_time_ =
+        std::make_shared<std::atomic<Clock::time_point>>(Clock::now());
     std::atomic<Clock::time_point> last_probe_time_ = Clock::now();
     std::atomic<std::shared_ptr<LeaderElection>> election_;
     PeriodicTask probe_task_;
