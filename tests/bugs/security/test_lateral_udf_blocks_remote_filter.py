@@ -71,7 +71,7 @@ def test_volatile_predicate_is_not_repeated(labels_cluster):
     assert get_last_query(connection)["rows_downloaded"] == 70
 
 
-@pytest.mark.xfail(strict=True, reason="the mark join of a long IN list stays above the lateral join")
+@pytest.mark.xfail(strict=True, reason="lateral_udf_blocks_remote_filter")
 def test_long_in_list_reaches_cluster(labels_cluster):
     sql = "SELECT id, word FROM wh.labels, unnest(tokenize(note)) t(word) WHERE id IN (1, 3, 5, 8, 13, 22) ORDER BY ALL"
     assert assert_equal_to_duckdb(labels_cluster, sql) == 6
