@@ -10,9 +10,13 @@
 #include <duckdb/main/relation/insert_relation.hpp>
 #include <duckdb/main/relation/write_csv_relation.hpp>
 #include <duckdb/main/relation/write_parquet_relation.hpp>
+#include <duckdb/parser/expression/cast_expression.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
+#include <duckdb/parser/query_node/cte_node.hpp>
+#include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/parser/statement/relation_statement.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/planner/operator/logical_prepare.hpp>
 #include <duckdb/planner/planner.hpp>
 
@@ -74,6 +78,19 @@ bool CanContainPivot(duckdb::LogicalOperator& plan) {
 
 const duckdb::LogicalType& GetEnumType(duckdb::ClientContext& context, const std::string& name) {
     return duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, name).user_type;
+}
+
+/// Without a subquery after IN, DuckDB selects a cast of the key to VARCHAR that has no location in the statement.
+bool HasLabelSubquery(const duckdb::CreateStatement& definition) {
+    const auto& query = definition.info->Cast<duckdb::CreateTypeInfo>().query->Cast<duckdb::SelectStatement>();
+    const duckdb::QueryNode* body = query.node.get();
+    while (body->type == duckdb::QueryNodeType::CTE_NODE) {
+        body = body->Cast<duckdb::CTENode>().child.get();
+    }
+    const auto* node = dynamic_cast<const duckdb::SelectNode*>(body);
+    const auto* cast =
+        node != nullptr ? dynamic_cast<const duckdb::CastExpression*>(node->select_list[0].get()) : nullptr;
+    return cast == nullptr || cast->query_location.IsValid() || cast->cast_type != duckdb::LogicalType::VARCHAR;
 }
 
 /// Runs the query of the CREATE TYPE `definition` under the pins of `context`, which is planning another statement.
@@ -233,9 +250,13 @@ void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::Creat
         .statement = statement_,
         // A statement that is not yet bound can read any file.
         .reads_csv_file = labels_read_csv_file_ || !can_contain_pivot_ || !reader_changes.copied_patterns.empty(),
-        .reader_changes = reader_changes};
-    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
-        pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
+        .reader_changes = reader_changes,
+        .subquery_changes = HasLabelSubquery(statement) ? reader_changes : CsvFallback::ReaderChanges()};
+    // The search path opens a warehouse even for a local query, which must not need the cluster.
+    if (!labels_read_csv_file_ || ConnectionState::Get(context)->is_bound_to_remote_table) {
+        for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+            pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
+        }
     }
     if (pivot_enum.snapshots.empty() && !pivot_enum.reads_csv_file) {
         return;
@@ -250,7 +271,7 @@ void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLSt
     for (const size_t index : indexes) {
         MatchCsvReader(context, statement, enums_[index]);
     }
-    const auto is_valid = [&](size_t index) { return HasSameLabels(context, enums_[index]); };
+    const auto is_valid = [&](size_t index) { return HasSameLabels(context, statement, enums_[index]); };
     const auto outdated = std::ranges::find_if_not(indexes, is_valid);
     if (outdated == indexes.end()) {
         return;
@@ -285,7 +306,12 @@ void PivotLabels::MatchCsvReader(duckdb::ClientContext& context, const duckdb::S
     if (std::ranges::any_of(pivot_enum.snapshots, has_changed)) {
         return;  // HasSameLabels computes them.
     }
-    duckdb::CreateTypeInfo info(pivot_enum.name, ComputeLabels(context, pivot_enum));
+    const auto changes = CsvFallback::Get(context).MergeLabelChanges(context, statement, pivot_enum.subquery_changes,
+                                                                     GetEnumType(context, pivot_enum.name));
+    if (pivot_enum.reader_changes == changes) {
+        return;
+    }
+    duckdb::CreateTypeInfo info(pivot_enum.name, ComputeLabels(context, pivot_enum, changes));
     if (info.type == GetEnumType(context, pivot_enum.name)) {
         return;
     }
@@ -303,13 +329,18 @@ void PivotLabels::MatchCsvReader(duckdb::ClientContext& context, const duckdb::S
     duckdb::Catalog::GetCatalog(context, TEMP_CATALOG).CreateType(context, info);
 }
 
-duckdb::LogicalType PivotLabels::ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum) {
+duckdb::LogicalType PivotLabels::ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum,
+                                               const CsvFallback::ReaderChanges& changes) {
     active_replacements_ = &pivot_enum.statement->replacements;
     const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
-    return ComputeEnumType(context, *pivot_enum.definition);
+    duckdb::LogicalType type;
+    CsvFallback::Get(context).RunWithChanges(context, changes,
+                                             [&] { type = ComputeEnumType(context, *pivot_enum.definition); });
+    return type;
 }
 
-bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum) {
+bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
+                                PivotEnum& pivot_enum) {
     auto snapshots = pivot_enum.snapshots;
     bool is_same_snapshot = true;
     for (auto& [catalog_name, snapshot] : snapshots) {
@@ -320,10 +351,12 @@ bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot
     if (is_same_snapshot) {
         return true;
     }
-    if (ComputeLabels(context, pivot_enum) != GetEnumType(context, pivot_enum.name)) {
+    const auto changes = CsvFallback::Get(context).MergeLabelChanges(context, statement, pivot_enum.subquery_changes,
+                                                                     GetEnumType(context, pivot_enum.name));
+    if (ComputeLabels(context, pivot_enum, changes) != GetEnumType(context, pivot_enum.name)) {
         return false;
     }
-    if (pivot_enum.reader_changes != CsvFallback::Get(context).GetReaderChanges()) {
+    if (pivot_enum.reader_changes != changes) {
         pivot_enum.reader_changes.reset();
     }
     pivot_enum.snapshots = std::move(snapshots);

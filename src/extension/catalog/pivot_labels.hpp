@@ -57,6 +57,7 @@ private:
         bool reads_csv_file = false;
         /// Those of `definition`. Unknown once the labels were replaced, because a rollback can undo that.
         std::optional<CsvFallback::ReaderChanges> reader_changes;
+        CsvFallback::ReaderChanges subquery_changes;  ///< Those of `definition` if it is a subquery after IN.
     };
 
     /// Returns the indexes of the ENUMs that `sql` names, directly or through views and macros.
@@ -68,8 +69,9 @@ private:
     void CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
     /// Makes the labels agree with how `statement` reads its CSV files, or throws INVALID_INPUT.
     void MatchCsvReader(duckdb::ClientContext& context, const duckdb::SQLStatement& statement, PivotEnum& pivot_enum);
-    bool HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum);
-    duckdb::LogicalType ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum);
+    bool HasSameLabels(duckdb::ClientContext& context, const duckdb::SQLStatement& statement, PivotEnum& pivot_enum);
+    duckdb::LogicalType ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum,
+                                      const CsvFallback::ReaderChanges& changes);
 
     std::vector<PivotEnum> enums_;  ///< A definition can refer to earlier ones only.
     std::shared_ptr<PivotStatement> statement_ = std::make_shared<PivotStatement>();

@@ -7,6 +7,8 @@
 #include <duckdb/planner/operator/logical_pivot.hpp>
 
 #include <deque>
+#include <format>
+#include <ranges>
 #include <set>
 
 #include "planner/placement/subexpressions.hpp"
@@ -88,9 +90,11 @@ LabelKind GetLabelKind(const duckdb::LogicalPivot& pivot) {
     return std::ranges::all_of(labels, is_one_date) ? LabelKind::kIsoDate : LabelKind::kUnknown;
 }
 
-/// The keys of a LogicalPivot have this alias, and are then only matched with its labels.
+constexpr std::string_view kPivotKeyPrefix = "__internal_pivot_ref";
+
+/// The keys of a LogicalPivot have this alias and their number from 1, and are then only matched with its labels.
 bool IsPivotKey(const Expression& expression) {
-    return expression.type == ExpressionType::BOUND_COLUMN_REF && expression.alias.starts_with("__internal_pivot_ref");
+    return expression.type == ExpressionType::BOUND_COLUMN_REF && expression.alias.starts_with(kPivotKeyPrefix);
 }
 
 bool IsDateOrTimestamp(const Expression& expression) {
@@ -98,29 +102,60 @@ bool IsDateOrTimestamp(const Expression& expression) {
            expression.return_type == duckdb::LogicalType::TIMESTAMP;
 }
 
-/// The first operator that has keys belongs to `pivot`, and a later one to a PIVOT in its source.
-bool HasDateKey(duckdb::LogicalPivot& pivot) {
-    bool has_key = false;
-    bool has_date_key = false;
-    for (LogicalOperator* node = &pivot; !has_key && !node->children.empty(); node = node->children[0].get()) {
+/// Returns the keys by alias, each with true if it is a date. The first operator that has keys belongs to `pivot`, and
+/// a later one to a PIVOT in its source.
+std::map<std::string, bool> ListPivotKeys(duckdb::LogicalPivot& pivot) {
+    std::map<std::string, bool> keys;
+    for (LogicalOperator* node = &pivot; keys.empty() && !node->children.empty(); node = node->children[0].get()) {
         ForEachSubexpression(*node, [&](Expression& expression) {
-            has_key = has_key || IsPivotKey(expression);
-            has_date_key = has_date_key || (IsPivotKey(expression) && IsDateOrTimestamp(expression));
+            if (IsPivotKey(expression)) {
+                keys[expression.alias] |= IsDateOrTimestamp(expression);
+            }
         });
     }
-    return has_date_key;
+    return keys;
+}
+
+/// Returns the parts between '_' of the first label of `pivot` that can belong to the key with `alias`.
+std::vector<std::string> FindLabelParts(duckdb::LogicalPivot& pivot, const std::string& alias) {
+    const auto& labels = pivot.bound_pivot.pivot_values;
+    const auto parts = duckdb::StringUtil::Split(labels.empty() ? "" : labels.front(), '_');
+    const size_t key_count = ListPivotKeys(pivot).size();
+    for (size_t index = 0; index < key_count && key_count <= parts.size(); ++index) {
+        if (alias == std::format("{}{}", kPivotKeyPrefix, index + 1)) {
+            return {std::next(parts.begin(), static_cast<ptrdiff_t>(index)),
+                    std::prev(parts.end(), static_cast<ptrdiff_t>(key_count - index - 1))};
+        }
+    }
+    return {parts.begin(), parts.end()};
+}
+
+/// Returns true if each label has fewer ISO dates and NULLs than `date_key_count`, and therefore matches no row.
+bool HasTooFewDatesPerLabel(const duckdb::LogicalPivot& pivot, size_t date_key_count) {
+    const auto can_match_date = [](const std::string& text) {
+        return text == "NULL" || duckdb::Value(text).DefaultTryCastAs(duckdb::LogicalType::DATE);
+    };
+    return std::ranges::all_of(pivot.bound_pivot.pivot_values, [&](const std::string& label) {
+        return std::cmp_less(std::ranges::count_if(duckdb::StringUtil::Split(label, '_'), can_match_date),
+                             date_key_count);
+    });
 }
 
 /// A PIVOT with few labels filters each aggregate with `key IS NOT DISTINCT FROM label`.
-bool IsTextLabelTest(const Expression& expression) {
+const Expression* FindTestedLabel(const Expression& expression) {
     if (expression.type != ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
-        return false;
+        return nullptr;
     }
     const Expression* label = expression.Cast<duckdb::BoundComparisonExpression>().right.get();
     if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(label)) {
         label = cast->child.get();
     }
-    return label->type == ExpressionType::VALUE_CONSTANT && !IsDateLiteral(*label);
+    return label->type == ExpressionType::VALUE_CONSTANT ? label : nullptr;
+}
+
+bool IsTextLabelTest(const Expression& expression) {
+    const Expression* label = FindTestedLabel(expression);
+    return label != nullptr && !IsDateLiteral(*label);
 }
 
 bool IsIndependentOfOperandType(const Expression& expression) {
@@ -150,6 +185,19 @@ public:
         return std::move(uses_);
     }
 
+    [[nodiscard]] std::set<CsvColumnName> GetPivotKeySources(const std::set<std::string>& labels) const {
+        std::set<CsvColumnName> sources;
+        for (const std::string& label : labels) {
+            for (const std::string& part : duckdb::StringUtil::Split(label, '_')) {
+                if (const auto entry = key_sources_by_label_part_.find(part);
+                    entry != key_sources_by_label_part_.end()) {
+                    sources.insert(entry->second.begin(), entry->second.end());
+                }
+            }
+        }
+        return sources;
+    }
+
 private:
     struct Operand {
         const Expression* expression;
@@ -158,11 +206,14 @@ private:
 
     void TraceOperator(LogicalOperator& node) {
         const LabelKind outer_label_kind = label_kind_;
-        if (const auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
+        duckdb::LogicalPivot* const outer_pivot = pivot_;
+        if (auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
             label_kind_ = GetLabelKind(*pivot);
+            pivot_ = pivot;
         }
         TraceChildren(node);
         label_kind_ = outer_label_kind;
+        pivot_ = outer_pivot;
         operator_ = &node;
         if (IsCsvScan(node) || IsScanWithAppliedFormats(node)) {
             TraceScan(node.Cast<duckdb::LogicalGet>());
@@ -282,6 +333,9 @@ private:
     /// `is_caught` tells whether TRY encloses `expression`.
     Lineage TraceExpression(Expression& expression, bool is_caught) {
         if (const auto* reference = dynamic_cast<duckdb::BoundColumnRefExpression*>(&expression)) {
+            if (pivot_ != nullptr && IsPivotKey(*reference)) {
+                RecordPivotKey(lineages_[reference->binding], FindLabelParts(*pivot_, reference->alias));
+            }
             if (label_kind_ != LabelKind::kUnknown && IsPivotKey(*reference)) {
                 label_kind_ == LabelKind::kText ? MarkUsedAsText(lineages_[reference->binding])
                                                 : MarkCompared(lineages_[reference->binding]);
@@ -298,6 +352,10 @@ private:
             cast && !cast->try_cast && !is_caught && cast->return_type.IsTemporal() && operands[0].lineage.column) {
             MarkCast(*cast, *operands[0].lineage.column, lineage);
             return lineage;
+        }
+        if (const auto* label = dynamic_cast<const duckdb::BoundConstantExpression*>(FindTestedLabel(expression));
+            label != nullptr && operator_->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+            RecordPivotKey(operands[0].lineage, duckdb::StringUtil::Split(label->value.ToString(), '_'));
         }
         if (IsComparison(expression)) {
             const bool is_label_test =
@@ -316,6 +374,14 @@ private:
             }
         }
         return lineage;
+    }
+
+    void RecordPivotKey(const Lineage& key, const std::vector<std::string>& label_parts) {
+        for (const ScannedColumn* column : key.text_sources) {
+            for (const std::string& part : label_parts) {
+                key_sources_by_label_part_[part].insert(column->name);
+            }
+        }
     }
 
     void MarkCast(duckdb::BoundCastExpression& cast, ScannedColumn& column, Lineage& result) {
@@ -482,11 +548,13 @@ private:
     const DateFormatsByPattern& applied_formats_;
     const LogicalOperator* operator_ = nullptr;   ///< The one whose expressions are being traced.
     LabelKind label_kind_ = LabelKind::kUnknown;  ///< Of the innermost LogicalPivot above that operator.
+    duckdb::LogicalPivot* pivot_ = nullptr;       ///< That LogicalPivot.
     std::deque<ScannedColumn> columns_;
     duckdb::column_binding_map_t<Lineage> lineages_;
     std::map<uint64_t, std::vector<Lineage>> cte_columns_;  ///< By table index.
     std::vector<Lineage> correlated_columns_;               ///< Of the innermost correlated subquery.
     std::map<CsvColumnName, CsvColumnUses> uses_;
+    std::map<std::string, std::set<CsvColumnName>> key_sources_by_label_part_;
 };
 
 }  // namespace
@@ -500,7 +568,10 @@ bool IsCsvScan(LogicalOperator& node) {
 bool HasTextLabelForDateKey(LogicalOperator& plan) {
     return ContainsOperator(plan, [](LogicalOperator& node) {
         if (auto* pivot = dynamic_cast<duckdb::LogicalPivot*>(&node)) {
-            return GetLabelKind(*pivot) == LabelKind::kText && HasDateKey(*pivot);
+            const auto date_key_count =
+                static_cast<size_t>(std::ranges::count(ListPivotKeys(*pivot) | std::views::values, true));
+            return date_key_count > 0 &&
+                   (GetLabelKind(*pivot) == LabelKind::kText || HasTooFewDatesPerLabel(*pivot, date_key_count));
         }
         bool has_label = false;
         if (node.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
@@ -514,6 +585,13 @@ bool HasTextLabelForDateKey(LogicalOperator& plan) {
         }
         return has_label;
     });
+}
+
+std::set<CsvColumnName> FindPivotKeySources(LogicalOperator& plan, const DateFormatsByPattern& applied_formats,
+                                            const std::set<std::string>& labels) {
+    ColumnTracer tracer(applied_formats);
+    tracer.TracePlan(plan);
+    return tracer.GetPivotKeySources(labels);
 }
 
 std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(LogicalOperator& plan,

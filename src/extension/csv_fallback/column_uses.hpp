@@ -37,6 +37,10 @@ bool IsCsvScan(duckdb::LogicalOperator& node);
 /// Returns true if a PIVOT of the bound `plan` has a DATE or TIMESTAMP key, and a label that is not in ISO 8601.
 bool HasTextLabelForDateKey(duckdb::LogicalOperator& plan);
 
+/// Returns the text columns from which the bound `plan` computes the PIVOT keys that it matches with `labels`.
+std::set<CsvColumnName> FindPivotKeySources(duckdb::LogicalOperator& plan, const DateFormatsByPattern& applied_formats,
+                                            const std::set<std::string>& labels);
+
 /// Covers the scans for which IsCsvScan is true, and the text columns of those that were bound with `applied_formats`.
 /// `plan` must be bound and not yet optimized.
 std::map<CsvColumnName, CsvColumnUses> FindCsvColumnUses(duckdb::LogicalOperator& plan,

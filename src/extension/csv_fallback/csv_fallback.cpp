@@ -1,11 +1,13 @@
 #include "extension/csv_fallback/csv_fallback.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <duckdb/main/prepared_statement_data.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/planner/planner.hpp>
 
 #include "extension/csv_fallback/column_uses.hpp"
 #include "extension/file_cache/file_version.hpp"
@@ -93,6 +95,69 @@ CsvFallback::ReaderChanges CsvFallback::GetReaderChanges() const {
         changes.copied_patterns.insert(pattern);
     }
     return changes;
+}
+
+CsvFallback::ReaderChanges CsvFallback::MergeLabelChanges(duckdb::ClientContext& context,
+                                                          const duckdb::SQLStatement& statement,
+                                                          const ReaderChanges& label_changes,
+                                                          const duckdb::LogicalType& label_type) {
+    ReaderChanges changes = GetReaderChanges();
+    if (label_changes == ReaderChanges() || label_changes == changes) {
+        return changes;
+    }
+    duckdb::Planner planner(context);
+    try {
+        planner.CreatePlan(statement.Copy());
+    } catch (const duckdb::Exception&) {
+        planner.plan.reset();  // The rebind reports the error.
+    }
+    std::set<std::string> labels;
+    for (size_t index = 0; index < duckdb::EnumType::GetSize(label_type); ++index) {
+        labels.insert(duckdb::EnumType::GetString(label_type, index).GetString());
+    }
+    const auto can_convert = [&](const CsvColumnName& column) {
+        return CanConvertColumn(context, column.first, column.second);
+    };
+    if (planner.plan &&
+        std::ranges::any_of(FindPivotKeySources(*planner.plan, enabled_formats_, labels), can_convert)) {
+        return changes;
+    }
+    for (const auto& pattern : label_changes.copied_patterns) {
+        changes.copied_patterns.insert(pattern);
+        changes.formats_by_pattern.erase(pattern);
+    }
+    for (const auto& [pattern, formats] : label_changes.formats_by_pattern) {
+        if (!changes.copied_patterns.contains(pattern)) {
+            changes.formats_by_pattern[pattern].insert(formats.begin(), formats.end());
+        }
+    }
+    return changes;
+}
+
+void CsvFallback::RunWithChanges(duckdb::ClientContext& context, const ReaderChanges& changes,
+                                 const std::function<void()>& function) {
+    const absl::Cleanup restore_changes = [this, copies = enabled_copies_, formats = enabled_formats_]() mutable {
+        enabled_copies_ = std::move(copies);
+        enabled_formats_ = std::move(formats);
+    };
+    for (const auto& pattern : changes.copied_patterns) {
+        TryEnable(context, pattern, {});
+    }
+    enabled_formats_ = changes.formats_by_pattern;
+    function();
+}
+
+bool CsvFallback::CanConvertColumn(duckdb::ClientContext& context, const std::string& pattern,
+                                   const std::string& column_name) {
+    if (FindDateFormat(context, pattern, column_name)) {
+        return true;
+    }
+    const auto path = FindLocalFile(context, pattern);
+    const auto copy = path ? copies_by_path_.find(std::filesystem::absolute(*path)) : copies_by_path_.end();
+    return copy != copies_by_path_.end() && copy->second &&
+           std::ranges::any_of(copy->second->column_types, [&](const auto& column) {
+               return column.first == column_name && column.second.ToString() != "VARCHAR";
+           });
 }
 
 bool CsvFallback::TryEnable(duckdb::ClientContext& context, const std::string& pattern,

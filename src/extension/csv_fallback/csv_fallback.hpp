@@ -4,6 +4,7 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/client_context_state.hpp>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -30,6 +31,13 @@ public:
     /// Returns true if the bound `plan` has a call to which a fallback can apply.
     static bool CanApply(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
     [[nodiscard]] ReaderChanges GetReaderChanges() const;
+    /// Returns the statement's changes, and `label_changes`, with which a PIVOT's IN subquery computed the ENUM
+    /// `label_type`. Omits the latter if `statement` matches those labels with text that a fallback would convert.
+    ReaderChanges MergeLabelChanges(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
+                                    const ReaderChanges& label_changes, const duckdb::LogicalType& label_type);
+    /// Calls `function` while `changes`, which must include the statement's copies, are enabled.
+    void RunWithChanges(duckdb::ClientContext& context, const ReaderChanges& changes,
+                        const std::function<void()>& function);
 
     /// Makes the statement's later binds of `pattern` read the copy, and requests a rebind. Returns false if `load`
     /// refuses the file.
@@ -60,6 +68,9 @@ public:
     };
 
 private:
+    /// Returns true if a date format or the latest copy gives the text column another type.
+    bool CanConvertColumn(duckdb::ClientContext& context, const std::string& pattern, const std::string& column_name);
+
     std::map<std::string, std::pair<std::string, DateFormats>> versions_and_formats_by_path_;
     std::map<std::string, DateFormats> enabled_formats_;  ///< By pattern.
     bool has_used_date_format_ = false;
