@@ -63,6 +63,15 @@ protected:
         return ExpectCorrectResult(sql);
     }
 
+    /// Starts from an empty memory cache. Otherwise the order of concurrent loads decides which heads displace the
+    /// entries of earlier queries, and the others are read again in each run.
+    uint64_t MeasureIsolatedPageBytes(const std::string& sql) {
+        MeasurePageBytes(sql);
+        harness->RestartCache(/*memory_capacity_bytes=*/1 << 18);
+        MeasurePageBytes(sql);
+        return MeasurePageBytes(sql);
+    }
+
     duckdb::DuckDB database;
     duckdb::Connection reference{database};
     std::unique_ptr<ScanHarness> harness;
@@ -106,8 +115,8 @@ TEST_F(PagedScanTest, ReadsAheadOnlyThePagesOfLaterRowGroupsThatItNeeds) {
         EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM days WHERE " + predicate),
                     IsBetween(16 * kRunBytes, 16 * (kRunBytes + (2 * kImagePageBytes))));
     }
-    EXPECT_LE(MeasurePageBytes("SELECT token FROM days ORDER BY amount, id LIMIT 50"),
-              MeasurePageBytes("SELECT id FROM days ORDER BY amount, id LIMIT 50") + (80 * kImagePageBytes));
+    EXPECT_LE(MeasureIsolatedPageBytes("SELECT token FROM days ORDER BY amount, id LIMIT 50"),
+              MeasureIsolatedPageBytes("SELECT id FROM days ORDER BY amount, id LIMIT 50") + (65 * kImagePageBytes));
     for (const std::string key : {"k", "amount // 100000", "amount % 50", "id // 150000 DESC", "-id"}) {
         ExpectCorrectResult("SELECT id, token FROM days ORDER BY " + key + ", amount, id LIMIT 3000 OFFSET 5");
     }
