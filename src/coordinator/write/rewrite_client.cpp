@@ -144,8 +144,8 @@ void RewriteClient::CallWorker(const WorkerCall& call, size_t worker_index, size
     if (workers->empty()) {
         throw Error(ErrorCode::kUnavailable, "no worker is registered to rewrite segments; start a worker");
     }
-    const NodeDescription& worker = workers_.rewrite_placement->SelectWorker(*workers, worker_index, attempt_index,
-                                                                             std::chrono::steady_clock::now());
+    const NodeDescription& worker = workers_.rewrite_placement->SelectWorker(
+        *workers, worker_index, attempt_index, std::chrono::steady_clock::now(), unavailable_worker_names);
     CheckExchangeVersion(worker.name, worker.exchange_version);
     const auto context = parent_call_ != nullptr ? grpc::ClientContext::FromServerContext(*parent_call_)
                                                  : std::make_unique<grpc::ClientContext>();

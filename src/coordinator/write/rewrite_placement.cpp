@@ -1,5 +1,7 @@
 #include "coordinator/write/rewrite_placement.hpp"
 
+#include <algorithm>
+
 namespace splitplan {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr std::chrono::minutes kDemotionDuration{5};
 }  // namespace
 
 const NodeDescription& RewritePlacement::SelectWorker(const std::vector<NodeDescription>& workers, size_t worker_index,
-                                                      size_t attempt_index, Clock::time_point now) const {
+                                                      size_t attempt_index, Clock::time_point now,
+                                                      const std::vector<std::string>& unavailable_worker_names) const {
     std::vector<size_t> preferred_indexes;
     std::vector<size_t> demoted_indexes;
     const MutexLock lock(mutex_);
@@ -18,14 +21,24 @@ const NodeDescription& RewritePlacement::SelectWorker(const std::vector<NodeDesc
         const bool is_demoted = entry != demotion_end_times_.end() && now < entry->second;
         (is_demoted ? demoted_indexes : preferred_indexes).push_back(index);
     }
-    // The end of an outage of the whole object store can demote most workers.
-    if (demoted_indexes.size() > preferred_indexes.size()) {
-        return workers[(worker_index + attempt_index) % workers.size()];
+    const auto get_worker = [&](size_t attempt) -> const NodeDescription& {
+        // The end of an outage of the whole object store can demote most workers.
+        if (demoted_indexes.size() > preferred_indexes.size()) {
+            return workers[(worker_index + attempt) % workers.size()];
+        }
+        const size_t position = attempt % workers.size();
+        return workers[position < preferred_indexes.size()
+                           ? preferred_indexes[(worker_index + position) % preferred_indexes.size()]
+                           : demoted_indexes[position - preferred_indexes.size()]];
+    };
+    // A demotion by another rewrite changes the order between two attempts.
+    for (size_t offset = 0; offset < workers.size(); ++offset) {
+        if (const NodeDescription& worker = get_worker(attempt_index + offset);
+            std::ranges::count(unavailable_worker_names, worker.name) == 0) {
+            return worker;
+        }
     }
-    const size_t position = attempt_index % workers.size();
-    return workers[position < preferred_indexes.size()
-                       ? preferred_indexes[(worker_index + position) % preferred_indexes.size()]
-                       : demoted_indexes[position - preferred_indexes.size()]];
+    return get_worker(attempt_index);
 }
 
 void RewritePlacement::RecordSuccess(const std::string& worker_name,

@@ -16,9 +16,11 @@ class RewritePlacement {
 public:
     using Clock = std::chrono::steady_clock;
 
-    /// `workers` is not empty. Consecutive values of `attempt_index` visit all of them.
-    [[nodiscard]] const NodeDescription& SelectWorker(const std::vector<NodeDescription>& workers, size_t worker_index,
-                                                      size_t attempt_index, Clock::time_point now) const;
+    /// `workers` is not empty. Consecutive values of `attempt_index` visit all of them, but skip those in
+    /// `unavailable_worker_names` while another remains.
+    [[nodiscard]] const NodeDescription& SelectWorker(
+        const std::vector<NodeDescription>& workers, size_t worker_index, size_t attempt_index, Clock::time_point now,
+        const std::vector<std::string>& unavailable_worker_names = {}) const;
     /// Records that `worker_name` completed a rewrite for which `unavailable_worker_names` had reported UNAVAILABLE.
     void RecordSuccess(const std::string& worker_name, const std::vector<std::string>& unavailable_worker_names,
                        Clock::time_point now);

@@ -30,6 +30,14 @@ TEST_F(RewritePlacementTest, TriesAnUnavailableWorkerLastUntilItsDemotionEnds) {
     EXPECT_EQ(ListAttempts(0), "abca");
 }
 
+TEST_F(RewritePlacementTest, SkipsAnUnavailableWorkerThatIsDemotedBetweenAttempts) {
+    const std::vector<NodeDescription> workers{{.name = "a"}, {.name = "b"}};
+    EXPECT_EQ(placement.SelectWorker(workers, 0, 0, now).name, "a");
+    placement.RecordSuccess("b", {"a"}, now);
+    EXPECT_EQ(placement.SelectWorker(workers, 0, 1, now, {"a"}).name, "b");
+    EXPECT_EQ(placement.SelectWorker(workers, 0, 3, now, {"a", "b"}).name, "a");
+}
+
 TEST_F(RewritePlacementTest, RestoresAWorkerThatSucceeds) {
     placement.RecordSuccess("b", {"a"}, now);
     placement.RecordSuccess("a", {"a"}, now);
