@@ -15,6 +15,8 @@ column, and keeps the rows on which it fails. It also reads no other uploaded co
 **Checked** with 614 combinations of join shape, predicate and upload policy. Each had the same outcome as before the fix, every
 result equaled DuckDB's, and none downloaded or uploaded more rows.
 
+A predicate that is not provably safe in the cluster also stays on the client: see [in_list_guard_skips_casts](bug-in_list_guard_skips_casts.md).
+
 **Cost.** The predicate is evaluated at both sites. The client function is no longer called for the rows that the predicate rejects.
 
 **Still open.** DuckDB turns an `IN` list of five or more values into a mark join above the lateral join, so that list is not repeated.

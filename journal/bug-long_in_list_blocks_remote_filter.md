@@ -17,6 +17,8 @@ queries that it had answered. Those predicates stay on the client.
 **Open.** The mark join itself does not move. In a select list it precedes `ORDER BY ... LIMIT`, and a shared CTE with such a reader can be
 downloaded whole.
 
+A predicate that is not provably safe in the cluster also stays on the client: see [in_list_guard_skips_casts](bug-in_list_guard_skips_casts.md).
+
 **Cost.** A fallible predicate, or one above a projection, is evaluated in the cluster and again on the downloaded rows.
 
 **Test.** `tests/bugs/security/test_long_in_list_blocks_remote_filter.py`

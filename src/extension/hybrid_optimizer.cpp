@@ -127,11 +127,14 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     }
     RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
-    PushFiltersBelowClientInLists(input.context, *plan);
     EnableFileCacheRecording(*plan);
     PlacementOptions options{.can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
     if (ConnectionState::Get(input.context)->can_fold_enum_labels) {
         options.possible_labels = CollectConstantStrings(*plan);
+    }
+    // A moved predicate would send its constants, which can be ENUM labels.
+    if (options.possible_labels.empty()) {
+        PushFiltersBelowClientInLists(input.context, *plan);
     }
     bool has_bridge = false;
     // DESCRIBE, for example, looks a table up without scanning it, and the optimizer can remove a scan.

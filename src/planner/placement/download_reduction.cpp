@@ -1,6 +1,7 @@
 #include "planner/placement/download_reduction.hpp"
 
 #include <duckdb/function/cast_rules.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -13,10 +14,10 @@
 
 #include "planner/determinism.hpp"
 #include "planner/expression_identity.hpp"
-#include "planner/joins/join_terms.hpp"
 #include "planner/placement/column_origins.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
+#include "planner/placement/enum_labels.hpp"
 #include "planner/placement/opaque_ids.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
@@ -60,7 +61,7 @@ ExpressionPointer TranslateKey(const Expression& key, LogicalOperator& node, siz
     bool is_valid = ReadsOnly(key, child.GetColumnBindings());
     switch (node.type) {
         case LOGICAL_PROJECTION:
-            return InlineDefinitions(key, node.expressions);
+            return InlineWithinLimit(key, node.expressions);
         case LOGICAL_UNION: {
             const auto columns = MakeOutputReferences(child);
             auto result = InlineDefinitions(key, columns);
@@ -72,7 +73,7 @@ ExpressionPointer TranslateKey(const Expression& key, LogicalOperator& node, siz
             auto groups = MakeOutputReferences(node);
             groups.resize(aggregate.groups.size());
             is_valid = aggregate.grouping_sets.size() <= 1 && !groups.empty() && IsConstantInGroups(key, groups);
-            return is_valid ? InlineDefinitions(key, aggregate.groups) : nullptr;
+            return is_valid ? InlineWithinLimit(key, aggregate.groups) : nullptr;
         }
         case LOGICAL_DISTINCT:
             is_valid &= IsConstantInGroups(key, node.Cast<duckdb::LogicalDistinct>().distinct_targets);
@@ -136,15 +137,6 @@ std::vector<Download> FindDownloads(duckdb::ClientContext& context, const SiteAs
     return downloads;
 }
 
-/// DuckDB's CanThrow misses some casts.
-bool NeedsTry(Expression& predicate) {
-    bool has_cast = false;
-    ForEachSubexpression(predicate, [&](Expression& node) {
-        has_cast |= node.type == duckdb::ExpressionType::OPERATOR_CAST && !IsInfallible(node);
-    });
-    return has_cast || CanFail(predicate);
-}
-
 /// Returns true for an inner or left lateral join, flipped or not, that a client function keeps on the client.
 bool IsClientLateralJoin(duckdb::ClientContext& context, LogicalOperator& node) {
     if (node.type != LOGICAL_DELIM_JOIN) {
@@ -155,31 +147,10 @@ bool IsClientLateralJoin(duckdb::ClientContext& context, LogicalOperator& node) 
            CallsClientFunction(context, node);
 }
 
-bool IsAboveClientLateral(duckdb::ClientContext& context, LogicalOperator& node) {
+bool IsAboveClientLateral(duckdb::ClientContext& context, LogicalOperator& node, bool has_label_constants) {
     return node.type == LOGICAL_FILTER && ContainsOperator(node, [&](LogicalOperator& input) {
-               return IsLateralCall(input) || IsClientLateralJoin(context, input);
+               return IsLateralCall(input) || (!has_label_constants && IsClientLateralJoin(context, input));
            });
-}
-
-/// Returns true if one of the output `columns` of `node` can depend on a column that is uploaded to `site`.
-bool CanReadUpload(const SiteAssignment& sites, const Site& site, LogicalOperator& node, const BindingList& columns) {
-    if (sites.GetSite(node) != site) {
-        return true;
-    }
-    return std::ranges::any_of(columns, [&](const duckdb::ColumnBinding& column) {
-        if (node.type == LOGICAL_PROJECTION) {
-            return CanReadUpload(sites, site, *node.children[0],
-                                 ListReferences(*node.expressions[column.column_index]));
-        }
-        for (auto& child : node.children) {
-            if (std::ranges::count(child->GetColumnBindings(), column) > 0) {
-                return CanReadUpload(sites, site, *child, {column});
-            }
-        }
-        return ContainsOperator(node, [&](LogicalOperator& input) {
-            return sites.GetSite(input) != site || input.type == LOGICAL_CTE_REF || input.type == LOGICAL_DELIM_GET;
-        });
-    });
 }
 
 /// Returns the downloads in the input of `filter`, each with the predicates that can be repeated below it.
@@ -201,7 +172,9 @@ std::vector<Download> FindFilteredDownloads(duckdb::ClientContext& context, Logi
         // result, or of another warehouse's column, is remote.
         std::erase_if(download.keys, [&](const auto& key) {
             return origins.GetOrigin(*key.second).is_local ||
-                   (!has_lateral_call && CanReadUpload(sites, sites.GetSite(rows), rows, ListReferences(*key.second)));
+                   (!has_lateral_call &&
+                    (!IsSafeToPushDown(*key.second) ||
+                     CanReadUpload(sites, sites.GetSite(rows), rows, ListReferences(*key.second))));
         });
     }
     return downloads;
@@ -321,9 +294,65 @@ bool CallsClientFunction(duckdb::ClientContext& context, LogicalOperator& plan) 
     });
 }
 
-void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
+bool NeedsTry(Expression& predicate) {
+    // DuckDB's CanThrow misses some casts and functions, such as substr.
+    bool needs_try = false;
+    ForEachSubexpression(predicate, [&](Expression& node) {
+        needs_try |= node.GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION ||
+                     (node.type == duckdb::ExpressionType::OPERATOR_CAST && !IsInfallible(node));
+    });
+    return needs_try;
+}
+
+bool IsSafeToPushDown(const Expression& predicate) {
+    // FindFallibleFunction skips a TRY only at the root, and the root of `test` is a comparison.
+    const auto test = MakeTrueOrFailedTest(predicate);
+    bool has_enum = false;
+    ForEachSubexpression(*test, [&](Expression& node) { has_enum |= ContainsEnum(node.return_type); });
+    return !has_enum && !FindFallibleFunction(*test);
+}
+
+ExpressionPointer InlineWithinLimit(const Expression& expression, const ExpressionList& definitions) {
+    constexpr size_t kMaxNodeCount = 256;
+    const auto count_nodes = [](Expression& root) {
+        size_t node_count = 0;
+        ForEachSubexpression(root, [&](Expression&) { ++node_count; });
+        return node_count;
+    };
+    auto result = InlineDefinitions(expression, definitions);
+    return count_nodes(*result) <= std::max(kMaxNodeCount, count_nodes(*expression.Copy())) ? std::move(result)
+                                                                                            : nullptr;
+}
+
+bool CanReadUpload(const SiteAssignment& sites, const Site& site, LogicalOperator& node, const BindingList& columns) {
+    if (sites.GetSite(node) != site) {
+        return true;
+    }
+    duckdb::column_binding_set_t unresolved_columns;
+    for (const auto& column : columns) {
+        const auto sources = node.type == LOGICAL_PROJECTION ? ListReferences(*node.expressions[column.column_index])
+                                                             : BindingList{column};
+        unresolved_columns.insert(sources.begin(), sources.end());
+    }
+    for (auto& child : node.children) {
+        BindingList child_columns;
+        for (const auto& column : child->GetColumnBindings()) {
+            if (unresolved_columns.erase(column) > 0) {
+                child_columns.push_back(column);
+            }
+        }
+        if (!child_columns.empty() && CanReadUpload(sites, site, *child, child_columns)) {
+            return true;
+        }
+    }
+    return !unresolved_columns.empty() && ContainsOperator(node, [&](LogicalOperator& input) {
+        return sites.GetSite(input) != site || input.type == LOGICAL_CTE_REF || input.type == LOGICAL_DELIM_GET;
+    });
+}
+
+void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan, bool has_label_constants) {
     for (auto* subtree : ListSubtrees(plan)) {
-        if (IsAboveClientLateral(binder.context, **subtree)) {
+        if (IsAboveClientLateral(binder.context, **subtree, has_label_constants)) {
             RepeatPredicates(binder.context, *plan, **subtree);
         }
         auto* join = dynamic_cast<Join*>(subtree->get());
@@ -337,10 +366,10 @@ void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan) {
 
 std::vector<const LogicalOperator*> ListReducedDownloads(duckdb::Binder& binder, LogicalOperator& plan,
                                                          const SiteAssignment& sites, LogicalOperator& node,
-                                                         size_t child_index) {
+                                                         size_t child_index, bool has_label_constants) {
     auto* join = dynamic_cast<Join*>(&node);
     std::vector<Download> downloads;
-    if (IsAboveClientLateral(binder.context, node)) {
+    if (IsAboveClientLateral(binder.context, node, has_label_constants)) {
         downloads = FindFilteredDownloads(binder.context, plan, node);
     } else if (join != nullptr && !join->predicate && !staging::PreservesUnmatchedRows(join->join_type, child_index) &&
                sites.ContainsDownload(node)) {

@@ -11,6 +11,7 @@
 #include "planner/placement/column_origins.hpp"
 #include "planner/placement/column_references.hpp"
 #include "planner/placement/deferred_errors.hpp"
+#include "planner/placement/download_reduction.hpp"
 #include "planner/placement/portability.hpp"
 #include "planner/placement/projection_map.hpp"
 
@@ -34,7 +35,21 @@ bool IsClientInListJoin(duckdb::ClientContext& context, LogicalOperator& node) {
     return IsInListJoin(node) && FindLocalReason(context, node);
 }
 
-bool IsFallible(duckdb::Expression& predicate) { return predicate.CanThrow() || FindFallibleFunction(predicate); }
+/// Returns true if a filter directly above `input` runs in the cluster and reads `columns` without an upload of their
+/// values.
+bool AreStoredRemotely(const SiteAssignment& sites, const ColumnOrigins& origins, LogicalOperator& input,
+                       const BindingList& columns) {
+    const Site& site = sites.GetSite(input);
+    const auto is_local = [&](const duckdb::ColumnBinding& column) {
+        return origins.GetOrigin(*MakeColumnReference(duckdb::LogicalType::ANY, column)).is_local;
+    };
+    // A later rewrite can move a join of two warehouses to the other one.
+    const auto can_read_other_warehouse = [&](LogicalOperator& node) {
+        return sites.GetSite(node) != site && (!sites.GetSite(node).empty() || node.type == LOGICAL_CTE_REF);
+    };
+    return !site.empty() && std::ranges::none_of(columns, is_local) &&
+           !ContainsOperator(input, can_read_other_warehouse) && !CanReadUpload(sites, site, input, columns);
+}
 
 /// Returns the consecutive IN-list joins below `filter`, outermost first.
 std::vector<LogicalOperator*> ListInListJoins(LogicalOperator& filter) {
@@ -70,20 +85,20 @@ void InsertRemoteFilter(duckdb::LogicalFilter& filter, OperatorPointer remote_fi
     filter.ResolveOperatorTypes();
 }
 
-void SplitFilter(duckdb::ClientContext& context, const ColumnOrigins& origins, duckdb::LogicalFilter& filter) {
+void SplitFilter(duckdb::ClientContext& context, const ColumnOrigins& origins, LogicalOperator& plan,
+                 duckdb::LogicalFilter& filter) {
     const auto joins = ListInListJoins(filter);
     if (std::ranges::none_of(joins, [&](auto* join) { return IsClientInListJoin(context, *join); })) {
         return;
     }
     BindingList client_marks;
     BindingList remote_marks;
-    // In the cluster, an expression that reads a local column would need an upload of its values.
+    const SiteAssignment sites(context, plan);
     const auto needs_client = [&](duckdb::Expression& expression) {
-        return FindClientOnlyFunction(context, expression) ||
-               std::ranges::any_of(ListReferences(expression), [&](auto binding) {
-                   return !FindBinding(remote_marks, binding) &&
-                          origins.GetOrigin(*MakeColumnReference(duckdb::LogicalType::ANY, binding)).is_local;
-               });
+        auto columns = ListReferences(expression);
+        std::erase_if(columns, [&](const auto& column) { return FindBinding(remote_marks, column).has_value(); });
+        return FindClientOnlyFunction(context, expression) || !IsSafeToPushDown(expression) ||
+               !AreStoredRemotely(sites, origins, *joins.back()->children[0], columns);
     };
     for (auto* join : std::views::reverse(joins)) {
         auto& operand = *join->Cast<duckdb::LogicalComparisonJoin>().conditions[0].left;
@@ -96,7 +111,7 @@ void SplitFilter(duckdb::ClientContext& context, const ColumnOrigins& origins, d
     for (auto& predicate : std::exchange(filter.expressions, {})) {
         if (needs_client(*predicate) || IsVolatile(*predicate)) {
             filter.expressions.push_back(std::move(predicate));
-        } else if (IsFallible(*predicate)) {
+        } else if (NeedsTry(*predicate)) {
             // The IN list can guard `predicate`, so only the client raises its errors.
             remote_filter->expressions.push_back(MakeTrueOrFailedTest(*predicate));
             filter.expressions.push_back(std::move(predicate));
@@ -136,45 +151,51 @@ ExpressionPointer RebindBelowPath(duckdb::ClientContext& context, const duckdb::
             if (!ReadsOnly(*result, node->GetColumnBindings())) {
                 return nullptr;
             }
-            result = InlineDefinitions(*result, node->expressions);
+            result = InlineWithinLimit(*result, node->expressions);
+            if (!result) {
+                return nullptr;
+            }
         }
     }
     if (!ReadsOnly(*result, path.back()->children[0]->GetColumnBindings()) || IsVolatile(*result) ||
-        FindClientOnlyFunction(context, *result)) {
+        FindClientOnlyFunction(context, *result) || !IsSafeToPushDown(*result)) {
         return nullptr;
     }
-    return IsFallible(*result) ? MakeTrueOrFailedTest(*result) : std::move(result);
+    return NeedsTry(*result) ? MakeTrueOrFailedTest(*result) : std::move(result);
 }
 
 /// DuckDB keeps a predicate that can fail above a projection, such as a view's. Repeats the predicates of `filter`
 /// below a client IN-list join under that projection.
-void CopyPredicatesBelowProjections(duckdb::ClientContext& context, const ColumnOrigins& origins,
+void CopyPredicatesBelowProjections(duckdb::ClientContext& context, const ColumnOrigins& origins, LogicalOperator& plan,
                                     LogicalOperator& filter) {
     const auto path = ListPathToClientJoin(context, filter);
     if (path.empty()) {
         return;
     }
+    const SiteAssignment sites(context, plan);
+    auto& probe_side = path.back()->children[0];
     auto remote_filter = duckdb::make_uniq<duckdb::LogicalFilter>();
     for (const auto& predicate : filter.expressions) {
-        if (auto copy = RebindBelowPath(context, *predicate, path); copy && !origins.GetOrigin(*copy).is_local) {
+        if (auto copy = RebindBelowPath(context, *predicate, path);
+            copy && AreStoredRemotely(sites, origins, *probe_side, ListReferences(*copy))) {
             remote_filter->expressions.push_back(std::move(copy));
         }
     }
     if (!remote_filter->expressions.empty()) {
-        auto& probe_side = path.back()->children[0];
         remote_filter->AddChild(std::move(probe_side));
         remote_filter->ResolveOperatorTypes();
         probe_side = std::move(remote_filter);
     }
 }
 
-void RewriteFilters(duckdb::ClientContext& context, const ColumnOrigins& origins, LogicalOperator& node) {
+void RewriteFilters(duckdb::ClientContext& context, const ColumnOrigins& origins, LogicalOperator& plan,
+                    LogicalOperator& node) {
     for (auto& child : node.children) {
-        RewriteFilters(context, origins, *child);
+        RewriteFilters(context, origins, plan, *child);
     }
     if (node.type == LOGICAL_FILTER) {
-        CopyPredicatesBelowProjections(context, origins, node);
-        SplitFilter(context, origins, node.Cast<duckdb::LogicalFilter>());
+        CopyPredicatesBelowProjections(context, origins, plan, node);
+        SplitFilter(context, origins, plan, node.Cast<duckdb::LogicalFilter>());
     }
 }
 
@@ -182,7 +203,7 @@ void RewriteFilters(duckdb::ClientContext& context, const ColumnOrigins& origins
 
 void PushFiltersBelowClientInLists(duckdb::ClientContext& context, LogicalOperator& plan) {
     if (ContainsOperator(plan, [&](LogicalOperator& node) { return IsClientInListJoin(context, node); })) {
-        RewriteFilters(context, ColumnOrigins(plan), plan);
+        RewriteFilters(context, ColumnOrigins(plan), plan, plan);
     }
 }
 

@@ -82,7 +82,7 @@ bool HasJoinedLocalCall(duckdb::ClientContext& context, duckdb::LogicalOperator&
 }
 
 /// Rewrites `plan` so that its client operators keep as little work as possible from the cluster.
-void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_values) {
+void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options) {
     const bool has_client_function = CallsClientFunction(binder.context, *plan);
     NarrowCteScopes(plan);
     bool has_copies = false;
@@ -96,12 +96,12 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, bool can_upload_value
         PruneUnusedColumns(binder.context, *plan);
     }
     if (has_client_function) {
-        PullUpClientFunctions(binder, plan, can_upload_values);
-        ReduceDownloads(binder, plan);
+        PullUpClientFunctions(binder, plan, options.can_upload_values);
+        ReduceDownloads(binder, plan, !options.possible_labels.empty());
         // A semi-join can have added a reader below a download.
         while (InlineDownloadedCte(binder, plan)) {
         }
-        TabulateClientFunctions(binder, plan, can_upload_values);
+        TabulateClientFunctions(binder, plan, options.can_upload_values);
     }
     if (has_client_function || has_copies) {
         PruneUnusedColumns(binder.context, *plan);
@@ -131,7 +131,7 @@ public:
                const BridgeFactory& make_bridge)
         : binder_(binder),
           sites_(binder.context, plan),
-          raw_downloads_(FindRawDownloads(binder, plan, sites_)),
+          raw_downloads_(FindRawDownloads(binder, plan, sites_, !options.possible_labels.empty())),
           names_(plan),
           options_(options),
           make_bridge_(make_bridge) {}
@@ -244,7 +244,7 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& 
     DeferLocalJoins(binder, plan);
     FilterMergeInputs(binder.context, *plan, options.can_upload_values);
     DeduplicateEnumDefinitions(binder.context, *plan);
-    MinimizeDownloads(binder, plan, options.can_upload_values);
+    MinimizeDownloads(binder, plan, options);
     ComputeJoinKeysLocally(binder, *plan);
     plan->ResolveOperatorTypes();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {

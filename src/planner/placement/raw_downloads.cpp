@@ -228,8 +228,9 @@ bool StreamsRows(duckdb::ClientContext& context, LogicalOperator& node, size_t c
 
 class RawDownloadFinder {
 public:
-    RawDownloadFinder(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites)
-        : binder_(binder), plan_(plan), sites_(sites) {}
+    RawDownloadFinder(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites,
+                      bool has_label_constants)
+        : binder_(binder), plan_(plan), sites_(sites), has_label_constants_(has_label_constants) {}
 
     RawDownloads FindDownloads() {
         VisitOperators(plan_, [&](LogicalOperator& node) {
@@ -267,7 +268,7 @@ private:
     /// As ListReducedDownloads, but the cluster need not have applied a filter's tests for missing values.
     std::vector<const LogicalOperator*> ListExemptDownloads(LogicalOperator& node, size_t child_index) {
         if (!IsValueFilter(node)) {
-            return ListReducedDownloads(binder_, plan_, sites_, node, child_index);
+            return ListReducedDownloads(binder_, plan_, sites_, node, child_index, has_label_constants_);
         }
         ExpressionList predicates;
         for (const auto& predicate : node.expressions) {
@@ -276,7 +277,7 @@ private:
             }
         }
         std::swap(node.expressions, predicates);
-        auto downloads = ListReducedDownloads(binder_, plan_, sites_, node, child_index);
+        auto downloads = ListReducedDownloads(binder_, plan_, sites_, node, child_index, has_label_constants_);
         node.expressions = std::move(predicates);
         return downloads;
     }
@@ -352,6 +353,7 @@ private:
     duckdb::Binder& binder_;
     LogicalOperator& plan_;
     const SiteAssignment& sites_;
+    bool has_label_constants_;
     std::map<duckdb::idx_t, LogicalOperator*> cte_definitions_;
     std::map<duckdb::idx_t, Reducers> cte_reducers_;  ///< Those of a reader, by CTE index.
     std::unordered_map<const LogicalOperator*, bool> has_raw_rows_;
@@ -369,8 +371,9 @@ bool IsUnbufferedOperator(const LogicalOperator& node) {
     return node.type == LOGICAL_FILTER || node.type == LOGICAL_PROJECTION || node.type == LOGICAL_UNNEST || is_in_list;
 }
 
-RawDownloads FindRawDownloads(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites) {
-    return RawDownloadFinder(binder, plan, sites).FindDownloads();
+RawDownloads FindRawDownloads(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites,
+                              bool has_label_constants) {
+    return RawDownloadFinder(binder, plan, sites, has_label_constants).FindDownloads();
 }
 
 }  // namespace splitplan

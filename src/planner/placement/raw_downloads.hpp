@@ -15,7 +15,8 @@ using RawDownloads = std::unordered_map<const duckdb::LogicalOperator*, std::opt
 bool IsUnbufferedOperator(const duckdb::LogicalOperator& node);
 
 /// Returns the remote operators of `plan` that yield raw rows of a table. The value is set for those with an ancestor
-/// that is expected to reduce those rows.
-RawDownloads FindRawDownloads(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const SiteAssignment& sites);
+/// that is expected to reduce those rows. `has_label_constants` is that of ReduceDownloads.
+RawDownloads FindRawDownloads(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const SiteAssignment& sites,
+                              bool has_label_constants);
 
 }  // namespace splitplan
