@@ -17,15 +17,18 @@ public:
     /// of the connection.
     void RecordFailure(const std::shared_ptr<WorkerStatus>& consumer, const std::shared_ptr<WorkerStatus>& producer,
                        const Error& error, SchedulerTime now);
+    /// Records another failure of a task on `worker`, such as that of a read from the object store.
+    void RecordTaskError(const std::shared_ptr<WorkerStatus>& worker) { ++task_error_counts_[worker]; }
     [[nodiscard]] bool IsExcluded(const std::shared_ptr<WorkerStatus>& worker) const {
         return excluded_workers_.contains(worker);
     }
-    /// If all `workers` are excluded, keeps the first, which needs no other.
+    /// If all `workers` are excluded, keeps the first with the fewest task errors, which needs no other.
     [[nodiscard]] WorkerList RemoveExcludedWorkers(WorkerList workers) const;
 
 private:
     std::map<std::shared_ptr<WorkerStatus>, SchedulerTime> last_failure_times_;  ///< By producer.
     std::set<std::shared_ptr<WorkerStatus>> excluded_workers_;
+    std::map<std::shared_ptr<WorkerStatus>, size_t> task_error_counts_;
 };
 
 }  // namespace splitplan

@@ -244,6 +244,7 @@ void QueryScheduler::HandleFailure(StageState& stage, TaskState& task, const Att
         if (!outcome.is_call_failure && outcome.result.worker_state() == proto::TaskResult::RESPONSIVE) {
             RecordReportedError(task, *FindAttempt(task, part.attempt_id), error, now);
         }
+        fetch_failures_.RecordTaskError(part.worker);
         RecordTaskFailure(task, error, now);
     } else if (const auto producer = FindWorker(*workers_, outcome.result.lost_units(0).worker_address())) {
         fetch_failures_.RecordFailure(part.worker, producer, error, now);
