@@ -10,4 +10,4 @@
 
 **Cost.** One more listing per collection.
 
-**Test.** `tests/bugs/promises/test_gc_without_database_id_does_nothing.py`
+**Test.** `tests/bugs/promises/test_gc_without_database_id_does_nothing.py`, which is a race, and the deterministic `NewDatabaseCollectionTest`

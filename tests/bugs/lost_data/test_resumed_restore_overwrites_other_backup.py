@@ -46,7 +46,7 @@ def test_restored_segments_survive_collection(
                 *make_backup_arguments(cluster, "restore", tmp_path / "production"), check=False
             )
             if result.returncode != 0:
-                assert "already has snapshot_id" in result.stderr or "(retryable)" in result.stderr
+                assert "already has snapshot_id" in result.stderr
                 return  # A refusal is also correct.
             wait_until(lambda: run_sql(cluster, "DESCRIBE wh.production").returncode == 0)
             append_rows(cluster, "production", 20, 30)

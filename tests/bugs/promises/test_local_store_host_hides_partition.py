@@ -35,7 +35,7 @@ def run_partition(directory):
         wait_until(lambda: has_closed_health_port(directory), TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="local_store_host_hides_partition", strict=True)
+@pytest.mark.xfail(reason="local_store_host_hides_partition", strict=True, raises=AssertionError)
 def test_coordinator_beside_a_store_host_without_quorum_closes_its_health_port(tmp_path):
     environment = os.environ | {"PYTHONPATH": f"{REPOSITORY_ROOT}/tests:{REPOSITORY_ROOT}/python"}
     subprocess.run([sys.executable, __file__, tmp_path], env=environment, check=True, timeout=600)

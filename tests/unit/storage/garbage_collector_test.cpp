@@ -16,6 +16,18 @@ struct GarbageCollectorTest : DatabaseFixture {
     uint64_t CompactTable() { return node.CommitWrite(node.PrepareCompaction()); }
 };
 
+using NewDatabaseCollectionTest = DatabaseFixture;
+
+TEST_F(NewDatabaseCollectionTest, CollectorLearnsTheIdThatAnotherNodeCreated) {
+    TestNode collector(server, store);
+    collector.database.PinHead();
+    node.AppendRows("a", 1);
+    node.AppendRows("b", 1);
+    node.database.AdvancePin();
+    collector.database.PinPublishedHead();
+    EXPECT_EQ(collector.CollectAllGarbage().horizon_snapshot_id, 2);
+}
+
 TEST_F(GarbageCollectorTest, RetentionKeepsHistory) {
     CompactTable();
     EXPECT_EQ(CollectGarbage(node.database, {}).deleted_object_count, 0);
