@@ -140,3 +140,11 @@ generator and the oracles are unchanged, so that seed still reports them.
 |---|---|---|
 | 220 | One row, where 2.0.1 has four; 1.4.3 gives no result to compare | `date_trunc('day', timestamp)` is a `DATE` in 1.4.3, so a `time_bucket` of 5 hours returns that day. The anti join alone gives the same row on local copies. The whole query was not checked further. |
 | 247 | No match, where both versions have some | A `TIMESTAMPTZ` is tested with `IN` against a `TIMESTAMP` subquery, which both versions [convert in UTC](bug-subquery_casts_in_utc.md). The equality join of the same columns has no match in plain DuckDB either. |
+
+At `dc6ea34`, seeds 34000 to 34075 reported four queries.
+
+| Seed and query | Difference | Explanation |
+|---|---|---|
+| 34033, 160 | An offset of -08 for Tijuana in May 1953, where 2.0.1 has -07; 1.4.3 gives no result to compare | The versions' time zone rules differ: plain 1.4.3 has -08 for that time. The other rows were not compared. |
+| 34062, 367 and 34066, 252 | `DOWNLOAD_LIMIT_EXCEEDED` | Each aggregates a UDF's result over more than 1 MiB of raw rows, which is refused by default. 7b872fd refuses them too. |
+| 34075, 309 | 157 rows, where 2.0.1 has 161 | The `time_bucket` of a `DATE` again. Run separately, plain 1.4.3 returns the same 157 rows. |
