@@ -6,7 +6,9 @@
 
 **Cause.** An attempt's index selected from an order that another rewrite's demotion had changed since the previous attempt.
 
-**Fix.** A rewrite skips the workers that have reported `UNAVAILABLE` to it while another remains.
+**Fix.** In its first round of attempts, a rewrite skips the workers that have reported `UNAVAILABLE` to it.
+
+**Failed attempt.** Skipping them in every round would have sent all later attempts to an unreachable worker, as a tester saw by reading.
 
 **Cost.** None.
 

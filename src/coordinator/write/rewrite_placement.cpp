@@ -31,8 +31,9 @@ const NodeDescription& RewritePlacement::SelectWorker(const std::vector<NodeDesc
                            ? preferred_indexes[(worker_index + position) % preferred_indexes.size()]
                            : demoted_indexes[position - preferred_indexes.size()]];
     };
-    // A demotion by another rewrite changes the order between two attempts.
-    for (size_t offset = 0; offset < workers.size(); ++offset) {
+    // A demotion by another rewrite changes the order between two attempts. Later rounds skip no worker, because the
+    // others can be unreachable.
+    for (size_t offset = 0; attempt_index < workers.size() && offset < workers.size(); ++offset) {
         if (const NodeDescription& worker = get_worker(attempt_index + offset);
             std::ranges::count(unavailable_worker_names, worker.name) == 0) {
             return worker;

@@ -16,8 +16,8 @@ class RewritePlacement {
 public:
     using Clock = std::chrono::steady_clock;
 
-    /// `workers` is not empty. Consecutive values of `attempt_index` visit all of them, but skip those in
-    /// `unavailable_worker_names` while another remains.
+    /// `workers` is not empty. Consecutive values of `attempt_index` visit all of them. The first round skips
+    /// those in `unavailable_worker_names` while another remains.
     [[nodiscard]] const NodeDescription& SelectWorker(
         const std::vector<NodeDescription>& workers, size_t worker_index, size_t attempt_index, Clock::time_point now,
         const std::vector<std::string>& unavailable_worker_names = {}) const;

@@ -35,7 +35,8 @@ TEST_F(RewritePlacementTest, SkipsAnUnavailableWorkerThatIsDemotedBetweenAttempt
     EXPECT_EQ(placement.SelectWorker(workers, 0, 0, now).name, "a");
     placement.RecordSuccess("b", {"a"}, now);
     EXPECT_EQ(placement.SelectWorker(workers, 0, 1, now, {"a"}).name, "b");
-    EXPECT_EQ(placement.SelectWorker(workers, 0, 3, now, {"a", "b"}).name, "a");
+    EXPECT_EQ(placement.SelectWorker(workers, 0, 1, now, {"a", "b"}).name, "a");
+    EXPECT_EQ(placement.SelectWorker(workers, 0, 3, now, {"a"}).name, "a");
 }
 
 TEST_F(RewritePlacementTest, RestoresAWorkerThatSucceeds) {
