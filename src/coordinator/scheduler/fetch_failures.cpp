@@ -26,12 +26,12 @@ void FetchFailures::RecordFailure(const std::shared_ptr<WorkerStatus>& consumer,
 
 WorkerList FetchFailures::RemoveExcludedWorkers(WorkerList workers) const {
     const auto is_excluded = [&](const auto& worker) { return IsExcluded(worker); };
-    if (!workers.empty() && std::ranges::all_of(workers, is_excluded)) {
-        const auto count_errors = [&](const auto& worker) {
-            const auto entry = task_error_counts_.find(worker);
-            return entry == task_error_counts_.end() ? size_t{0} : entry->second;
-        };
-        return {std::ranges::min(workers, {}, count_errors)};
+    const auto get_rank = [&](const auto& worker) {
+        const auto entry = task_error_counts_.find(worker);
+        return std::pair(entry == task_error_counts_.end() ? size_t{0} : entry->second, IsExcluded(worker));
+    };
+    if (const auto best = std::ranges::min_element(workers, {}, get_rank); best != workers.end() && IsExcluded(*best)) {
+        return {*best};
     }
     std::erase_if(workers, is_excluded);
     return workers;

@@ -22,7 +22,8 @@ public:
     [[nodiscard]] bool IsExcluded(const std::shared_ptr<WorkerStatus>& worker) const {
         return excluded_workers_.contains(worker);
     }
-    /// If all `workers` are excluded, keeps the first with the fewest task errors, which needs no other.
+    /// If an excluded worker has fewer task errors than every one of `workers` that is not excluded, keeps only the
+    /// first with the fewest, which needs no other.
     [[nodiscard]] WorkerList RemoveExcludedWorkers(WorkerList workers) const;
 
 private:

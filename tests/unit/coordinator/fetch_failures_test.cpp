@@ -41,6 +41,19 @@ TEST_F(FetchFailuresTest, ExcludesBothEndsOfTheSecondFailureAndNoFurtherPeer) {
     EXPECT_EQ(failures.RemoveExcludedWorkers({workers[0], workers[1]}), WorkerList({workers[0]}));
 }
 
+TEST_F(FetchFailuresTest, KeepsOneExcludedWorkerOnlyIfEveryOtherWorkerHasMoreTaskErrors) {
+    FailFetch(0, 1);
+    FailFetch(0, 1);
+    failures.RecordTaskError(workers[0]);
+    failures.RecordTaskError(workers[2]);
+    EXPECT_EQ(failures.RemoveExcludedWorkers(workers), WorkerList({workers[2], workers[3]}));
+    failures.RecordTaskError(workers[3]);
+    EXPECT_EQ(failures.RemoveExcludedWorkers(workers), WorkerList({workers[1]}));
+    failures.RecordTaskError(workers[1]);
+    EXPECT_EQ(failures.RemoveExcludedWorkers(workers), WorkerList({workers[2], workers[3]}));
+    EXPECT_EQ(failures.RemoveExcludedWorkers({}), WorkerList());
+}
+
 TEST_F(FetchFailuresTest, IgnoresOneFailureOfEachProducer) {
     FailFetch(0, 1);
     FailFetch(0, 2);
