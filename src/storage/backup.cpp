@@ -19,6 +19,7 @@ namespace splitplan {
 namespace {
 
 constexpr const char* kBackupSuffix = ".backup";
+constexpr const char* kRestoreClaimPrefix = "restores/";
 /// Each holds one object in memory.
 constexpr size_t kCopyThreadCount = 8;
 
@@ -170,6 +171,26 @@ void RequireEmptyDatabase(Catalog& catalog, CommitLog& commit_log, const proto::
     }
 }
 
+void RequireNoOtherRestore(ObjectStore& object_store, const std::string& backup_id) {
+    for (const std::string& key : object_store.ListObjectsAtAllEndpoints(kRestoreClaimPrefix)) {
+        if (const auto other_id = absl::StripPrefix(key, kRestoreClaimPrefix); other_id != backup_id) {
+            throw Error(ErrorCode::kInvalidArgument,
+                        "the bucket has an unfinished restore of backup_id={}; repeat that restore, or restore "
+                        "backup_id={} into a new cluster",
+                        other_id, backup_id);
+        }
+    }
+}
+
+/// Succeeds for at most one `backup_id` in a bucket. A claim never expires, because a paused restore cannot be told
+/// from one that has crashed.
+void ClaimRestore(ObjectStore& object_store, const std::string& backup_id) {
+    RequireNoOtherRestore(object_store, backup_id);  // A refused claim would block the repetition of the other restore.
+    ReachFaultPoint("backup.before_restore_claim");
+    object_store.PutObject(kRestoreClaimPrefix + backup_id, "");
+    RequireNoOtherRestore(object_store, backup_id);
+}
+
 }  // namespace
 
 BackupResult CreateBackup(Database& database, ObjectStore& repository, SharedObjectCheck check) {
@@ -226,6 +247,7 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
     CommitLog commit_log(object_store);
     RequireNoBackups(object_store);
     RequireEmptyDatabase(catalog, commit_log, backup);
+    RequireNoOtherRestore(object_store, backup_id);
     // The fences stop commits, and the collection that would delete objects of unregistered writers.
     for (uint64_t epoch = 2; epoch <= backup.head().snapshot().catalog_epoch() + 1; ++epoch) {
         commit_log.WriteFence(epoch);
@@ -238,19 +260,18 @@ BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id
 
     BackupResult result = MakeResult(backup_id, backup.head(), objects);
     CopyObjects(objects, repository, object_store, result);
-    // This command can have been paused while another restored a backup, so each later step repeats the check.
     ReachFaultPoint("backup.after_restored_objects");
     RequireEmptyDatabase(catalog, commit_log, backup);
+    ClaimRestore(object_store, backup_id);
+    // During a pause from here on, only a restore of the same backup can finish, and it writes the same objects.
     const auto& fingerprints = backup.expired_batch_fingerprints();
-    // An interrupted restore of a later backup leaves fingerprints of batches that this one lacks, and its horizon.
-    ReplaceExpiredBatches(object_store, std::vector(fingerprints.begin(), fingerprints.end()));
-    RequireEmptyDatabase(catalog, commit_log, backup);
+    BucketWriter writer(object_store);
+    WriteExpiredBatches(writer, std::vector(fingerprints.begin(), fingerprints.end()));
     ReachFaultPoint("backup.before_restored_horizon");
     // With this horizon, RestoreCatalog refuses the log until it has the head's record.
     commit_log.WriteHorizon(result.snapshot_id);
     RunParallelLoop(backup.earlier_batches_size(), kCopyThreadCount,
                     [&](size_t index) { commit_log.WriteRecord(backup.earlier_batches(static_cast<int>(index))); });
-    commit_log.DeleteHorizonsAbove(result.snapshot_id);
     InitializeDatabaseId(object_store);
     ReachFaultPoint("backup.before_restored_head");
     RequireEmptyDatabase(catalog, commit_log, backup);

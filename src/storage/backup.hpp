@@ -30,8 +30,8 @@ proto::BackupRecord ReadBackupRecord(ObjectStore& repository, const std::string&
 /// Reads every object of a backup. Throws OBJECT_NOT_FOUND or CORRUPT_OBJECT.
 BackupResult VerifyBackup(ObjectStore& repository, const std::string& backup_id);
 
-/// Throws INVALID_ARGUMENT, and changes nothing, if the database has a commit. Coordinators refuse calls until it has
-/// finished. Safe to repeat after a failure.
+/// Throws INVALID_ARGUMENT, and changes nothing, if the database has a commit or a restore of another backup has copied
+/// all its objects. Coordinators refuse calls until it has finished. Safe to repeat after a failure.
 BackupResult RestoreBackup(ObjectStore& repository, const std::string& backup_id, Catalog& catalog,
                            ObjectStore& object_store);
 

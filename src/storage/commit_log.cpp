@@ -199,10 +199,6 @@ void CommitLog::WriteHorizon(uint64_t horizon) {
     writer_.DeleteObjects(lower_keys);
 }
 
-void CommitLog::DeleteHorizonsAbove(uint64_t horizon) {
-    writer_.DeleteObjects(object_store_.ListObjectsAtAllEndpoints(kHorizonPrefix, MakeHorizonKey(horizon)));
-}
-
 uint64_t CommitLog::ReadHorizon() {
     const auto keys = object_store_.ListObjectsAtAllEndpoints(kHorizonPrefix);
     return keys.empty() ? 0 : ParseKeyComponent(keys.back(), 1);

@@ -60,7 +60,6 @@ public:
     std::vector<LogPosition> ListPositionsAtAllEndpoints(const LogPosition& first);
 
     void WriteHorizon(uint64_t horizon);
-    void DeleteHorizonsAbove(uint64_t horizon);
     /// Returns the highest horizon written.
     uint64_t ReadHorizon();
     /// Returns the highest of `known_horizon` and the horizons written. Unlike ReadHorizon, it asks one endpoint.

@@ -1,10 +1,8 @@
 #include "storage/expired_batches.hpp"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include "base/digest.hpp"
-#include "base/error.hpp"
 #include "base/parallel_loop.hpp"
 
 namespace splitplan {
@@ -39,18 +37,6 @@ std::vector<std::string> MakeBatchFingerprints(std::span<const proto::CommitReco
 void WriteExpiredBatches(BucketWriter& writer, std::span<const std::string> fingerprints) {
     RunParallelLoop(fingerprints.size(), kWriteThreadCount,
                     [&](size_t index) { writer.PutObject(MakeKey(fingerprints[index]), ""); });
-}
-
-void ReplaceExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints) {
-    const absl::flat_hash_set<std::string_view> kept_fingerprints(fingerprints.begin(), fingerprints.end());
-    std::vector<std::string> keys = object_store.ListObjectsAtAllEndpoints(std::string(kExpiredBatchPrefix));
-    std::erase_if(
-        keys, [&](std::string_view key) { return kept_fingerprints.contains(key.substr(kExpiredBatchPrefix.size())); });
-    if (const auto refused_keys = object_store.DeleteObjects(keys); !refused_keys.empty()) {
-        throw Error(ErrorCode::kUnavailable, "the object store refused to delete object_key={}", refused_keys.front());
-    }
-    BucketWriter writer(object_store);
-    WriteExpiredBatches(writer, fingerprints);
 }
 
 bool HasExpiredBatch(ObjectStore& object_store, const std::string& fingerprint) {

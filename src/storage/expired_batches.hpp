@@ -17,8 +17,6 @@ std::string MakeBatchFingerprint(const std::string& batch_id, const std::string&
 std::vector<std::string> MakeBatchFingerprints(std::span<const proto::CommitRecord> records);
 
 void WriteExpiredBatches(BucketWriter& writer, std::span<const std::string> fingerprints);
-/// Like WriteExpiredBatches, and deletes all other fingerprints.
-void ReplaceExpiredBatches(ObjectStore& object_store, std::span<const std::string> fingerprints);
 bool HasExpiredBatch(ObjectStore& object_store, const std::string& fingerprint);
 std::vector<std::string> ListExpiredBatches(ObjectStore& object_store);
 

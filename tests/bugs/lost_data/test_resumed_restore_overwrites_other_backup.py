@@ -1,5 +1,6 @@
 """A paused `backup restore` does not damage the database that another restore has created meanwhile (B2, O10, O12)."""
 
+import contextlib
 import signal
 import subprocess
 
@@ -15,49 +16,96 @@ def make_backup_arguments(cluster, action, directory):
     return "backup", action, "--directory", directory, "--config", get_config_path(cluster)
 
 
-OPEN_BUG = pytest.mark.xfail(reason="resumed_restore_overwrites_other_backup", strict=True, raises=RuntimeError)
+def create_backup(start_cluster, directory, commit_count):
+    """The backup has one table, with the name of `directory` and 10 rows for each commit."""
+    source = start_cluster(*SMALL_CLUSTER)
+    for index in range(commit_count):
+        append_rows(source, directory.name, 10 * index, 10 * index + 10)
+    source.run_command(*make_backup_arguments(source, "create", directory))
+    source.stop()
+
+
+def start_target(start_cluster, directory):
+    return start_cluster(*SMALL_CLUSTER, "--settings", write_settings(directory, maintenance={"is_disabled": True}))
+
+
+@contextlib.contextmanager
+def pause_restore(cluster, directory, fault_point, signal_number=signal.SIGCONT):
+    """Runs the block while a restore is stopped at `fault_point`, and then signals it and waits for its exit."""
+    command = [BINARY_PATH, *make_backup_arguments(cluster, "restore", directory)]
+    with subprocess.Popen(command, env={**cluster.environment, "SPLITPLAN_PAUSE_AT": fault_point}) as restore:
+        try:
+            wait_until(lambda: get_process_state(restore.pid) == "T")
+            yield restore
+            restore.send_signal(signal_number)
+            restore.wait(timeout=300)
+        finally:
+            restore.kill()
+
+
+def wait_for_table(cluster, table_name):
+    wait_until(lambda: run_sql(cluster, f"DESCRIBE wh.{table_name}").returncode == 0)
+
+
+def check_rows_after_recovery(cluster, directory, table_name, row_count):
+    """Rebuilds the catalog from the bucket and collects, and then reads every object."""
+    read_catalog(cluster, "del", "--prefix", "database/")
+    cluster.run_command("catalog", "restore", "--config", get_config_path(cluster))
+    wait_for_table(cluster, table_name)
+    cluster.run_command("gc")
+    cluster.stop()
+    cluster.start()
+    assert fetch_rows(cluster, f"SELECT count(*), sum(n) FROM wh.{table_name}") == [(row_count, sum(range(row_count)))]
+    cluster.run_command(*make_backup_arguments(cluster, "create", directory / "final"))
 
 
 @pytest.mark.parametrize(
     ("fault_point", "signal_number", "staging_commit_count"),
     [
         ("backup.after_restored_objects", signal.SIGCONT, 2),
-        ("backup.before_restored_head", signal.SIGCONT, 2),
-        pytest.param("backup.before_restored_horizon", signal.SIGCONT, 6, marks=OPEN_BUG),
+        ("backup.before_restore_claim", signal.SIGCONT, 6),
         pytest.param("backup.after_restored_objects", signal.SIGKILL, 2, id="control"),
     ],
 )
 def test_restored_segments_survive_collection(
     start_cluster, tmp_path, fault_point, signal_number, staging_commit_count
 ):
-    for name, commit_count in (("staging", staging_commit_count), ("production", 2)):
-        source = start_cluster(*SMALL_CLUSTER)
-        for index in range(commit_count):
-            append_rows(source, name, 10 * index, 10 * index + 10)
-        source.run_command(*make_backup_arguments(source, "create", tmp_path / name))
-        source.stop()
-    cluster = start_cluster(*SMALL_CLUSTER, "--settings", write_settings(tmp_path, maintenance={"is_disabled": True}))
-    command = [BINARY_PATH, *make_backup_arguments(cluster, "restore", tmp_path / "staging")]
-    environment = {**cluster.environment, "SPLITPLAN_PAUSE_AT": fault_point}
-    with subprocess.Popen(command, env=environment) as first_restore:
-        try:
-            wait_until(lambda: get_process_state(first_restore.pid) == "T")
-            result = cluster.run_command(
-                *make_backup_arguments(cluster, "restore", tmp_path / "production"), check=False
-            )
-            if result.returncode != 0:
-                assert "already has snapshot_id" in result.stderr
-                return  # A refusal is also correct.
-            wait_until(lambda: run_sql(cluster, "DESCRIBE wh.production").returncode == 0)
-            append_rows(cluster, "production", 20, 30)
-        finally:
-            first_restore.send_signal(signal_number)
+    create_backup(start_cluster, tmp_path / "staging", staging_commit_count)
+    create_backup(start_cluster, tmp_path / "production", 2)
+    cluster = start_target(start_cluster, tmp_path)
+    with pause_restore(cluster, tmp_path / "staging", fault_point, signal_number) as first_restore:
+        cluster.run_command(*make_backup_arguments(cluster, "restore", tmp_path / "production"))
+        wait_for_table(cluster, "production")
+        append_rows(cluster, "production", 20, 30)
+    assert first_restore.returncode != 0
+    check_rows_after_recovery(cluster, tmp_path, "production", 30)
 
-    read_catalog(cluster, "del", "--prefix", "database/")
-    cluster.run_command("catalog", "restore", "--config", get_config_path(cluster))
-    wait_until(lambda: run_sql(cluster, "DESCRIBE wh.production").returncode == 0)
-    cluster.run_command("gc")
-    cluster.stop()
-    cluster.start()
-    assert fetch_rows(cluster, "SELECT count(*), sum(n) FROM wh.production") == [(30, 435)]
-    cluster.run_command(*make_backup_arguments(cluster, "create", tmp_path / "final"))
+
+@pytest.mark.parametrize(
+    ("fault_point", "staging_commit_count"), [("backup.before_restored_horizon", 6), ("backup.before_restored_head", 2)]
+)
+def test_other_backup_is_refused_after_the_copy(start_cluster, tmp_path, fault_point, staging_commit_count):
+    create_backup(start_cluster, tmp_path / "staging", staging_commit_count)
+    create_backup(start_cluster, tmp_path / "production", 2)
+    cluster = start_target(start_cluster, tmp_path)
+    with pause_restore(cluster, tmp_path / "staging", fault_point) as first_restore:
+        result = cluster.run_command(*make_backup_arguments(cluster, "restore", tmp_path / "production"), check=False)
+        assert result.returncode == 1
+        assert "into a new cluster" in result.stderr
+    assert first_restore.returncode == 0
+    check_rows_after_recovery(cluster, tmp_path, "staging", 10 * staging_commit_count)
+
+
+@pytest.mark.parametrize("fault_point", ["before_restore_claim", "before_restored_horizon", "before_restored_head"])
+def test_resumed_restore_keeps_later_commits_of_the_same_backup(start_cluster, tmp_path, fault_point):
+    create_backup(start_cluster, tmp_path / "production", 2)
+    cluster = start_target(start_cluster, tmp_path)
+    with pause_restore(cluster, tmp_path / "production", f"backup.{fault_point}") as first_restore:
+        cluster.run_command(*make_backup_arguments(cluster, "restore", tmp_path / "production"))
+        wait_for_table(cluster, "production")
+        for begin in (20, 30, 40):
+            append_rows(cluster, "production", begin, begin + 10, "--batch-id", begin)
+        cluster.run_command("gc", "--retention", 0, "--batch-id-retention", 0)
+    assert first_restore.returncode != 0
+    cluster.run_command("load", "production", cluster.directory / "production_20.csv", "--batch-id", 20, check=False)
+    check_rows_after_recovery(cluster, tmp_path, "production", 50)

@@ -8,8 +8,13 @@ from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows, get_co
 from harness.bucket import Bucket
 from harness.catalog import read_catalog
 
+OPEN_BUG = pytest.mark.xfail(reason="interrupted_restore_blocks_older_backup", strict=True, raises=RuntimeError)
 
-def test_older_backup_follows_interrupted_restore(start_cluster):
+
+@pytest.mark.parametrize(
+    "fault_point", ["backup.before_restore_claim", pytest.param("backup.before_restored_head", marks=OPEN_BUG)]
+)
+def test_older_backup_follows_interrupted_restore(start_cluster, fault_point):
     source, target = start_cluster(*SMALL_CLUSTER), start_cluster(*SMALL_CLUSTER)
 
     def make_arguments(cluster, action, name):
@@ -22,7 +27,7 @@ def test_older_backup_follows_interrupted_restore(start_cluster):
     source.run_command("gc", "--retention", 0, "--batch-id-retention", 0)
     source.run_command(*make_arguments(source, "create", "newer"))
 
-    target.environment["SPLITPLAN_CRASH_AT"] = "backup.before_restored_head"
+    target.environment["SPLITPLAN_CRASH_AT"] = fault_point
     assert target.run_command(*make_arguments(target, "restore", "newer"), check=False).returncode == -signal.SIGKILL
     del target.environment["SPLITPLAN_CRASH_AT"]
 
