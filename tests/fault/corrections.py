@@ -204,7 +204,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=120, help="the minimum, in seconds")
+    parser.add_argument("--duration", type=float, default=240, help="the minimum, in seconds")
     parser.add_argument("--roles", nargs="+", choices=FAULT_ROLES, default=FAULT_ROLES, help="the targets of faults")
     parser.add_argument("--restore-count", type=int, default=4, help="of the backups that were made during faults")
     arguments = parser.parse_args()
