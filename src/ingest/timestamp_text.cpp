@@ -9,12 +9,50 @@
 namespace splitplan {
 namespace {
 
-const duckdb::StrpTimeFormat& ParseFormat(std::string_view specifier) {
-    thread_local std::map<std::string, duckdb::StrpTimeFormat, std::less<>> formats;
+class TimestampFormat : public duckdb::StrpTimeFormat {
+public:
+    [[nodiscard]] std::optional<std::string> BuildFieldWidthPattern() const {
+        std::string pattern;
+        bool has_adjacent_numbers = false;
+        for (size_t index = 0; index < literals.size(); ++index) {
+            for (const char character : literals[index]) {
+                if (duckdb::StringUtil::CharacterIsDigit(character)) {
+                    pattern += R"(\d)";
+                } else if (!pattern.ends_with(R"(\D+)")) {
+                    pattern += R"(\D+)";
+                }
+            }
+            if (index < specifiers.size()) {
+                pattern += BuildFieldPattern(index);
+                has_adjacent_numbers |= IsAdjacentToPreviousNumber(index);
+            }
+        }
+        return has_adjacent_numbers ? std::optional(std::format(R"((?s)\s*{}\s*|\D*)", pattern)) : std::nullopt;
+    }
+
+private:
+    [[nodiscard]] bool IsAdjacentToPreviousNumber(size_t index) const {
+        return index > 0 && index < specifiers.size() && literals[index].empty() && numeric_width[index - 1] > 0 &&
+               numeric_width[index] > 0;
+    }
+
+    [[nodiscard]] std::string BuildFieldPattern(size_t index) const {
+        using enum duckdb::StrTimeSpecifier;
+        const bool is_fraction = specifiers[index] == MILLISECOND_PADDED || specifiers[index] == MICROSECOND_PADDED ||
+                                 specifiers[index] == NANOSECOND_PADDED;
+        if (!is_fraction && (IsAdjacentToPreviousNumber(index) || IsAdjacentToPreviousNumber(index + 1))) {
+            return std::format(R"(\d{{{}}})", numeric_width[index]);
+        }
+        return numeric_width[index] > 0 ? R"(\d+)" : ".*";
+    }
+};
+
+const TimestampFormat& ParseFormat(std::string_view specifier) {
+    thread_local std::map<std::string, TimestampFormat, std::less<>> formats;
     if (const auto match = formats.find(specifier); match != formats.end()) {
         return match->second;
     }
-    duckdb::StrpTimeFormat format;
+    TimestampFormat format;
     format.format_specifier = specifier;
     if (const auto error = duckdb::StrTimeFormat::ParseFormatSpecifier(std::string(specifier), format);
         !error.empty()) {
@@ -69,6 +107,10 @@ std::string FormatIsoTimestamp(duckdb::string_t text, duckdb::string_t specifier
 }
 
 }  // namespace
+
+std::optional<std::string> BuildFieldWidthPattern(std::string_view format) {
+    return ParseFormat(format).BuildFieldWidthPattern();
+}
 
 void RegisterTimestampTextFunction(IngestSession& session) {
     using enum duckdb::LogicalTypeId;

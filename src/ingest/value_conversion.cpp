@@ -3,6 +3,7 @@
 #include <duckdb/common/type_visitor.hpp>
 
 #include "ingest/decimal_cast.hpp"
+#include "ingest/timestamp_text.hpp"
 
 namespace splitplan {
 namespace {
@@ -112,17 +113,23 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
         .remedy = is_date ? "correct it, or give its format, such as --date-format '%d/%m/%Y'"
                           : "correct it, or give its format, such as --timestamp-format '%d/%m/%Y %H:%M'"};
     std::string text = input;
+    std::string width_test_sql;
     if (type.id() == LogicalTypeId::TIME) {
         conversion.remedy = "write it as HH:MM:SS";
     } else if (!format.empty()) {
         text = GetTextAlias(output);
         conversion.text_sql = std::format("format_iso_timestamp({}, {}) AS {}", input, QuoteSqlString(format), text);
         conversion.remedy += "; a two-digit year is %y";
+        if (const auto pattern = BuildFieldWidthPattern(format)) {
+            width_test_sql = std::format(" AND regexp_full_match({}, '{}')", input, *pattern);
+            conversion.remedy += "; numbers without a separator between them need their leading zeros";
+        }
     } else {
         conversion.remedy += "; none is detected if the order of day, month and year is ambiguous or varies";
     }
     conversion.cast_sql = BuildTryCast(text, type);
-    conversion.is_exact_sql = std::format("regexp_full_match({}, '{}')", text, BuildTemporalPattern(type));
+    conversion.is_exact_sql =
+        std::format("regexp_full_match({}, '{}'){}", text, BuildTemporalPattern(type), width_test_sql);
     if (type.id() == LogicalTypeId::TIMESTAMP_TZ) {
         // The cast applies a named zone to the later values of its vector too, so each branch gets its own vector.
         conversion.cast_sql =
@@ -183,6 +190,12 @@ ValueConversion BuildValueConversion(const std::string& input, const LogicalType
         return {.cast_sql = BuildTryCast(std::format("TRY(decode({}))", input), output_type),
                 .is_exact_sql = "true",
                 .remedy = "binary data must be valid UTF-8 to be text"};
+    }
+    // The cast would read one byte of PostgreSQL's hexadecimal format, and then the other digits as characters.
+    if (is_text && output_type.id() == LogicalTypeId::BLOB) {
+        return {.cast_sql = BuildTryCast(input, output_type),
+                .is_exact_sql = std::format(R"(NOT regexp_full_match({}, '\\x([0-9a-f]{{2}}){{2,}}'))", input),
+                .remedy = R"(write \x before every byte, not once for the whole value as PostgreSQL does)"};
     }
     if (is_text && !output_type.IsNested()) {
         const bool keeps_spaces = output_type.InternalType() == duckdb::PhysicalType::VARCHAR;
