@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/error.hpp"
 #include "ingest/sql_function.hpp"
 
 namespace splitplan {
@@ -56,7 +57,7 @@ const TimestampFormat& ParseFormat(std::string_view specifier) {
     format.format_specifier = specifier;
     if (const auto error = duckdb::StrTimeFormat::ParseFormatSpecifier(std::string(specifier), format);
         !error.empty()) {
-        throw duckdb::InvalidInputException(std::format("format '{}' is invalid: {}", specifier, error));
+        throw Error(ErrorCode::kInvalidInput, "format '{}' is invalid: {}", specifier, error);
     }
     return formats.emplace(specifier, std::move(format)).first->second;
 }

@@ -63,3 +63,10 @@ def test_only_adjacent_numbers_need_padding(small_cluster, tmp_path, text_format
     assert result.returncode == 0 if expected_text else "leading zeros" in result.stderr, result.stderr
     rows = fetch_rows(small_cluster, f"SELECT timezone('UTC', shipped)::VARCHAR FROM wh.{table_name}")
     assert rows == ([(expected_text,)] if expected_text else [])
+
+
+def test_invalid_format_is_named(small_cluster, tmp_path):
+    table_name, path = create_empty_table(small_cluster, {"shipped": "DATE"}), tmp_path / "in.csv"
+    path.write_text("shipped\n20260301\n")
+    result = small_cluster.run_command("load", table_name, path, "--date-format", "%Q%m", check=False)
+    assert result.stderr.startswith("INVALID_INPUT: format '%Q%m' is invalid")
