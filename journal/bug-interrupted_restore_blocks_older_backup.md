@@ -7,14 +7,12 @@
 **Cause.** The first restore left its horizon, and the highest horizon counts. It also left its fingerprints of expired batches, which
 would have refused batches that the older backup lacks as already committed.
 
-**Fix.** A restore deletes the horizons above its snapshot and the fingerprints that its backup lacks.
+**Open.** If the first restore had finished its copy, another backup is refused before any change, with the id of the restore to repeat.
+Until then, another backup is accepted.
 
-**Open.** If the first restore left commit
-records that the older backup lacks, the cluster is still refused as not empty, before any change.
-
-**Failed attempt.** 0bb36cd let the second restore delete those records. A first restore that was only paused then overwrote the second's; see
-[resumed_restore_overwrites_other_backup](bug-resumed_restore_overwrites_other_backup.md). It was undone.
-
-**Cost.** Two more listings in a restore.
+**Failed attempts.** 0bb36cd let the second restore delete the first one's records. A smaller version deleted only its horizon and fingerprints.
+In both, a first restore that was only paused then damaged the second's database; see
+[resumed_restore_overwrites_other_backup](bug-resumed_restore_overwrites_other_backup.md). Both were undone. The bucket cannot show whether a restore
+has crashed or is paused.
 
 **Test.** `tests/bugs/promises/test_interrupted_restore_blocks_older_backup.py`

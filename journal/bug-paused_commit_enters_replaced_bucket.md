@@ -34,7 +34,7 @@ conditional, and a restored object has the same ETag anyway. The collector canno
 Two approaches were not built. New keys for restored objects need a rewrite of every manifest and tree node, and end the sharing of objects with
 earlier backups. Signatures that expire before a restore copies anything depend on the wall clocks of both stores.
 
-**Cost.** A commit record takes five requests instead of two, and a deletion one more for each 100 keys. A first commit that cannot
+**Cost.** A commit record takes six requests instead of two, by a tester's count, and a deletion one more for each 100 keys. A first commit that cannot
 verify the bucket fails before its record instead of after it.
 
 **Test.** `tests/bugs/promises/test_paused_commit_enters_replaced_bucket.py`. The delivered deletion is expected to fail.
