@@ -121,7 +121,7 @@ def test_correction_repeats_no_range_and_collection_keeps_the_outputs(cluster, m
 def test_rewrite_of_an_input_repeats_only_its_ranges(cluster, monkeypatch, tmp_path):
     predicate = "key = 'frequent' AND id < 18000"
     output_keys, live_keys = correct_during_compaction(cluster, monkeypatch, predicate)
-    assert 0 < len(live_keys & output_keys) < len(output_keys)
+    assert len(output_keys) / 2 < len(live_keys & output_keys) < len(output_keys)
     with cluster.connect_client() as client:
         expected = f"FROM ({ROWS_SQL.format(0, 4 * BATCH_ROW_COUNT)}) WHERE ({predicate}) IS NOT TRUE ORDER BY id"
         assert client.execute("FROM wh.events ORDER BY id").fetchall() == client.execute(expected).fetchall()
