@@ -8,6 +8,7 @@
 were admitted. Each other head, of 20,432 bytes, was read in every run: usually three, and that time five. The pages were the same.
 
 **Fix.** The test measures from an empty cache, in which all heads fit. Its bound falls from 80 to 65 pages, by the three heads that it used to count.
+It also measures with a cache that holds no head, which keeps the case of cache pressure without the race.
 
 **Failed attempt.** With only three runs after the restart, the last still varied by one head.
 

@@ -65,9 +65,9 @@ protected:
 
     /// Starts from an empty memory cache. Otherwise the order of concurrent loads decides which heads displace the
     /// entries of earlier queries, and the others are read again in each run.
-    uint64_t MeasureIsolatedPageBytes(const std::string& sql) {
+    uint64_t MeasureIsolatedPageBytes(const std::string& sql, uint64_t memory_capacity_bytes) {
         MeasurePageBytes(sql);
-        harness->RestartCache(/*memory_capacity_bytes=*/1 << 18);
+        harness->RestartCache(memory_capacity_bytes);
         MeasurePageBytes(sql);
         return MeasurePageBytes(sql);
     }
@@ -115,8 +115,12 @@ TEST_F(PagedScanTest, ReadsAheadOnlyThePagesOfLaterRowGroupsThatItNeeds) {
         EXPECT_THAT(MeasurePageBytes("SELECT sum(amount) FROM days WHERE " + predicate),
                     IsBetween(16 * kRunBytes, 16 * (kRunBytes + (2 * kImagePageBytes))));
     }
-    EXPECT_LE(MeasureIsolatedPageBytes("SELECT token FROM days ORDER BY amount, id LIMIT 50"),
-              MeasureIsolatedPageBytes("SELECT id FROM days ORDER BY amount, id LIMIT 50") + (65 * kImagePageBytes));
+    // The smaller cache holds no head, so each run also reads six heads of `token`, of five pages each.
+    for (const auto& [capacity_bytes, page_count] : {std::pair(1 << 10, 65 + 30), std::pair(1 << 18, 65)}) {
+        EXPECT_LE(MeasureIsolatedPageBytes("SELECT token FROM days ORDER BY amount, id LIMIT 50", capacity_bytes),
+                  MeasureIsolatedPageBytes("SELECT id FROM days ORDER BY amount, id LIMIT 50", capacity_bytes) +
+                      (page_count * kImagePageBytes));
+    }
     for (const std::string key : {"k", "amount // 100000", "amount % 50", "id // 150000 DESC", "-id"}) {
         ExpectCorrectResult("SELECT id, token FROM days ORDER BY " + key + ", amount, id LIMIT 3000 OFFSET 5");
     }
