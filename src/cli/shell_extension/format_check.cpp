@@ -10,6 +10,7 @@
 #include <duckdb/planner/operator/logical_projection.hpp>
 
 #include <algorithm>
+#include <cstring>
 
 namespace splitplan {
 namespace {
@@ -21,9 +22,26 @@ struct FormatCheckInfo final : duckdb::OptimizerExtensionInfo {
     TextConversion conversion;
 };
 
-bool CanConversionFail(const duckdb::LogicalType& type) {
+bool CanConversionFail(const duckdb::LogicalType& type, TextConversion conversion) {
     using enum duckdb::LogicalTypeId;
-    return !type.IsNumeric() && type.id() != BOOLEAN && type.id() != VARCHAR && type.id() != SQLNULL;
+    if (type.id() == VARCHAR) {
+        return conversion == TextConversion::kValues;
+    }
+    return !type.IsNumeric() && type.id() != BOOLEAN && type.id() != SQLNULL;
+}
+
+/// The shell writes CSV and JSON from C strings. A table shows the character as \0.
+void RequireNoNulCharacter(duckdb::Vector& text, duckdb::idx_t row_count) {
+    duckdb::UnifiedVectorFormat format;
+    text.ToUnifiedFormat(row_count, format);
+    const auto* values = duckdb::UnifiedVectorFormat::GetData<duckdb::string_t>(format);
+    for (duckdb::idx_t row_index = 0; row_index < row_count; ++row_index) {
+        const duckdb::idx_t index = format.sel->get_index(row_index);
+        if (format.validity.RowIsValid(index) &&
+            std::memchr(values[index].GetData(), '\0', values[index].GetSize()) != nullptr) {
+            throw duckdb::ConversionException("it contains chr(0), which only COPY and --format table can write");
+        }
+    }
 }
 
 /// Returns `column` after it has been converted as the shell will convert it.
@@ -36,6 +54,9 @@ duckdb::unique_ptr<duckdb::Expression> MakeCheckedColumn(duckdb::unique_ptr<duck
         try {
             duckdb::Vector text(duckdb::LogicalType::VARCHAR, input.size());
             duckdb::VectorOperations::Cast(state.GetContext(), input.data[0], text, input.size());
+            if (conversion == TextConversion::kValues) {
+                RequireNoNulCharacter(text, input.size());
+            }
             for (duckdb::idx_t row_index = 0; converts_values && row_index < input.size(); ++row_index) {
                 std::ignore = input.GetValue(0, row_index);
             }
@@ -57,19 +78,20 @@ duckdb::unique_ptr<duckdb::Expression> MakeCheckedColumn(duckdb::unique_ptr<duck
 
 void AddFormatCheck(duckdb::OptimizerExtensionInput& input, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
     duckdb::Binder& binder = input.optimizer.binder;
-    if (binder.GetStatementProperties().return_type != duckdb::StatementReturnType::QUERY_RESULT) {
+    if (binder.GetStatementProperties().return_type != duckdb::StatementReturnType::QUERY_RESULT ||
+        plan->type == duckdb::LogicalOperatorType::LOGICAL_EXPLAIN) {
         return;
     }
     plan->ResolveOperatorTypes();
-    if (std::ranges::none_of(plan->types, CanConversionFail)) {
+    const TextConversion conversion = dynamic_cast<FormatCheckInfo&>(*input.info).conversion;
+    if (std::ranges::none_of(plan->types, [&](const auto& type) { return CanConversionFail(type, conversion); })) {
         return;
     }
-    const TextConversion conversion = dynamic_cast<FormatCheckInfo&>(*input.info).conversion;
     ExpressionList columns;
     for (const auto& binding : plan->GetColumnBindings()) {
         const duckdb::LogicalType& type = plan->types[columns.size()];
         columns.push_back(duckdb::make_uniq<duckdb::BoundColumnRefExpression>(type, binding));
-        if (CanConversionFail(type)) {
+        if (CanConversionFail(type, conversion)) {
             columns.back() = MakeCheckedColumn(std::move(columns.back()), columns.size(), conversion);
         }
     }

@@ -1,5 +1,5 @@
-// DuckDB's shell ends a result without an error at a value that it cannot convert to text. This check makes the
-// statement fail at such a value instead.
+// Without an error, DuckDB's shell ends a result at a value that it cannot convert to text, and a CSV or JSON value at
+// a NUL character. This check makes the statement fail at such a value instead.
 #pragma once
 
 #include <duckdb/main/config.hpp>
