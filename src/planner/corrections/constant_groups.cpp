@@ -1,10 +1,14 @@
 #include "planner/corrections/constant_groups.hpp"
 
 #include <duckdb/common/type_visitor.hpp>
+#include <duckdb/execution/operator/projection/physical_projection.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
+#include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
@@ -58,6 +62,45 @@ void FlattenDistinctKey(duckdb::LogicalDistinct& distinct) {
     }
 }
 
+/// A projection that flattens one column. It keeps its child's bindings, so no operator above it changes.
+class LogicalKeyFlattener final : public duckdb::LogicalExtensionOperator {
+public:
+    LogicalKeyFlattener(OperatorPointer child, ExpressionPointer key)
+        : LogicalExtensionOperator(MakeExpressionList(std::move(key))) {
+        types = child->types;
+        estimated_cardinality = child->estimated_cardinality;
+        has_estimated_cardinality = child->has_estimated_cardinality;
+        AddChild(std::move(child));
+    }
+
+    BindingList GetColumnBindings() override { return children[0]->GetColumnBindings(); }
+    [[nodiscard]] bool SupportSerialization() const override { return false; }
+
+    duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& /*context*/,
+                                         duckdb::PhysicalPlanGenerator& planner) override {
+        ExpressionList columns;
+        for (const duckdb::LogicalType& type : types) {
+            columns.push_back(duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, columns.size()));
+        }
+        FlattenExpression(columns[expressions[0]->Cast<duckdb::BoundReferenceExpression>().index]);
+        auto& input = planner.CreatePlan(*children[0]);
+        auto& projection = planner.Make<duckdb::PhysicalProjection>(types, std::move(columns), estimated_cardinality);
+        projection.children.push_back(input);
+        return projection;
+    }
+
+protected:
+    void ResolveTypes() override { types = children[0]->types; }
+};
+
+/// A delim join groups one input by its correlated columns, which must be column references.
+void FlattenDelimKey(duckdb::LogicalComparisonJoin& join) {
+    if (!join.duplicate_eliminated_columns.empty()) {
+        auto& input = join.children[join.delim_flipped ? 1 : 0];
+        input = duckdb::make_uniq<LogicalKeyFlattener>(std::move(input), join.duplicate_eliminated_columns[0]->Copy());
+    }
+}
+
 bool FlattenAllRows(duckdb::Vector& source, duckdb::Vector& result, duckdb::idx_t row_count,
                     duckdb::CastParameters& /*parameters*/) {
     result.Reference(source);
@@ -92,6 +135,8 @@ void FlattenSingleRowGroups(const PassContext& /*context*/, OperatorPointer& pla
             FlattenAggregateKeys(node.Cast<duckdb::LogicalAggregate>());
         } else if (node.type == LOGICAL_DISTINCT) {
             FlattenDistinctKey(node.Cast<duckdb::LogicalDistinct>());
+        } else if (node.type == LOGICAL_DELIM_JOIN) {
+            FlattenDelimKey(node.Cast<duckdb::LogicalComparisonJoin>());
         } else if (auto* operation = dynamic_cast<duckdb::LogicalSetOperation*>(&node);
                    operation != nullptr && !operation->setop_all) {
             FlattenColumn(node, 0);

@@ -72,11 +72,21 @@ ExpressionPointer StepEditor::GuardSteps(OperatorPointer& plan, DeferredSteps& s
 }
 
 void StepEditor::ApplySteps(OperatorPointer& plan, DeferredSteps& steps) {
+    // Consecutive independent columns share a projection, because each projection has a vector for every column.
+    BindingList forwarded_columns;
     for (auto& [expression, column] : std::exchange(steps, {})) {
         UpdateReferences(expression);
-        if (column) {
+        if (column && ReadsOnly(*expression, forwarded_columns)) {
+            plan->expressions.push_back(ReplaceReferences(*expression, [&](const Reference& reference) {
+                return plan->expressions[reference.binding.column_index]->Copy();
+            }));
+            replacements_[*column] = plan->GetColumnBindings().back();
+        } else if (column) {
             replacements_[*column] = AppendColumn(plan, std::move(expression))->Cast<Reference>().binding;
+            forwarded_columns = plan->GetColumnBindings();
+            forwarded_columns.pop_back();
         } else {
+            forwarded_columns.clear();
             auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(std::move(expression));
             filter->AddChild(std::move(plan));
             plan = std::move(filter);
