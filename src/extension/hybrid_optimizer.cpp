@@ -66,6 +66,7 @@ void MarkBridges(duckdb::LogicalOperator& plan, bool has_unscanned_tables) {
     });
     for (auto* bridge : bridges) {
         bridge->shares_pin = has_recursion || lists_snapshots || bridges.size() > 1;
+        bridge->has_recursion = has_recursion;
         bridge->has_unscanned_tables = has_unscanned_tables;
     }
 }

@@ -255,14 +255,15 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     WriteTransaction transaction(connection, options.table.name, options.batch_id);
     std::vector<InputFile> files;
     proto::CommitRequest request;
+    const auto find_commit = [&] {
+        request = batch_identity.get();
+        request.mutable_table()->set_name(options.table.name);
+        return transaction.FindCommit(request);
+    };
     try {
         // A repetition precedes every check of the files, because the table can have changed since.
-        if (transaction.HasBatchId()) {
-            request = batch_identity.get();
-            request.mutable_table()->set_name(options.table.name);
-            if (auto response = transaction.FindCommit(request)) {
-                return std::move(*response);
-            }
+        if (auto response = transaction.HasBatchId() ? find_commit() : std::nullopt) {
+            return std::move(*response);
         }
         for (const auto& path : paths) {
             files.push_back(InspectInputFile(session, path, options.csv));
@@ -274,6 +275,10 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
         request.MergeFrom(batch_identity.get());
     } catch (const Error& error) {
         change_detector.RequireUnchangedFiles();  // A change is the likely cause of any other error.
+        // Only the digest identifies a batch whose id has expired. The error's advice would change it.
+        if (auto response = error.GetCode() == ErrorCode::kSchemaMismatch ? find_commit() : std::nullopt) {
+            return std::move(*response);
+        }
         throw RestoreOriginalPaths(error, files);
     }
     change_detector.RequireUnchangedFiles();

@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "base/error.hpp"
 #include "cli/launcher/topology.hpp"
 #include "rpc/address.hpp"
 #include "rpc/health_server.hpp"
@@ -68,6 +69,15 @@ std::string FormatObjectStoreProxyConfig(const proto::Node& node) {
 Command MakeHaproxyCommand(const std::filesystem::path& config_path) {
     // -db keeps it in the foreground. -dR disables SO_REUSEPORT, which would share a port that is in use.
     return {.arguments = {"haproxy", "-db", "-dR", "-f", config_path}};
+}
+
+void RequireHaproxy() {
+    constexpr std::chrono::seconds kTimeout(60);
+    try {
+        RunProcess({.arguments = {"haproxy", "-v"}}, "", kTimeout);
+    } catch (const Error& error) {
+        throw Error(ErrorCode::kInvalidArgument, "a load balancer needs haproxy on PATH: {}", error.GetMessage());
+    }
 }
 
 std::vector<std::string> GetHaproxyEnvironment(const proto::SecurityConfig& security) {

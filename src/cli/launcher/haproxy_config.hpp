@@ -17,6 +17,9 @@ std::string FormatObjectStoreProxyConfig(const proto::Node& node);
 
 Command MakeHaproxyCommand(const std::filesystem::path& config_path);
 
+/// Throws INVALID_ARGUMENT unless HAProxy can be run.
+void RequireHaproxy();
+
 /// Returns the environment variables through which the files refer to the paths in `security`.
 std::vector<std::string> GetHaproxyEnvironment(const proto::SecurityConfig& security);
 

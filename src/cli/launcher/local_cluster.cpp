@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/json_file.hpp"
+#include "cli/launcher/haproxy_config.hpp"
 #include "cli/launcher/host_launcher.hpp"
 #include "cli/launcher/port_allocator.hpp"
 #include "cli/launcher/settings_merge.hpp"
@@ -109,6 +110,9 @@ std::string StartLocalCluster(const LocalClusterOptions& options) {
     topology.mutable_settings()->MergeFrom(options.settings);
     SetNodeCount(topology, proto::Node::worker, options.worker_count);
     SetNodeCount(topology, proto::Node::coordinator, options.coordinator_count);
+    if (options.load_balancer_count) {
+        RequireHaproxy();  // No option removes a load balancer from the saved topology.
+    }
     SetNodeCount(topology, proto::Node::load_balancer, options.load_balancer_count);
     if (options.client_port) {
         SetClientPort(topology, processes, *options.client_port);

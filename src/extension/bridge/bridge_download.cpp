@@ -1,5 +1,6 @@
 #include "extension/bridge/bridge_download.hpp"
 
+#include <duckdb/execution/executor.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
 #include <duckdb/parallel/pipeline.hpp>
 
@@ -79,6 +80,7 @@ public:
           remote_description_(remote_description),
           kept_rows_(bridge.kept_rows),
           shares_pin_(bridge.shares_pin),
+          has_recursion_(bridge.has_recursion),
           has_unscanned_tables_(bridge.has_unscanned_tables) {}
 
     [[nodiscard]] bool HasUnscannedTables() const { return has_unscanned_tables_; }
@@ -103,12 +105,21 @@ public:
     }
 
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
-        // This runs for every execution, and for every bridge before any of them sends data.
-        CheckUploadPolicy(current.GetClientContext(), *fragment_);
-        RemoteTransaction::Get(current.GetClientContext(), fragment_->catalog_name)
-            .PinPastSnapshots(current.GetClientContext(), *fragment_->plan);
         meta_pipeline.GetState().SetPipelineSource(current, *this);
-        PhysicalBridgeUpload::BuildInputPipelines(*this, current, meta_pipeline);
+        try {
+            // This runs for every execution, and for every bridge before any of them sends data.
+            CheckUploadPolicy(current.GetClientContext(), *fragment_);
+            RemoteTransaction::Get(current.GetClientContext(), fragment_->catalog_name)
+                .PinPastSnapshots(current.GetClientContext(), *fragment_->plan);
+            PhysicalBridgeUpload::BuildInputPipelines(*this, current, meta_pipeline);
+        } catch (const std::exception& exception) {
+            if (!has_recursion_) {
+                throw;
+            }
+            // An exception would free the plan while the executor refers to its recursive CTEs. This error interrupts
+            // every pipeline before it reads its source.
+            meta_pipeline.GetExecutor().PushError(duckdb::ErrorData(exception));
+        }
     }
 
     duckdb::unique_ptr<duckdb::GlobalSourceState> GetGlobalSourceState(duckdb::ClientContext& context) const override {
@@ -167,6 +178,7 @@ private:
     const duckdb::PhysicalOperator& remote_description_;
     std::shared_ptr<const KeptRows> kept_rows_;
     bool shares_pin_;
+    bool has_recursion_;
     bool has_unscanned_tables_;
 };
 

@@ -15,6 +15,8 @@ public:
 
     /// True if the statement can make other remote calls, which must read the same snapshot.
     bool shares_pin = false;
+    /// True if the client evaluates a recursive CTE in the statement.
+    bool has_recursion = false;
     /// True if the statement was bound to a table whose schema no coordinator will check.
     bool has_unscanned_tables = false;
     /// Set if the download must fail once its pipeline has discarded too many raw rows.
