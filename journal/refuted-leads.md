@@ -28,4 +28,6 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 - `load` decodes `k=a%20b` as `a b`, although fastparquet does not escape it. It stores duplicate map keys, and makes dates of versions such as `2024.10.3`.
 - `files` may list a copy of a corrected segment whose read-back failed, because it only tests that the key exists.
 - A backward jump of both the coordinators' and the store's clocks may change earlier `committed_at` values.
+- `load` stores `2025-W53-1` with `%G-W%V-%u` as 2025-12-29, although 2025 has no week 53.
+- `cluster up --settings` with `{"object_store": null}` once erased the bundled store's keys from `topology.json`.
 - After an election has cleared the token cache, the renewal of a pin needs the object store.

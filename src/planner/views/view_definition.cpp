@@ -63,7 +63,10 @@ public:
             AnalyzeRows();
         }
         view_.period = FindPeriod();
-        view_.has_meaning_of_first_release = statement_.HasMeaningOfFirstRelease();
+        // Release 0.1.0 decoded an order key's column from its sort key, which has no -0.0.
+        const auto is_lossless = [](const auto& order) { return HasBinaryEquality(order.expression->return_type); };
+        view_.has_meaning_of_first_release =
+            statement_.HasMeaningOfFirstRelease() && std::ranges::all_of(view_.orders, is_lossless);
         const std::set<uint32_t>& column_ids = statement_.GetNamedColumnIds();
         view_.base_column_ids.assign(column_ids.begin(), column_ids.end());
         const std::string select_sql = std::format("AS {} SELECT ", QuoteSqlIdentifier(statement_.GetTableAlias()));
