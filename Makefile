@@ -17,6 +17,8 @@ JOB_COUNT ?= $(shell nproc)
 
 export PATH := $(SPLITPLAN_ENVIRONMENT)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
+# micromamba can block forever while it compiles .pyc files: https://github.com/mamba-org/mamba/issues/4407
+export MAMBA_COMPILE_PYC := false
 
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLITPLAN_ENVIRONMENT) \
 	-DCMAKE_CXX_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-g++ \

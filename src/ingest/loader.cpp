@@ -283,7 +283,16 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     change_detector.RequireUnchangedFiles();
     const auto merge_column_ids = ResolveMergeColumns(request.table(), options.merge_on);
-    return transaction.Commit(std::move(request), merge_column_ids);
+    try {
+        return transaction.Commit(std::move(request), merge_column_ids);
+    } catch (const Error& error) {
+        if (error.GetCode() != ErrorCode::kSchemaMismatch || transaction.FindTable() != nullptr) {
+            throw;
+        }
+        // A repetition converts the rows to that table's columns.
+        throw Error(ErrorCode::kCommitConflict, "another load created table '{}' with another schema meanwhile",
+                    options.table.name);
+    }
 }
 
 }  // namespace splitplan

@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 #include <absl/time/clock.h>
 
+#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "base/parallel_loop.hpp"
 #include "storage/bucket_ownership.hpp"
@@ -173,7 +174,8 @@ void RequireEmptyDatabase(Catalog& catalog, CommitLog& commit_log, const proto::
 
 void RequireNoOtherRestore(ObjectStore& object_store, const std::string& backup_id) {
     for (const std::string& key : object_store.ListObjectsAtAllEndpoints(kRestoreClaimPrefix)) {
-        if (const auto other_id = absl::StripPrefix(key, kRestoreClaimPrefix); other_id != backup_id) {
+        const auto claim = absl::StripPrefix(key, kRestoreClaimPrefix);
+        if (const auto other_id = claim.substr(0, claim.rfind('/')); other_id != backup_id) {
             throw Error(ErrorCode::kInvalidArgument,
                         "the bucket has an unfinished restore of backup_id={}; repeat that restore, or restore "
                         "backup_id={} into a new cluster",
@@ -185,10 +187,16 @@ void RequireNoOtherRestore(ObjectStore& object_store, const std::string& backup_
 /// Succeeds for at most one `backup_id` in a bucket. A claim never expires, because a paused restore cannot be told
 /// from one that has crashed.
 void ClaimRestore(ObjectStore& object_store, const std::string& backup_id) {
-    RequireNoOtherRestore(object_store, backup_id);  // A refused claim would block the repetition of the other restore.
+    // Each command has its own key, so it cannot delete the claim of another restore of the same backup.
+    const std::string key = std::format("{}{}/{}", kRestoreClaimPrefix, backup_id, GenerateRandomId());
     ReachFaultPoint("backup.before_restore_claim");
-    object_store.PutObject(kRestoreClaimPrefix + backup_id, "");
-    RequireNoOtherRestore(object_store, backup_id);
+    object_store.PutObject(key, "");
+    try {
+        RequireNoOtherRestore(object_store, backup_id);
+    } catch (const Error&) {
+        object_store.DeleteObjects({key});  // It would block the repetition of the other restore.
+        throw;
+    }
 }
 
 }  // namespace

@@ -222,6 +222,8 @@ Layer BuildLayer(ManifestStore& manifests, const PinnedSnapshot& parent, const T
     record.set_removed_row_count(CountDeletedRows(change));
     if (change.operation == TableOperation::kRollback) {
         record.set_added_row_count(table.root().row_count());
+    }
+    if (change.operation == TableOperation::kRollback || change.operation == TableOperation::kDropTable) {
         record.set_removed_row_count(parent_table ? parent_table->root().row_count() : 0);
     }
     return {.manifest_content = builder.FinishManifest(std::move(manifest), format_version),

@@ -93,9 +93,13 @@ void SimplifyEqualOrNull(duckdb::Rule& rule, duckdb::LogicalOperator& node, Expr
     }
 }
 
+/// Adds no second guard, because two guards around a TRY are the result of HideStatistics.
 void GuardExpression(ExpressionPointer& expression) {
-    const auto type = expression->return_type;
-    expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
+    if (expression->type != OPERATOR_COALESCE ||
+        expression->Cast<duckdb::BoundOperatorExpression>().children.size() != 1) {
+        const auto type = expression->return_type;
+        expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
+    }
 }
 
 /// Returns true if GROUP BY names `selected` by its position or alias. The binder then replaces its name with its
@@ -193,7 +197,7 @@ void HideStatistics(ExpressionPointer& expression) {
     const auto type = expression->return_type;
     expression = MakeUnaryOperator(OPERATOR_TRY, type, std::move(expression));
     GuardExpression(expression);
-    GuardExpression(expression);
+    expression = MakeUnaryOperator(OPERATOR_COALESCE, type, std::move(expression));
 }
 
 /// Scans have no statistics here, so only an expression that returns constants gives a column any.

@@ -5,10 +5,14 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 
 from bugs.faults_support import get_process, get_process_state
 from bugs.operator_support import SMALL_CLUSTER, append_rows, fetch_rows
 from harness.cluster import BINARY_PATH, wait_until
+
+MAX_ATTEMPT_COUNT = 3
+PHASE_TIMEOUT_SECONDS = 120
 
 
 def kill_member(cluster, name):
@@ -18,19 +22,39 @@ def kill_member(cluster, name):
 
 
 def start_member_until_phase(cluster, name, phase):
-    """Runs the member as the launcher does, and kills it as soon as it logs `phase`."""
+    """Runs the member as the launcher does, and kills it as soon as it logs `phase` or VOTER.
+
+    Returns False if it skips LEARNER: while the other members have no quorum, it starts as a voter from its own disk.
+    """
     command = ["catalog", "run", "--config", cluster.data_directory / name / "config.json"]
     with contextlib.chdir(cluster.data_directory):
         process = subprocess.Popen([BINARY_PATH, *command], stderr=subprocess.PIPE, text=True, start_new_session=True)
-    next(line for line in process.stderr if f"phase={phase}" in line)
+    timer = threading.Timer(PHASE_TIMEOUT_SECONDS, os.killpg, [process.pid, signal.SIGKILL])
+    timer.start()
+    has_rejoined = has_reached_phase = False
+    for line in process.stderr:
+        has_rejoined |= "phase=LEARNER" in line
+        if has_reached_phase := f"phase={phase}" in line or "phase=VOTER" in line:
+            break
+    timer.cancel()
     os.killpg(process.pid, signal.SIGKILL)
     process.wait()
+    assert has_reached_phase, f"{name} did not log phase={phase} within timeout_seconds={PHASE_TIMEOUT_SECONDS}"
+    return has_rejoined
+
+
+def crash_member_in_phase(cluster, name, phase):
+    for _ in range(MAX_ATTEMPT_COUNT):
+        kill_member(cluster, name)
+        if start_member_until_phase(cluster, name, phase):
+            return
+        cluster.start()
+    raise AssertionError(f"{name} skipped phase=LEARNER in attempt_count={MAX_ATTEMPT_COUNT}")
 
 
 def lose_one_disk(cluster, last_phase):
     append_rows(cluster, "shipments", 0, 100)
-    kill_member(cluster, "catalog-2")
-    start_member_until_phase(cluster, "catalog-2", last_phase)
+    crash_member_in_phase(cluster, "catalog-2", last_phase)
     append_rows(cluster, "shipments", 100, 200)  # The other two members serve for as long as catalog-2 is down.
     kill_member(cluster, "catalog-1")
     shutil.rmtree(cluster.data_directory / "catalog-1")

@@ -109,3 +109,17 @@ def test_resumed_restore_keeps_later_commits_of_the_same_backup(start_cluster, t
     assert first_restore.returncode != 0
     cluster.run_command("load", "production", cluster.directory / "production_20.csv", "--batch-id", 20, check=False)
     check_rows_after_recovery(cluster, tmp_path, "production", 50)
+
+
+def test_refused_restore_does_not_block_the_interrupted_one(start_cluster, tmp_path):
+    for name in ("staging", "production"):
+        create_backup(start_cluster, tmp_path / name, 2)
+    cluster = start_target(start_cluster, tmp_path)
+    arguments = make_backup_arguments(cluster, "restore", tmp_path / "production")
+    with pause_restore(cluster, tmp_path / "staging", "backup.before_restore_claim") as first_restore:
+        cluster.environment["SPLITPLAN_CRASH_AT"] = "backup.before_restored_horizon"
+        assert cluster.run_command(*arguments, check=False).returncode == -signal.SIGKILL
+        del cluster.environment["SPLITPLAN_CRASH_AT"]
+    assert first_restore.returncode == 1
+    cluster.run_command(*arguments)
+    check_rows_after_recovery(cluster, tmp_path, "production", 20)

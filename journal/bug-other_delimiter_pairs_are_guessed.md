@@ -1,0 +1,13 @@
+# other_delimiter_pairs_are_guessed
+
+**Found by.** An independent tester (a model) of the operator's tools.
+
+**Symptom.** `load --create` split a file with `;` or tabs at the `|` or `;` in its values, if the header had one too.
+
+**Cause.** The test for [ambiguous_delimiter_is_guessed](bug-ambiguous_delimiter_is_guessed.md) ran only if the sniffer had chosen the comma.
+
+**Fix.** It runs for every detected delimiter. A comma is not a rival, because the sniffer rejects it only for a delimiter that gives more columns.
+
+**Cost.** A file with the same number of a second delimiter in its header and in each of its first rows needs `--delimiter`.
+
+**Test.** `tests/bugs/lost_data/test_other_delimiter_pairs_are_guessed.py`
