@@ -7,9 +7,10 @@ the leading zero of such values.
 
 **Cause.** DuckDB's `strptime` takes digits greedily and lets the last field be short.
 
-**Fix.** Numbers of a format that have no separator between them must have their full width. A fraction of a second can be shorter.
+**Fix.** Numbers of a format that have no separator between them must have their full width. A fraction of a second can be shorter if those numbers start with the year.
 
-**Failed attempt.** The first version parsed the format outside any query, so an invalid one was reported as DuckDB's raw JSON.
+**Failed attempts.** The first version reported an invalid format as DuckDB's raw JSON. It also let every fraction be short, and matched names and offsets with `.*`.
+A second tester loaded `13000123` with `%H%M%S%g`, and `01 Jan 2026 130+0000`, in which the offset's digits passed for `%H%M`.
 
 **Rejected.** Formatting the result again and searching the text for it accepts a match in another field: `0200` is in `20200101 020`.
 

@@ -28,7 +28,7 @@ public:
                 has_adjacent_numbers |= IsAdjacentToPreviousNumber(index);
             }
         }
-        return has_adjacent_numbers ? std::optional(std::format(R"((?s)\s*{}\s*|\D*)", pattern)) : std::nullopt;
+        return has_adjacent_numbers ? std::optional(std::format(R"(\s*{}\s*|\D*)", pattern)) : std::nullopt;
     }
 
 private:
@@ -39,12 +39,24 @@ private:
 
     [[nodiscard]] std::string BuildFieldPattern(size_t index) const {
         using enum duckdb::StrTimeSpecifier;
-        const bool is_fraction = specifiers[index] == MILLISECOND_PADDED || specifiers[index] == MICROSECOND_PADDED ||
-                                 specifiers[index] == NANOSECOND_PADDED;
-        if (!is_fraction && (IsAdjacentToPreviousNumber(index) || IsAdjacentToPreviousNumber(index + 1))) {
-            return std::format(R"(\d{{{}}})", numeric_width[index]);
+        const auto specifier = specifiers[index];
+        if (specifier == UTC_OFFSET || specifier == TZ_NAME) {
+            return specifier == UTC_OFFSET ? R"(\D[\d:]*)" : R"(\s*\S*)";
         }
-        return numeric_width[index] > 0 ? R"(\d+)" : ".*";
+        if (numeric_width[index] <= 0) {
+            return "[A-Za-z]+";
+        }
+        size_t first_index = index;
+        while (IsAdjacentToPreviousNumber(first_index)) {
+            --first_index;
+        }
+        // A short fraction could hide a missing leading zero, which a year does not have.
+        const bool is_fraction =
+            specifier == MILLISECOND_PADDED || specifier == MICROSECOND_PADDED || specifier == NANOSECOND_PADDED;
+        const bool can_be_short = first_index == index || (is_fraction && specifiers[first_index] == YEAR_DECIMAL);
+        return can_be_short && !IsAdjacentToPreviousNumber(index + 1)
+                   ? R"(\d+)"
+                   : std::format(R"(\d{{{}}})", numeric_width[index]);
     }
 };
 

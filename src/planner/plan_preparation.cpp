@@ -14,6 +14,7 @@
 #include "planner/corrections/function_calls.hpp"
 #include "planner/corrections/joins.hpp"
 #include "planner/corrections/late_projections.hpp"
+#include "planner/corrections/nested_unions.hpp"
 #include "planner/corrections/optimizer_guards.hpp"
 #include "planner/corrections/repeated_expressions.hpp"
 #include "planner/corrections/repeated_group_keys.hpp"
@@ -91,6 +92,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kFinal, .run = ResolveRowMarks},
     {.phase = PlanPhase::kFinal, .run = SeparateWindows},
     {.phase = PlanPhase::kFinal, .run = PreserveSortedValues},
+    {.phase = PlanPhase::kFinal, .run = DisableNestedUnionBatches},
 });
 
 }  // namespace

@@ -8,10 +8,11 @@
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_distinct.hpp>
-#include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
+
+#include "planner/corrections/pass_through.hpp"
 
 namespace splitplan {
 namespace {
@@ -62,19 +63,12 @@ void FlattenDistinctKey(duckdb::LogicalDistinct& distinct) {
     }
 }
 
-/// A projection that flattens one column. It keeps its child's bindings, so no operator above it changes.
-class LogicalKeyFlattener final : public duckdb::LogicalExtensionOperator {
+/// A projection that flattens one column.
+class LogicalKeyFlattener final : public LogicalPassThrough {
 public:
-    LogicalKeyFlattener(OperatorPointer child, ExpressionPointer key)
-        : LogicalExtensionOperator(MakeExpressionList(std::move(key))) {
-        types = child->types;
-        estimated_cardinality = child->estimated_cardinality;
-        has_estimated_cardinality = child->has_estimated_cardinality;
-        AddChild(std::move(child));
+    LogicalKeyFlattener(OperatorPointer child, ExpressionPointer key) : LogicalPassThrough(std::move(child)) {
+        expressions.push_back(std::move(key));
     }
-
-    BindingList GetColumnBindings() override { return children[0]->GetColumnBindings(); }
-    [[nodiscard]] bool SupportSerialization() const override { return false; }
 
     duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& /*context*/,
                                          duckdb::PhysicalPlanGenerator& planner) override {
@@ -88,9 +82,6 @@ public:
         projection.children.push_back(input);
         return projection;
     }
-
-protected:
-    void ResolveTypes() override { types = children[0]->types; }
 };
 
 /// A delim join groups one input by its correlated columns, which must be column references.

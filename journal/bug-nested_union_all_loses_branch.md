@@ -1,0 +1,17 @@
+# nested_union_all_loses_branch
+
+**Found by.** An independent tester (a model) of recent fixes.
+
+**Symptom.** With two client threads, `execute(...).fetchall()` of `A UNION ALL (B UNION ALL C)` returned no row of `C`, without an error, if every branch was
+a local scan or a client-side sort. Plain DuckDB 1.4.3 loses the same rows.
+
+**Cause.** `PhysicalUnion::BuildPipelines` assigns its right pipeline's batch index after those of the unions inside it. `C` therefore runs after `B` with a lower
+index, and the buffer of a streamed result never releases a batch below its current minimum. DuckDB corrected the order in pull request 20785.
+
+**Fix.** If the right input of a union contains another, an operator above it hides its sources, so no sink uses batch indexes.
+
+**Rejected.** A rotation to a left-deep tree cannot pass the filters, projections and joins between two unions.
+
+**Cost.** An ordered result or insert above such a union runs on one thread, and a local input with one is not cached. Neither was measured.
+
+**Test.** `tests/bugs/inherited/test_nested_union_all_loses_branch.py`
