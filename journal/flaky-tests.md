@@ -128,3 +128,22 @@ the evidence is mainly the audit.
 
 `CatalogRestoreTest` no longer delays its second node until after the commits. With a 3 s stall before them, its 11 tests
 pass, whereas 6 fail if that node runs background tasks.
+
+## A run that never ended
+
+One CI run reported 4,879 of 4,883 tests, none failed, and reached the limit of 90 minutes. Its log had only dots. The suite takes 34 minutes even at a
+load average of 130, so one pytest process was probably blocked with four tests pending. **The cause is unknown.** By the scheduling rule of pytest-xdist,
+the blocked test was the fourth from the end of its module, or near the end of one that a short module followed. A model audited the suite for unbounded waits.
+
+| Suspect | Evidence | Change |
+|---|---|---|
+| `micromamba create` in the `wheel_prefix` fixture | It is the setup of a test at that position, and micromamba 2.9.0 has an open report of a hang in its `.pyc` compilation. 25 runs under load did not hang. | The Makefile disables that compilation. |
+| `test_catalog_resumes_after_crash_as_learner` waits for a phase that the member skips if its peers have no quorum for 12 s | Forced in 2 of 2 runs with a pause of 13 s | It repeats the kill, and its read has a timeout. |
+| A helper thread fails before it interrupts an endless query, or an exception skips the SIGCONT of a stopped command | Forced only with injected exceptions | None, as the test would fail anyway. |
+| A deadlock in the client | None in 6,400 connection cycles, 3,400 forks and several hundred runs of the pipe tests | None |
+
+A test that runs for 20 minutes now prints every thread's stack and fails. It skips its teardown, so its cluster keeps running.
+
+In the run at a load of 130, `test_load_of_many_wide_partitions` exceeded its 900 s, and the load of
+`test_large_load_commits_beside_writer_on_another_coordinator` ended with a retryable error. That test did not print the error, and passed on a quarter of one core.
+Both limits are unchanged.

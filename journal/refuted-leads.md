@@ -30,4 +30,9 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 - A backward jump of both the coordinators' and the store's clocks may change earlier `committed_at` values.
 - `load` stores `2025-W53-1` with `%G-W%V-%u` as 2025-12-29, although 2025 has no week 53.
 - `cluster up --settings` with `{"object_store": null}` once erased the bundled store's keys from `topology.json`.
+- `json_execute_serialized_sql` read another snapshot than the rest of its statement in one of two tries, probably through a connection of its own.
+- `committed_at` is set before the head swap, so a stalled commit may change the answer of `AT (TIMESTAMP => ...)` for a past time.
+- `load` stores the upper-case `\x48656C6C6F` in a `BLOB` as `H656C6C6F`, which is DuckDB's reading.
+- A `backup restore` that is paused before its fences may fence a database that another restore has created meanwhile.
+- `backup create` accepts a location with another database's backups, and `restore` takes the newest of either by default.
 - After an election has cleared the token cache, the renewal of a pin needs the object store.

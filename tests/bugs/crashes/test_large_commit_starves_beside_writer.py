@@ -69,7 +69,7 @@ def check_large_load(start_cluster, tmp_path, shares_coordinator):
             assert load.poll() == 0, f"no commit after attempt_count={len(checked_paths) // PARTITION_COUNT}"
         finally:
             load.kill()
-            load.communicate()
+            print(load.communicate())
 
 
 def test_large_load_commits_beside_writer_on_another_coordinator(start_cluster, tmp_path):
