@@ -6,7 +6,7 @@
 
 **Cause.** The test for [ambiguous_delimiter_is_guessed](bug-ambiguous_delimiter_is_guessed.md) ran only if the sniffer had chosen the comma.
 
-**Fix.** It runs for every detected delimiter. A comma is not a rival, because the sniffer rejects it only for a delimiter that gives more columns.
+**Fix.** It runs for every detected delimiter. At first the comma was not a rival, which left [comma_loses_to_wider_delimiter](bug-comma_loses_to_wider_delimiter.md).
 
 **Cost.** A file with the same number of a second delimiter in its header and in each of its first rows needs `--delimiter`.
 

@@ -66,10 +66,10 @@ size_t CountUniformFields(const CsvBlock& block, const std::string& delimiter) {
     return field_counts.size() == 1 ? *field_counts.begin() : 0;
 }
 
-/// Spreadsheets quote only their own delimiter, and the sniffer has a fixed preference, in which the comma is first.
+/// Spreadsheets quote only their own delimiter, and the sniffer prefers the one that gives the most columns.
 void RejectAmbiguousDelimiter(const CsvBlock& block, const std::string& delimiter) {
     const auto escape_tab = [](const std::string& text) { return text == "\t" ? "\\t" : text; };
-    for (const std::string other : {";", "\t", "|"}) {
+    for (const std::string other : {",", ";", "\t", "|"}) {
         if (other != delimiter && CountUniformFields(block, other) > 1) {
             throw Error(ErrorCode::kInvalidInput, "both '{}' and '{}' split every row evenly; pass --delimiter",
                         escape_tab(delimiter), escape_tab(other));

@@ -9,6 +9,7 @@
 #include "planner/corrections/correlated_asof_joins.hpp"
 #include "planner/corrections/correlated_ctes.hpp"
 #include "planner/corrections/date_truncation.hpp"
+#include "planner/corrections/dynamic_filters.hpp"
 #include "planner/corrections/empty_grouping_sets.hpp"
 #include "planner/corrections/expressions.hpp"
 #include "planner/corrections/function_calls.hpp"
@@ -70,6 +71,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = AddPlaceholders},
     {.phase = PlanPhase::kOptimized, .run = RemovePlaceholders},
     {.phase = PlanPhase::kOptimized, .run = RemoveOptimizerGuards},
+    {.phase = PlanPhase::kOptimized, .run = RemoveFiltersAboveRowSelections},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
     {.phase = PlanPhase::kOptimized, .run = CorrectArgumentOrders},
     {.phase = PlanPhase::kOptimized, .run = MoveOneSidedPredicates},
@@ -92,7 +94,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kFinal, .run = ResolveRowMarks},
     {.phase = PlanPhase::kFinal, .run = SeparateWindows},
     {.phase = PlanPhase::kFinal, .run = PreserveSortedValues},
-    {.phase = PlanPhase::kFinal, .run = DisableNestedUnionBatches},
+    {.phase = PlanPhase::kFinal, .run = OrderNestedUnionBatches},
 });
 
 }  // namespace

@@ -187,6 +187,7 @@ void RequireNoOtherRestore(ObjectStore& object_store, const std::string& backup_
 /// Succeeds for at most one `backup_id` in a bucket. A claim never expires, because a paused restore cannot be told
 /// from one that has crashed.
 void ClaimRestore(ObjectStore& object_store, const std::string& backup_id) {
+    RequireNoOtherRestore(object_store, backup_id);  // A crash can leave a refused claim, so this avoids most.
     // Each command has its own key, so it cannot delete the claim of another restore of the same backup.
     const std::string key = std::format("{}{}/{}", kRestoreClaimPrefix, backup_id, GenerateRandomId());
     ReachFaultPoint("backup.before_restore_claim");

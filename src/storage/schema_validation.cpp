@@ -94,7 +94,8 @@ void CheckSchemaCompatibility(const proto::TableSchema& table_schema, const prot
     if (std::ranges::mismatch(columns, table_schema.columns(), AreColumnsEqual).in1 != columns.end() ||
         writer_schema.partition_by() != table_schema.partition_by() ||
         (writer_schema.table_id() == 0 &&
-         !std::ranges::equal(writer_schema.cluster_column_ids(), table_schema.cluster_column_ids()))) {
+         (columns.size() != table_schema.columns_size() ||
+          !std::ranges::equal(writer_schema.cluster_column_ids(), table_schema.cluster_column_ids())))) {
         throw Error(ErrorCode::kSchemaMismatch,
                     "table \"{}\" already exists with different columns, partition_by or cluster_by; "
                     "load without --create or choose another name",

@@ -16,6 +16,7 @@
 #include "base/digest.hpp"
 #include "extension/file_cache/csv_scan.hpp"
 #include "extension/file_cache/file_version.hpp"
+#include "planner/corrections/pass_through.hpp"
 #include "planner/determinism.hpp"
 #include "planner/icu_version.hpp"
 #include "planner/placement/portability.hpp"
@@ -107,6 +108,9 @@ private:
     }
 
     bool AddPlan(LogicalOperator& plan) {
+        if (dynamic_cast<LogicalPassThrough*>(&plan) != nullptr) {
+            return AddPlan(*plan.children[0]);
+        }
         WriteField(plan.type);
         if (plan.type == LOGICAL_GET) {
             return AddCsvScan(plan) || AddParquetScan(plan.Cast<duckdb::LogicalGet>());

@@ -1,50 +1,79 @@
 #include "planner/corrections/nested_unions.hpp"
 
+#include <absl/cleanup/cleanup.h>
+#include <duckdb/execution/operator/set/physical_union.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/parallel/meta_pipeline.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include "planner/corrections/pass_through.hpp"
 
 namespace splitplan {
 namespace {
 
-/// A sink uses batch indexes only if all of its input's GetSources support them.
-class PhysicalBatchBarrier final : public duckdb::PhysicalOperator {
+/// Builds nothing, and records the pipeline that it was to continue.
+class PipelineRecorder final : public duckdb::PhysicalOperator {
 public:
-    PhysicalBatchBarrier(duckdb::PhysicalPlan& plan, PhysicalOperator& child)
-        : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality) {
-        children.push_back(child);
+    explicit PipelineRecorder(duckdb::PhysicalPlan& plan)
+        : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, {}, 0) {}
+
+    void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& /*meta_pipeline*/) override {
+        pipeline = &current;
     }
 
-    [[nodiscard]] std::string GetName() const override { return "BATCH_BARRIER"; }
-    [[nodiscard]] duckdb::vector<duckdb::const_reference<PhysicalOperator>> GetSources() const override {
-        return {*this};
-    }
-
-    void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
-        children[0].get().BuildPipelines(current, meta_pipeline);
-    }
+    duckdb::Pipeline* pipeline = nullptr;
 };
 
-class LogicalBatchBarrier final : public LogicalPassThrough {
+/// DuckDB assigns the batch index of the right input's pipeline last, so this builds that input afterwards.
+class PhysicalOrderedUnion final : public duckdb::PhysicalUnion {
+public:
+    PhysicalOrderedUnion(duckdb::PhysicalPlan& plan, PhysicalUnion& original)
+        : PhysicalUnion(plan, original.types, original.children[0], original.children[1],
+                        original.estimated_cardinality, original.allow_out_of_order),
+          recorder_(plan) {}
+
+    void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
+        const auto sink = meta_pipeline.GetSink();
+        if (!sink || !sink->RequiredPartitionInfo().batch_index) {
+            PhysicalUnion::BuildPipelines(current, meta_pipeline);
+            return;
+        }
+        PhysicalOperator& right_input = children[1];
+        children[1] = recorder_;
+        const absl::Cleanup restore_input = [&] { children[1] = right_input; };
+        PhysicalUnion::BuildPipelines(current, meta_pipeline);
+        right_input.BuildPipelines(*recorder_.pipeline, meta_pipeline);
+    }
+
+private:
+    PipelineRecorder recorder_;
+};
+
+/// Its child is a UNION ALL.
+class LogicalOrderedUnion final : public LogicalPassThrough {
 public:
     using LogicalPassThrough::LogicalPassThrough;
 
     duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& /*context*/,
                                          duckdb::PhysicalPlanGenerator& planner) override {
-        return planner.Make<PhysicalBatchBarrier>(planner.CreatePlan(*children[0]));
+        return planner.Make<PhysicalOrderedUnion>(planner.CreatePlan(*children[0]).Cast<duckdb::PhysicalUnion>());
     }
 };
 
-bool IsUnion(const duckdb::LogicalOperator& node) { return node.type == duckdb::LogicalOperatorType::LOGICAL_UNION; }
+bool IsUnionAll(const duckdb::LogicalOperator& node) {
+    return node.type == duckdb::LogicalOperatorType::LOGICAL_UNION &&
+           node.Cast<duckdb::LogicalSetOperation>().setop_all;
+}
 
 }  // namespace
 
-void DisableNestedUnionBatches(const PassContext& /*context*/, OperatorPointer& plan) {
-    VisitOperators(*plan, [](duckdb::LogicalOperator& node) {
-        if (IsUnion(node) && ContainsOperator(*node.children[1], IsUnion)) {
-            node.children[1] = duckdb::make_uniq<LogicalBatchBarrier>(std::move(node.children[1]));
-        }
-    });
+void OrderNestedUnionBatches(const PassContext& context, OperatorPointer& plan) {
+    for (auto& child : plan->children) {
+        OrderNestedUnionBatches(context, child);
+    }
+    if (IsUnionAll(*plan) && ContainsOperator(*plan->children[1], IsUnionAll)) {
+        plan = duckdb::make_uniq<LogicalOrderedUnion>(std::move(plan));
+    }
 }
 
 }  // namespace splitplan

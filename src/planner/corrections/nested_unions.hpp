@@ -1,4 +1,4 @@
-// Keeps DuckDB 1.4.3's batch indexes from unions for which they are wrong.
+// Corrects the batch indexes that DuckDB 1.4.3 gives to the branches of nested unions.
 #pragma once
 
 #include "planner/corrections/pass_context.hpp"
@@ -6,8 +6,7 @@
 namespace splitplan {
 
 /// In `A UNION ALL (B UNION ALL C)`, C runs after B but has the lower batch index. A streamed result then drops its
-/// rows, and another sink orders them before B's. This makes the operators above such a union run without batch
-/// indexes. The plan must not be serialized afterwards.
-void DisableNestedUnionBatches(const PassContext& context, OperatorPointer& plan);
+/// rows, and another sink orders them before B's. The plan must not be serialized afterwards.
+void OrderNestedUnionBatches(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

@@ -7,7 +7,7 @@
 
 namespace splitplan {
 
-/// Has the bindings, types and estimate of its child.
+/// Has the rows, bindings, types and estimate of its child.
 class LogicalPassThrough : public duckdb::LogicalExtensionOperator {
 public:
     explicit LogicalPassThrough(OperatorPointer child) {
