@@ -122,7 +122,9 @@ ValueConversion BuildTemporalConversion(const std::string& input, const std::str
         conversion.remedy += "; a two-digit year is %y";
         if (const auto pattern = BuildFieldWidthPattern(format)) {
             width_test_sql = std::format(" AND regexp_full_match({}, '{}')", input, *pattern);
-            conversion.remedy += "; numbers without a separator between them need their leading zeros";
+            conversion.remedy +=
+                "; numbers without a separator between them need their leading zeros, "
+                "and a fraction among them needs 3 digits for %g or 6 for %f";
         }
     } else {
         conversion.remedy += "; none is detected if the order of day, month and year is ambiguous or varies";
