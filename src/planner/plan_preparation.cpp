@@ -4,6 +4,7 @@
 
 #include "planner/corrections/argument_orders.hpp"
 #include "planner/corrections/asof_predicates.hpp"
+#include "planner/corrections/buffered_limits.hpp"
 #include "planner/corrections/collations.hpp"
 #include "planner/corrections/constant_groups.hpp"
 #include "planner/corrections/correlated_asof_joins.hpp"
@@ -94,6 +95,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kFinal, .run = ResolveRowMarks},
     {.phase = PlanPhase::kFinal, .run = SeparateWindows},
     {.phase = PlanPhase::kFinal, .run = PreserveSortedValues},
+    {.phase = PlanPhase::kFinal, .run = MaterializeInnerLimits},
     {.phase = PlanPhase::kFinal, .run = OrderNestedUnionBatches},
 });
 
