@@ -8,8 +8,9 @@ were affected too. Plain DuckDB 1.4.3 has the fault for most of those forms.
 **Cause.** A hash join pushes the range of its build keys into the scan of its probe side, through `LIMIT` and top-n, so those count only matching rows.
 By the source, the same function passes `DISTINCT ON`, and also places the filter of a top-n operator.
 
-**Fix.** A join or top-n operator loses its filter if its first input contains one of those three.
+**Fix.** At first, an operator lost its filter if its first input contained one of those three. After
+[stale_join_filter_below_local_aggregate](bug-stale_join_filter_below_local_aggregate.md), every one does.
 
-**Cost.** Such a scan reads more rows, and the join cannot use a perfect hash table. Not measured.
+**Cost.** See that record.
 
 **Test.** `tests/bugs/inherited/test_join_filter_passes_limit.py`

@@ -1,12 +1,12 @@
-// Removes the run-time scan filters that DuckDB 1.4.3 pushes too far.
+// Removes the run-time scan filters of DuckDB 1.4.3's joins and top-n operators.
 #pragma once
 
 #include "planner/corrections/pass_context.hpp"
 
 namespace splitplan {
 
-/// A join or top-n operator passes its filter through LIMIT, top-n and DISTINCT ON, which then choose among the wrong
-/// rows. This removes the filter of each operator whose first input contains one of those.
-void RemoveFiltersAboveRowSelections(const PassContext& context, OperatorPointer& plan);
+/// Such a filter passes LIMIT, top-n and DISTINCT ON, which then choose among the wrong rows. A scan in another
+/// pipeline can also start before the filter is reset, and apply that of the previous execution or iteration.
+void RemoveDynamicFilters(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan
