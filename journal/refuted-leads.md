@@ -35,4 +35,5 @@ One lead remains unchecked: a replaced built-in overload is a [documented limit]
 - `load` stores the upper-case `\x48656C6C6F` in a `BLOB` as `H656C6C6F`, which is DuckDB's reading.
 - A `backup restore` that is paused before its fences may fence a database that another restore has created meanwhile.
 - `backup create` accepts a location with another database's backups, and `restore` takes the newest of either by default.
+- `load` splits `route,origin|via|destination` at `|` if only the data rows end with a comma.
 - After an election has cleared the token cache, the renewal of a pin needs the object store.

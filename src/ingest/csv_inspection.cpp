@@ -66,11 +66,20 @@ size_t CountUniformFields(const CsvBlock& block, const std::string& delimiter) {
     return field_counts.size() == 1 ? *field_counts.begin() : 0;
 }
 
+bool ContainsOutsideQuotes(std::string_view text, char delimiter) {
+    bool is_quoted = false;
+    return std::ranges::any_of(text, [&](char character) {
+        is_quoted ^= character == '"';
+        return !is_quoted && character == delimiter;
+    });
+}
+
 /// Spreadsheets quote only their own delimiter, and the sniffer prefers the one that gives the most columns.
 void RejectAmbiguousDelimiter(const CsvBlock& block, const std::string& delimiter) {
     const auto escape_tab = [](const std::string& text) { return text == "\t" ? "\\t" : text; };
     for (const std::string other : {",", ";", "\t", "|"}) {
-        if (other != delimiter && CountUniformFields(block, other) > 1) {
+        if (other != delimiter && ContainsOutsideQuotes(block.GetText(block.rows.front()), other.front()) &&
+            CountUniformFields(block, other) > 1) {
             throw Error(ErrorCode::kInvalidInput, "both '{}' and '{}' split every row evenly; pass --delimiter",
                         escape_tab(delimiter), escape_tab(other));
         }

@@ -1,6 +1,7 @@
 #include "planner/corrections/nested_unions.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <duckdb/execution/operator/helper/physical_result_collector.hpp>
 #include <duckdb/execution/operator/set/physical_union.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/parallel/meta_pipeline.hpp>
@@ -24,7 +25,8 @@ public:
     duckdb::Pipeline* pipeline = nullptr;
 };
 
-/// DuckDB assigns the batch index of the right input's pipeline last, so this builds that input afterwards.
+/// DuckDB ends a union by assigning the batch index of the right input's pipeline, and by making that input's sinks
+/// wait for the left input. Where either is harmful, this builds the right input afterwards.
 class PhysicalOrderedUnion final : public duckdb::PhysicalUnion {
 public:
     PhysicalOrderedUnion(duckdb::PhysicalPlan& plan, PhysicalUnion& original)
@@ -34,7 +36,9 @@ public:
 
     void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
         const auto sink = meta_pipeline.GetSink();
-        if (!sink || !sink->RequiredPartitionInfo().batch_index) {
+        const bool is_streamed = sink && sink->type == duckdb::PhysicalOperatorType::RESULT_COLLECTOR &&
+                                 sink->Cast<duckdb::PhysicalResultCollector>().IsStreaming();
+        if (!is_streamed && (!sink || !sink->RequiredPartitionInfo().batch_index)) {
             PhysicalUnion::BuildPipelines(current, meta_pipeline);
             return;
         }
@@ -71,7 +75,7 @@ void OrderNestedUnionBatches(const PassContext& context, OperatorPointer& plan) 
     for (auto& child : plan->children) {
         OrderNestedUnionBatches(context, child);
     }
-    if (IsUnionAll(*plan) && ContainsOperator(*plan->children[1], IsUnionAll)) {
+    if (IsUnionAll(*plan)) {
         plan = duckdb::make_uniq<LogicalOrderedUnion>(std::move(plan));
     }
 }

@@ -1,4 +1,4 @@
-// Corrects the batch indexes that DuckDB 1.4.3 gives to the branches of nested unions.
+// Corrects the batch indexes and dependencies that DuckDB 1.4.3 gives to the pipelines of a union.
 #pragma once
 
 #include "planner/corrections/pass_context.hpp"
@@ -6,7 +6,8 @@
 namespace splitplan {
 
 /// In `A UNION ALL (B UNION ALL C)`, C runs after B but has the lower batch index. A streamed result then drops its
-/// rows, and another sink orders them before B's. The plan must not be serialized afterwards.
+/// rows, and another sink orders them before B's. A streamed result also deadlocks if a branch fills its buffer while a
+/// later branch's sink waits for that branch. The plan must not be serialized afterwards.
 void OrderNestedUnionBatches(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan
