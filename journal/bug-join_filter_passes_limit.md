@@ -8,9 +8,8 @@ were affected too. Plain DuckDB 1.4.3 has the fault for most of those forms.
 **Cause.** A hash join pushes the range of its build keys into the scan of its probe side, through `LIMIT` and top-n, so those count only matching rows.
 By the source, the same function passes `DISTINCT ON`, and also places the filter of a top-n operator.
 
-**Fix.** At first, an operator lost its filter if its first input contained one of those three. After
-[stale_join_filter_below_local_aggregate](bug-stale_join_filter_below_local_aggregate.md), every one does.
+**Fix.** A join or top-n operator loses its filter if that can pass one of those three.
 
-**Cost.** See that record.
+**Cost.** Such a scan reads more rows, and the join cannot use a perfect hash table. Not measured.
 
 **Test.** `tests/bugs/inherited/test_join_filter_passes_limit.py`

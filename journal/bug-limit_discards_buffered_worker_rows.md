@@ -8,8 +8,11 @@ Plain DuckDB answers these correctly. A limit that is planned as a top-n was not
 **Cause.** DuckDB's streaming limit returns `FINISHED`, and the executor then skips `FinalExecute` for the rest of the pipeline. The workers' rank filter and
 partial aggregate emit their buffered rows there.
 
-**Fix.** `MaterializeInnerLimits` puts a sink, `LIMIT 100%`, above each limit that anything but a projection, a union or a known sink follows. By the source,
+**Fix.** `MaterializeInnerLimits` puts a sink, `LIMIT 100%`, above a streaming limit if a later operator of its pipeline can hold rows back. By the source,
 the only other operators that return `FINISHED` are joins with an empty input, which have emitted nothing, and table functions.
+
+**Failed attempt.** The first version buffered every limit below a filter, join or aggregate with DuckDB's own operator. That caused
+[materialized_limit_loses_order](bug-materialized_limit_loses_order.md) and [inner_limit_blocks_early_termination](bug-inner_limit_blocks_early_termination.md).
 
 **Rejected.** A limit that never returns `FINISHED` would read its whole input, and never end a recursive CTE.
 

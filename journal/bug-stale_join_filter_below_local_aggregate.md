@@ -8,9 +8,10 @@ subquery missed a new remote key in 8 of 15.
 **Cause.** As in [stale_join_filter_drops_rows](bug-stale_join_filter_drops_rows.md), the scan ran in another pipeline, here that of the aggregate, and applied the
 join's previous filter.
 
-**Fix.** This was the third bug of these filters, so a statement with a remote table now has none, on joins or on top-n operators.
+**Fix.** A join or top-n operator loses its filter if that can pass an aggregate, `DISTINCT`, sort, set operation other than `UNION ALL`, or join without an equality.
 
-**Cost.** In such a statement, a local join or `ORDER BY ... LIMIT` no longer skips row groups of a local scan, and a local join uses no perfect hash table.
-Remote scans had no such filters. Not measured.
+**Failed attempt.** Removing every such filter caused [local_join_no_longer_guards_cast](bug-local_join_no_longer_guards_cast.md).
+
+**Cost.** Such a local scan skips no row groups by that filter, and the join uses no perfect hash table. Not measured.
 
 **Test.** `tests/bugs/wrong_answers/test_stale_join_filter_below_local_aggregate.py`

@@ -9,8 +9,7 @@ with such a join ended early.
 DuckDB pushed into that scan. The scan applied the previous execution's filter.
 
 **Fix.** After placement, a join loses its filter if its probe side reads any CTE or remote table. A top-N operator
-pushes a filter of the same kind, and loses it on the same condition. Since
-[stale_join_filter_below_local_aggregate](bug-stale_join_filter_below_local_aggregate.md), every such filter is removed.
+pushes a filter of the same kind, and loses it on the same condition.
 
 **Cost.** Such a local scan skips no row groups by that filter.
 

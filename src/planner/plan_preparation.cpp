@@ -72,7 +72,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {.phase = PlanPhase::kBound, .run = AddPlaceholders},
     {.phase = PlanPhase::kOptimized, .run = RemovePlaceholders},
     {.phase = PlanPhase::kOptimized, .run = RemoveOptimizerGuards},
-    {.phase = PlanPhase::kOptimized, .run = RemoveDynamicFilters},
+    {.phase = PlanPhase::kOptimized, .run = RemoveUnsafeDynamicFilters},
     {.phase = PlanPhase::kOptimized, .run = SplitNestedBetweens},
     {.phase = PlanPhase::kOptimized, .run = CorrectArgumentOrders},
     {.phase = PlanPhase::kOptimized, .run = MoveOneSidedPredicates},

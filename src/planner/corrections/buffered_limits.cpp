@@ -1,15 +1,87 @@
 #include "planner/corrections/buffered_limits.hpp"
 
+#include <duckdb/execution/operator/aggregate/physical_streaming_window.hpp>
+#include <duckdb/execution/operator/helper/physical_limit_percent.hpp>
+#include <duckdb/execution/physical_plan_generator.hpp>
+#include <duckdb/parallel/meta_pipeline.hpp>
+#include <duckdb/parallel/pipeline.hpp>
 #include <duckdb/planner/operator/logical_limit.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
 
+#include <algorithm>
 #include <set>
+
+#include "planner/corrections/pass_through.hpp"
 
 namespace splitplan {
 namespace {
 
 using duckdb::LimitNodeType;
 using enum duckdb::LogicalOperatorType;
+
+/// Returns true only if Pipeline::IsOrderDependent reaches a limit above `node` in each of its pipelines.
+bool HasOrderedPipelines(const duckdb::PhysicalOperator& node) {
+    using enum duckdb::OrderPreservationType;
+    if (node.OperatorOrder() == NO_ORDER) {
+        return false;
+    }
+    if (node.IsSource()) {
+        return node.SourceOrder() != NO_ORDER;
+    }
+    bool is_ordered = !node.IsSink();
+    for (const duckdb::PhysicalOperator& child : node.children) {
+        is_ordered = is_ordered && HasOrderedPipelines(child);
+    }
+    return is_ordered;
+}
+
+/// DuckDB caches no small chunks in an order-dependent pipeline.
+bool HasBuffer(const duckdb::PhysicalOperator& node, bool is_pipeline_ordered) {
+    if (const auto* window = dynamic_cast<const duckdb::PhysicalStreamingWindow*>(&node)) {
+        return std::ranges::any_of(window->select_list, [](const auto& call) {
+            return call->type == duckdb::ExpressionType::WINDOW_LEAD ||
+                   call->type == duckdb::ExpressionType::WINDOW_LAG;
+        });
+    }
+    return node.RequiresFinalExecute() &&
+           (!is_pipeline_ordered || dynamic_cast<const duckdb::CachingPhysicalOperator*>(&node) == nullptr);
+}
+
+/// LIMIT 100% is a sink that keeps its input's rows and order. It joins no pipeline unless a later operator buffers,
+/// so that an outer limit can end the input early.
+class PhysicalLimitBuffer final : public duckdb::PhysicalLimitPercent {
+public:
+    PhysicalLimitBuffer(duckdb::PhysicalPlan& plan, PhysicalOperator& limit)
+        : PhysicalLimitPercent(plan, limit.types, duckdb::BoundLimitNode::ConstantPercentage(100),
+                               duckdb::BoundLimitNode(), limit.estimated_cardinality) {
+        children.push_back(limit);
+    }
+
+    [[nodiscard]] duckdb::OrderPreservationType SourceOrder() const override {
+        return duckdb::OrderPreservationType::FIXED_ORDER;
+    }
+
+    void BuildPipelines(duckdb::Pipeline& current, duckdb::MetaPipeline& meta_pipeline) override {
+        const bool is_ordered = HasOrderedPipelines(children[0]);
+        const auto has_buffer = [&](const PhysicalOperator& node) { return HasBuffer(node, is_ordered); };
+        if (std::ranges::any_of(meta_pipeline.GetState().GetPipelineOperators(current), has_buffer)) {
+            PhysicalLimitPercent::BuildPipelines(current, meta_pipeline);
+        } else {
+            children[0].get().BuildPipelines(current, meta_pipeline);
+        }
+    }
+};
+
+class LogicalLimitBuffer final : public LogicalPassThrough {
+public:
+    using LogicalPassThrough::LogicalPassThrough;
+
+    duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& /*context*/,
+                                         duckdb::PhysicalPlanGenerator& planner) override {
+        auto& limit = planner.CreatePlan(*children[0]);
+        return limit.IsSink() ? limit : planner.Make<PhysicalLimitBuffer>(limit);
+    }
+};
 
 bool CanEndPipeline(const duckdb::LogicalOperator& node) {
     if (node.type != LOGICAL_LIMIT) {
@@ -38,14 +110,7 @@ void MaterializeLimits(OperatorPointer& plan, bool can_buffer_output) {
         MaterializeLimits(plan->children[index], CanBufferInput(*plan, index, can_buffer_output));
     }
     if (can_buffer_output && CanEndPipeline(*plan)) {
-        // A percentage is a sink that keeps its input's rows, order and bindings.
-        auto sink = duckdb::make_uniq<duckdb::LogicalLimit>(duckdb::BoundLimitNode::ConstantPercentage(100),
-                                                            duckdb::BoundLimitNode());
-        sink->types = plan->types;
-        sink->estimated_cardinality = plan->estimated_cardinality;
-        sink->has_estimated_cardinality = plan->has_estimated_cardinality;
-        sink->AddChild(std::move(plan));
-        plan = std::move(sink);
+        plan = duckdb::make_uniq<LogicalLimitBuffer>(std::move(plan));
     }
 }
 

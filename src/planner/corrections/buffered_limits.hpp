@@ -6,7 +6,7 @@
 namespace splitplan {
 
 /// A streaming limit ends its pipeline without the FinalExecute of the operators after it, such as filters, joins and
-/// partial aggregates. This materializes the result of each limit that such an operator can follow.
+/// partial aggregates. This materializes the result of each limit that such an operator follows with a buffer.
 void MaterializeInnerLimits(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

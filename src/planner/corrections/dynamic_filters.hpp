@@ -1,12 +1,13 @@
-// Removes the run-time scan filters of DuckDB 1.4.3's joins and top-n operators.
+// Removes the run-time scan filters that DuckDB 1.4.3 pushes too far.
 #pragma once
 
 #include "planner/corrections/pass_context.hpp"
 
 namespace splitplan {
 
-/// Such a filter passes LIMIT, top-n and DISTINCT ON, which then choose among the wrong rows. A scan in another
-/// pipeline can also start before the filter is reset, and apply that of the previous execution or iteration.
-void RemoveDynamicFilters(const PassContext& context, OperatorPointer& plan);
+/// Removes the filter of a join or top-n operator if it can pass a limit or a sink. LIMIT, top-n and DISTINCT ON would
+/// choose among the wrong rows. A scan below a sink can start before the filter is reset, and apply that of the
+/// previous execution or iteration.
+void RemoveUnsafeDynamicFilters(const PassContext& context, OperatorPointer& plan);
 
 }  // namespace splitplan

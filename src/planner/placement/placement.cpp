@@ -5,6 +5,7 @@
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_set_operation.hpp>
+#include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include <algorithm>
 #include <ranges>
@@ -104,6 +105,22 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const PlacementOption
     }
     if (has_client_function || has_copies) {
         PruneUnusedColumns(binder.context, *plan);
+    }
+}
+
+/// A join or a top-N operator resets its filter on a scan when it starts. A scan that feeds an upload or has moved into
+/// a CTE can run before that, and would apply the filter of the previous execution or iteration.
+void RemoveUnorderedDynamicFilter(duckdb::LogicalOperator& node) {
+    const auto has_unordered_input = [&] {
+        return ContainsOperator(*node.children[0], [](duckdb::LogicalOperator& input) {
+            return input.type == LOGICAL_CTE_REF || FindRemoteTable(input) != nullptr;
+        });
+    };
+    if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&node); join != nullptr && has_unordered_input()) {
+        join->filter_pushdown.reset();
+    }
+    if (node.type == LOGICAL_TOP_N && has_unordered_input()) {
+        node.Cast<duckdb::LogicalTopN>().dynamic_filter.reset();
     }
 }
 
@@ -232,6 +249,7 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& 
     plan->ResolveOperatorTypes();
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         node.estimated_cardinality = node.EstimateCardinality(binder.context);
+        RemoveUnorderedDynamicFilter(node);
     });
     PlanCutter(binder, *plan, options, make_bridge).CutSubtree(plan, nullptr);
 }
