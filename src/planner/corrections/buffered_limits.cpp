@@ -22,7 +22,8 @@ using enum duckdb::LogicalOperatorType;
 /// Returns true only if Pipeline::IsOrderDependent reaches a limit above `node` in each of its pipelines.
 bool HasOrderedPipelines(const duckdb::PhysicalOperator& node) {
     using enum duckdb::OrderPreservationType;
-    if (node.OperatorOrder() == NO_ORDER) {
+    // A positional join is a source that also continues its left input's pipeline.
+    if (node.OperatorOrder() == NO_ORDER || node.type == duckdb::PhysicalOperatorType::POSITIONAL_JOIN) {
         return false;
     }
     if (node.IsSource()) {
