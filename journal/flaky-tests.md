@@ -132,7 +132,8 @@ pass, whereas 6 fail if that node runs background tasks.
 ## A run that never ended
 
 One CI run reported 4,879 of 4,883 tests, none failed, and reached the limit of 90 minutes. Its log had only dots. The suite takes 34 minutes even at a
-load average of 130, so one pytest process was probably blocked with four tests pending. **The cause is unknown.** By the scheduling rule of pytest-xdist,
+load average of 130, so one pytest process was probably blocked with four tests pending. **The cause is unknown.** A slow machine is not excluded:
+a later run was much slower, with about 30% steal time. By the scheduling rule of pytest-xdist,
 the blocked test was the fourth from the end of its module, or near the end of one that a short module followed. A model audited the suite for unbounded waits.
 
 | Suspect | Evidence | Change |
@@ -144,6 +145,6 @@ the blocked test was the fourth from the end of its module, or near the end of o
 
 A test that runs for 20 minutes now prints every thread's stack and fails. It skips its teardown, so its cluster keeps running.
 
-In the run at a load of 130, `test_load_of_many_wide_partitions` exceeded its 900 s, and the load of
+In the run at a load of 130, `test_load_of_many_wide_partitions` [exceeded its 900 s](bug-wide_partitions_load_slowly.md), and the load of
 `test_large_load_commits_beside_writer_on_another_coordinator` ended with a retryable error. That test did not print the error, and passed on a quarter of one core.
 Both limits are unchanged.
