@@ -8,6 +8,9 @@
 
 **Fix.** The suspension applies only while the process uses a fifth of a core or more.
 
+**Open.** The test passed in two whole runs and then failed 29 times in a row on the same machine, twice with an earlier commit. The coordinator used 0.7 to 1.6 cores
+during the pauses, probably for stopping and waking its threads, and so counted as busy. No further fix was tried, and the test's timeout is an expected failure.
+
 **Cost.** A repeated diversion starts 2 s later than the first.
 
 **Test.** `tests/bugs/promises/test_starved_coordinator_keeps_clients.py`. It is the tester's case without its two skips for a loaded machine,
