@@ -38,7 +38,7 @@ test: build $(PEER_STAMP) $(RELEASE_STAMPS)
 test-sanitizers: build build-sanitizer-address build-sanitizer-thread
 	env SPLITPLAN_SANITIZERS="address thread" pytest -n $$(((${JOB_COUNT} + 1) / 2)) tests/unit
 	env ninja -C build/address -j $(JOB_COUNT) lib/splitplan.duckdb_extension
-	env SPLITPLAN_CLIENT_SANITIZER=address pytest tests/cluster/test_client_lifecycle.py
+	env SPLITPLAN_CLIENT_SANITIZER=address pytest tests/client/test_client_lifecycle.py
 
 build-sanitizer-%: $(ENVIRONMENT_STAMP)
 	env $(CONFIGURE) -B build/$* -DSANITIZER=$*

@@ -1,6 +1,6 @@
 # The baseline commit
 
-**`6ee051b33375496f4209d30e479dd35a2ca8b65d`** is the first commit on which `tests/cluster/test_freight.py` was seen to
+**`6ee051b33375496f4209d30e479dd35a2ca8b65d`** is the first commit on which `tests/benchmarks/test_freight.py` was seen to
 pass: ten queries equal to plain DuckDB, with a writer, 32 clients and worker kills. Later versions are measured against
 it.
 

@@ -36,9 +36,9 @@ Single runs on 32 shared cores at a load average of about 40.
 Wrong guess: etcd allows one learner, so two concurrent `MemberAdd` calls were expected to give one quick refusal.
 Instead one call got no answer and ran into its 2 s timeout.
 
-`tests/cluster/test_catalog_members.py` leaves a write on one member only and checks that the other two serve nothing.
+`tests/catalog/test_catalog_members.py` leaves a write on one member only and checks that the other two serve nothing.
 
 ## Roles after a crash
 
-A marker file alone cannot tell a learner from a voter. See [one](bug-learner_marker_loses_catalog_write.md) and
-[another](bug-crash_after_rejoin_blocks_catalog.md) consequence, and their fixes.
+A marker file alone cannot tell a learner from a voter. See [one](bugs/learner_marker_loses_catalog_write.md) and
+[another](bugs/crash_after_rejoin_blocks_catalog.md) consequence, and their fixes.

@@ -1,13 +1,13 @@
 # The client under the sanitizers
 
-**Method.** `tests/cluster/test_client_lifecycle.py` runs a Python process with the instrumented extension and the
+**Method.** `tests/client/test_client_lifecycle.py` runs a Python process with the instrumented extension and the
 preloaded runtime, against a real cluster. Four threads open connections and cursors with 1 or 4 DuckDB threads. They run
 hybrid joins and a `PIVOT`, leave results and `BEGIN` blocks open, interrupt running and idle statements, fail statements,
 close a connection from another thread during a fetch, and close it. Python, DuckDB and gRPC are not instrumented.
 
 ```sh
 make build-sanitizer-address TARGETS=lib/splitplan.duckdb_extension
-SPLITPLAN_CLIENT_SANITIZER=address SPLITPLAN_WORKLOAD="7 6" pytest tests/cluster/test_client_lifecycle.py  # seed, rounds
+SPLITPLAN_CLIENT_SANITIZER=address SPLITPLAN_WORKLOAD="7 6" pytest tests/client/test_client_lifecycle.py  # seed, rounds
 ```
 
 The `thread` extension links only with an empty `absl::Mutex::Dtor`, as in `tests/unit/sanitizer_defaults.cpp`, which we

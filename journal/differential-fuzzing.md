@@ -26,7 +26,7 @@ The one reported failure has no remote operator; plain DuckDB with two threads r
 **Serialization does not preserve casts.** DuckDB casts the column of an `IN`, `ANY` or `ALL` subquery to `TIMESTAMPTZ`
 in UTC, but a deserialized cast is bound again and uses the session's time zone. We first saw this as a defect of DuckDB in
 which the cluster was right, and left it. That made a result depend on where a table lives. The client now
-[uses the session's time zone too](bug-subquery_casts_in_utc.md). It occurred in 5 of 105,000 queries, so a run of a few thousand would probably have missed it.
+[uses the session's time zone too](bugs/subquery_casts_in_utc.md). It occurred in 5 of 105,000 queries, so a run of a few thousand would probably have missed it.
 
 **The bridge evaluates local inputs that plain DuckDB skips.** DuckDB cannot evaluate `BETWEEN` on a struct or list in a
 filter, but never tries if the other side of the join is empty. We now split it into two comparisons. Another failing
@@ -50,7 +50,7 @@ equalled only unoptimized DuckDB's. 740 were skipped because plain DuckDB failed
 At 67f7421, 400 queries per seed gave no mismatch: 17,954 results were equal, 9 equalled only unoptimized DuckDB's, and 329 were skipped.
 Seeds 55000 to 55015 had also passed, on a source with [wrong answers and crashes under `TRY`](try-defects.md). A small generator
 for that class, with NULLs and invalid values in each column and a comparison of errors, failed on 51 of 700 queries at e4723bc.
-It is now `tests/sql/test_fallible_expressions.py`.
+It is now `tests/sql/expressions/test_fallible_expressions.py`.
 
 ## Seeds 59000 to 59023
 
@@ -133,13 +133,13 @@ aggregate. The generator had changed, so the two runs have different queries.
 ## The campaign of 0.2.0
 
 Seeds 32000 to 32023 found nothing in 9,600 queries. Seeds 32100 to 32115 found
-[regular_expression_bound_has_no_rank](bug-regular_expression_bound_has_no_rank.md). At `dcbe34a`, seeds 33000 to 33075 reported two queries of seed 33035. The
+[regular_expression_bound_has_no_rank](bugs/regular_expression_bound_has_no_rank.md). At `dcbe34a`, seeds 33000 to 33075 reported two queries of seed 33035. The
 generator and the oracles are unchanged, so that seed still reports them.
 
 | Query | Difference | Explanation |
 |---|---|---|
 | 220 | One row, where 2.0.1 has four; 1.4.3 gives no result to compare | `date_trunc('day', timestamp)` is a `DATE` in 1.4.3, so a `time_bucket` of 5 hours returns that day. The anti join alone gives the same row on local copies. The whole query was not checked further. |
-| 247 | No match, where both versions have some | A `TIMESTAMPTZ` is tested with `IN` against a `TIMESTAMP` subquery, which both versions [convert in UTC](bug-subquery_casts_in_utc.md). The equality join of the same columns has no match in plain DuckDB either. |
+| 247 | No match, where both versions have some | A `TIMESTAMPTZ` is tested with `IN` against a `TIMESTAMP` subquery, which both versions [convert in UTC](bugs/subquery_casts_in_utc.md). The equality join of the same columns has no match in plain DuckDB either. |
 
 At `dc6ea34`, seeds 34000 to 34075 reported four queries.
 

@@ -27,10 +27,10 @@ named the faulty pass, and its source gave the cause. `disabled_optimizers` is n
 | The ASOF operator drops an anti join's rows that have a NULL key or no partition on the right | Use a regular anti join, which is equivalent | |
 | `nth_value(x, n ORDER BY ...)` tests `n < frame_width` | Return `last_value` if the frame has exactly `n` values | |
 | With an argument order that is a prefix of the window's, ranks come from row positions | Prepend a constant key, which selects the general algorithm | |
-| The sort below a window decodes a partition column from its sort key, so a column with a collation becomes its collation key | Give [every sort key](bug-added_sort_changes_values.md) the binary collation; the binder has applied the requested ones | Dropping the collation, which lets `default_collation` apply |
+| The sort below a window decodes a partition column from its sort key, so a column with a collation becomes its collation key | Give [every sort key](bugs/added_sort_changes_values.md) the binary collation; the binder has applied the requested ones | Dropping the collation, which lets `default_collation` apply |
 | `date_trunc` copies the nullability of its unit, so `count` counts the NULLs of an outer join | Remove its statistics callback | |
 | The binder merges `count(DISTINCT x)` with `count(DISTINCT x COLLATE NOCASE)`, because collations do not affect type equality | Tag the argument when the call is bound | A pass, which sees only the merged call |
-| The binder replaces [a second reference to a grouped select item](bug-alias_and_position_key_is_42.md) with 42 | Detect it in a pass, merge the keys of the parsed statement, and rebind | Rewriting the plan, whose readers are bound as `INTEGER` |
+| The binder replaces [a second reference to a grouped select item](bugs/alias_and_position_key_is_42.md) with 42 | Detect it in a pass, merge the keys of the parsed statement, and rebind | Rewriting the plan, whose readers are bound as `INTEGER` |
 
 **Duplicate groups.** We had recorded duplicate groups above a `ROLLUP` as an unstable oracle, and skipped such queries. The cause is
 general. A chunk of one row whose keys are constant vectors has a constant hash, which makes the hash table's vector of partition

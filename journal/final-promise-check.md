@@ -13,7 +13,7 @@ accepted every `SNAPSHOT_EXPIRED`.
 ## Promises and their evidence
 
 *History* is a rule of `tests/fault/checker.py`. *Tried* means run as a user on a local cluster for this entry. Files are
-under `tests/cluster` or `tests/sql`, without their `test_` prefix; they were matched to promises by their tests' names.
+under `tests/`, without their `test_` prefix; they were matched to promises by their tests' names.
 
 | Source | Promise | Evidence |
 |---|---|---|
@@ -356,7 +356,7 @@ results, errors, downloads and the labels in the uploaded bytes. They ran again 
 
 The wrong answers and crashes came from [three defects of DuckDB's `TRY`](try-defects.md). Following each to every component that
 evaluates a user's expression found two kinds of data loss in `load`. One defect needs a NULL and an invalid value in the same
-vector, and the columns of the earlier tests had no NULLs. The random expressions became `tests/sql/test_fallible_expressions.py`.
+vector, and the columns of the earlier tests had no NULLs. The random expressions became `tests/sql/expressions/test_fallible_expressions.py`.
 
 Agreement with plain DuckDB nearly hid the last defect. Both returned no rows for `TRY(chr(c)) IS NULL` on a Parquet file, and
 3,006 on a table with the same rows. `--replace-where` reads Parquet too, and deleted the wrong rows.

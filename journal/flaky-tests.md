@@ -145,6 +145,6 @@ the blocked test was the fourth from the end of its module, or near the end of o
 
 A test that runs for 20 minutes now prints every thread's stack and fails. It skips its teardown, so its cluster keeps running.
 
-In the run at a load of 130, `test_load_of_many_wide_partitions` [exceeded its 900 s](bug-wide_partitions_load_slowly.md), and the load of
+In the run at a load of 130, `test_load_of_many_wide_partitions` [exceeded its 900 s](bugs/wide_partitions_load_slowly.md), and the load of
 `test_large_load_commits_beside_writer_on_another_coordinator` ended with a retryable error. That test did not print the error, and passed on a quarter of one core.
 Both limits are unchanged.

@@ -10,9 +10,9 @@ byte counts. This check uses queries written without reading `src/`, and decodes
 | Check | File |
 |---|---|
 | Values, types, order and the download bound on the socket | `tests/sql/test_retail_queries.py` |
-| Decoded uploads and plans, `EXPLAIN`, `keys_only` | `tests/sql/test_uploaded_bytes.py` |
-| Six kinds of key, 0 to 300,000 keys | `tests/cluster/test_key_sets.py` |
-| Download guard, backpressure, `LIMIT` | `tests/cluster/test_downloads.py` |
+| Decoded uploads and plans, `EXPLAIN`, `keys_only` | `tests/privacy/test_uploaded_bytes.py` |
+| Six kinds of key, 0 to 300,000 keys | `tests/placement/test_key_sets.py` |
+| Download guard, backpressure, `LIMIT` | `tests/downloads/test_downloads.py` |
 
 `tests/sql/retail/` has six remote tables (995,120 rows, string keys, no clustering) and nine local files. 101 queries were
 written before the first run; four were added with the fixes. Every download bound is at most 160,000 bytes, and a control

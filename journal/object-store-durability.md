@@ -15,7 +15,7 @@
 | Make Garage fail the write | Also chosen. Garage misses the error of `write` but checks that of `fsync`, so a preloaded library repeats the first from the second. The write quorum then counts only complete blocks. Delete this part with Garage 2.3.0. |
 
 Deleting an object writes metadata, so the library also preallocates up to 64 MiB beyond the end of LMDB's file. With no free
-byte, a restart, a query, `table drop` and `gc` succeed in `test_object_store_disks.py`. A `load` on a full disk still
+byte, a restart, a query, `table drop` and `gc` succeed in `tests/object_store/test_disks.py`. A `load` on a full disk still
 repeats its upload for most of a minute before it fails.
 
 Three alternating runs, with one Garage node, on 32 shared cores at a load average of about 30. The new build also replaces
@@ -38,11 +38,11 @@ tables, on all nodes because each only pushes its entries, and then the node's b
 on a large store was not measured.
 
 - An empty resync queue is no criterion, because the queue also holds checks that are due later. The workers' states are used, with
-  [further evidence](bug-interrupted_catch_up_counts_as_complete.md).
+  [further evidence](bugs/interrupted_catch_up_counts_as_complete.md).
 - An empty list of block errors is none either. An interrupted upload can refer to blocks that no node received, and a block that all
   replicas lack would keep every host from becoming ready. Both kinds are ignored.
 - A host with data catches up from the peers that run, so that it can restart during another host's outage. Its status
-  [fails until it has copied from all](bug-replaced_disk_held_last_replica.md). An empty disk needs all peers.
+  [fails until it has copied from all](bugs/replaced_disk_held_last_replica.md). An empty disk needs all peers.
 
 ## Lost content
 

@@ -21,7 +21,7 @@ row back, and compared the batches with a list of acknowledgements kept on a dis
 
 Garage stays. The simulated disk persists all earlier creates and renames at any fsync, as ext4's journal does, so this
 run says nothing about the unsynced parent directories on a file system without that property. The launcher's library
-[syncs them](bug-block_directories_are_not_synced.md).
+[syncs them](bugs/block_directories_are_not_synced.md).
 
 ## The main job on the same machines
 

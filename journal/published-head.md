@@ -16,7 +16,7 @@ The swap also stores the parent's record as "published". The committer publishes
 it acknowledges. Queries read the published head, which is fresh enough for P3, because nothing later has been acknowledged or read.
 This costs one more catalog write per commit. Garbage collection must still see the swapped head, since the swap deregisters the writer.
 
-Each part has a test in `tests/cluster/test_throttled_object_store.py`. We did not measure the effect on query latency.
+Each part has a test in `tests/object_store/test_throttling.py`. We did not measure the effect on query latency.
 
 **A wrong guess.** The first version still stalled. To detect a catalog that restarted with old disks, a coordinator compared the sum of its
 connection attempts to all members, and verified the head whenever that changed. Looking for the leader opens connections, and so does

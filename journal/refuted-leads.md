@@ -4,11 +4,11 @@ A model checked these leads. "Read" means that it ran nothing for that lead.
 
 | Lead | Why it does not hold | Evidence |
 |---|---|---|
-| A backup with a live pin records the fingerprints of later batches | Only batches below the horizon get fingerprints, and the pin holds the horizon. An [expired pin](bug-backup_refuses_later_batch.md) was a bug. | The control in `test_backup_refuses_later_batch.py` |
+| A backup with a live pin records the fingerprints of later batches | Only batches below the horizon get fingerprints, and the pin holds the horizon. An [expired pin](bugs/backup_refuses_later_batch.md) was a bug. | The control in `tests/backup/test_restored_backup_accepts_later_batch.py` |
 | A delayed duplicate of `ClearDatabase` erases history | The deletion requires a random request key, which it deletes, and the restore's leadership. | Read |
 | `catalog restore` reuses table ids under running coordinators | A table's id is the snapshot id of its creation or rollback, and a restore continues after the last recorded snapshot. | Read |
 | After `backup restore`, a reused table id gives a wrong scan or a wrong cached column | `ScanResolver` compares the table's name, its schema version and each column's id, name and type. `CommitPrefetcher` can keep an outdated schema, but a cache key includes the column's type, so it only wastes a load. | Read |
-| `ProbePositions` compares positions and not content, so a collection trusts a stale head | A stale head needs a restart of the catalog, after which `VerifyCatalog` compares the head's record by content, before any collection ([record](bug-old_catalog_with_stale_replicas.md)). | Read |
+| `ProbePositions` compares positions and not content, so a collection trusts a stale head | A stale head needs a restart of the catalog, after which `VerifyCatalog` compares the head's record by content, before any collection ([record](bugs/old_catalog_with_stale_replicas.md)). | Read |
 | `deploy generate` accepts a changed bucket | It does, but coordinators refuse a bucket that does not hold the catalog's database, before any write or collection. | Read |
 | The file cache keeps a read that raced a rewrite | An entry is stored only if the file's version is the same after the scan. The racing query itself can see a mixture, as in plain DuckDB. The three reported mismatches were not repeated. | Read |
 | `ResidentMemory::WaitForDecoders` holds its CPU slot | It does, but `ReclaimStalledSlots` frees the slot after 25 to 50 ms. | Read |

@@ -64,7 +64,7 @@ to at most a million keys; scale factor 30 was not run again.
 - The dense aggregation's hash table of sparse cells became a direct-mapped cache, which needs no probing or growth. With 2^16 slots, o03 took 596 ms and t30 667; with 2^18, 722 and 482.
   Before, they took 663 and 495. The cache has 2^17 slots, and stays because it is simpler, not because it is faster.
 - Our indexed join in place of DuckDB's hash join for integer keys took 15 to 17 ms against 19 to 23, for 274,000 rows. It cannot spill, so a large task would run twice. Not kept.
-- The differential fuzzer passed 3,000 queries while every exchanged state failed to deserialize: it generates none of those aggregates. `tests/cluster/test_analytic_plans.py` covers them.
+- The differential fuzzer passed 3,000 queries while every exchanged state failed to deserialize: it generates none of those aggregates. `tests/execution/test_analytic_plans.py` covers them.
 
 ## Remaining gaps
 

@@ -23,7 +23,7 @@ have restored that prefix without an error and lost acknowledged commits (P1). T
 |---|---|
 | Keep the node silent until it has caught up | Garage synchronizes over the port on which it answers, and we know of no learner state. |
 | Tell operators to replace one disk at a time | The sequence needs only one replaced disk. |
-| Confirm absence at every endpoint | Chosen. Objects are immutable, so only absence can be stale in a read, and B's endpoint reads B's replica. A listing can also have [deleted keys](bug-deleted_record_in_listing_blocks_restore.md). |
+| Confirm absence at every endpoint | Chosen. Objects are immutable, so only absence can be stale in a read, and B's endpoint reads B's replica. A listing can also have [deleted keys](bugs/deleted_record_in_listing_blocks_restore.md). |
 
 A `NoSuchKey` is now repeated at every endpoint. A restore, and a commit that does not find its segments, use the union
 of all endpoints' listings. An unreachable endpoint makes the error `UNAVAILABLE`. Successful requests cost nothing more.
@@ -39,4 +39,4 @@ showed no difference.
 ## Remaining risk
 
 B's own replica is almost always among the first two to answer B, but Garage does not promise it. For a stale catalog together
-with two stale replicas, see [the later fix](bug-old_catalog_with_stale_replicas.md).
+with two stale replicas, see [the later fix](bugs/old_catalog_with_stale_replicas.md).

@@ -42,5 +42,5 @@ a `TRY` is exempt now.
 The first fix for loads added an optimizer extension to the `DBConfig` with which the database is opened. It compiled and had no
 effect, because DuckDB does not copy that field. Only the regression test showed it.
 
-`tests/sql/test_fallible_expressions.py` compares errors as well as results on 400 random queries. All four of its seeds fail
+`tests/sql/expressions/test_fallible_expressions.py` compares errors as well as results on 400 random queries. All four of its seeds fail
 at b798aaf.

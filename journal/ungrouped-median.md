@@ -18,6 +18,6 @@ A grouped median keeps the blocking window, because DuckDB streams only windows 
 
 The 70 million values took 117 s on 512 MiB workers, in one run on a loaded machine. The price is a second sort. The
 blocking window took 48 s with 3 GiB, but the two were not timed under the same conditions. Computing the total in its own
-stage would avoid that sort, and was not measured. `tests/cluster/test_worker_memory.py` has the query.
+stage would avoid that sort, and was not measured. `tests/memory/test_worker_memory.py` has the query.
 
 Integers with few distinct values use [histograms](value-summaries.md) instead.

@@ -4,16 +4,20 @@ import json
 import os
 import subprocess
 import time
+from collections import ChainMap
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import duckdb
 import psutil
 
 import splitplan
 from splitplan.connection import quote_literal as quote_literal
+
+if TYPE_CHECKING:
+    import pytest
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("SPLITPLAN_BUILD_DIRECTORY", REPOSITORY_ROOT / "build"))
@@ -75,21 +79,40 @@ def list_open_paths(pid: int) -> list[Path]:
 
 
 class LocalCluster:
-    """Drives `splitplan cluster` on `data_directory`. `up_arguments` are passed to every `cluster up`."""
+    """Drives `splitplan cluster` on `data_directory`. `up_arguments` are passed to every `cluster up`.
+
+    `create_table` keeps its files in `directory`, which is private only to a cluster from `create_cluster`.
+    """
 
     def __init__(self, data_directory: Path, *up_arguments: object) -> None:
         self.data_directory = data_directory
+        self.directory = data_directory.parent
         self.up_arguments = up_arguments
         self.endpoint = ""
         self.token = ""
         self.expected_crash_count = 0
+        self.command_timeout_seconds = 1800
         self.processes: list[dict[str, Any]] = []
+        self.state: dict[str, Any] = {}
+        self.environment_overrides: dict[str, str] = {}
 
-    def start_processes(self) -> None:
-        """Starts every process that is not running."""
-        self.run_command("cluster", "up", "--data-dir", self.data_directory, *self.up_arguments)
-        state = json.loads((self.data_directory / "cluster.json").read_text())
-        self.endpoint, self.token, self.processes = state["endpoint"], state["token"], state["processes"]
+    @property
+    def environment(self) -> ChainMap[str, str]:
+        """The environment of this cluster's commands. An assignment to a key changes `environment_overrides`."""
+        credentials = {"SPLITPLAN_ENDPOINT": self.endpoint, "SPLITPLAN_TOKEN": self.token}
+        return ChainMap(self.environment_overrides, credentials, dict(os.environ))
+
+    def start_processes(self, *options: object) -> None:
+        """Starts every process that is not running. `options` follow `up_arguments`."""
+        self.run_command("cluster", "up", "--data-dir", self.data_directory, *self.up_arguments, *options)
+        self.read_state()
+
+    def read_state(self) -> None:
+        """Reads cluster.json, and points commands at its endpoint and token."""
+        self.state = json.loads((self.data_directory / "cluster.json").read_text())
+        self.endpoint, self.token, self.processes = self.state["endpoint"], self.state["token"], self.state["processes"]
+        for name in ("SPLITPLAN_ENDPOINT", "SPLITPLAN_TOKEN"):
+            self.environment_overrides.pop(name, None)
 
     def stop_processes(self) -> None:
         """Raises if a server has crashed, which its restart would otherwise hide from the test."""
@@ -137,12 +160,12 @@ class LocalCluster:
                 wait_until(lambda: not client.execute("FROM splitplan_queries()").fetchall())
 
     def get_environment(self) -> dict[str, str]:
-        return {**os.environ, "SPLITPLAN_ENDPOINT": self.endpoint, "SPLITPLAN_TOKEN": self.token}
+        return dict(self.environment)
 
     def run_command(self, *arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs `splitplan` against this cluster. `options` are passed to subprocess.run."""
         command = [str(BINARY_PATH), *map(str, arguments)]
-        options = {"env": self.get_environment(), "timeout": 1800, **options}
+        options = {"env": self.get_environment(), "timeout": self.command_timeout_seconds, **options}
         result = subprocess.run(command, capture_output=True, text=True, check=False, **options)
         if check and result.returncode != 0:
             raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stderr}")
@@ -169,6 +192,50 @@ class LocalCluster:
 
     def connect_client(self, **config: Any) -> duckdb.DuckDBPyConnection:
         return connect_warehouse(self.endpoint, self.token, **config)
+
+    def connect(self, token: str | None = None) -> duckdb.DuckDBPyConnection:
+        """Attaches the warehouse as `wh` without the Python package, and with the product's default settings."""
+        os.environ["SPLITPLAN_TOKEN"] = token or self.state["token"]
+        connection = connect_plain_duckdb(allow_unsigned_extensions=True)
+        connection.execute(f"LOAD '{EXTENSION_PATH}'")
+        connection.execute(f"ATTACH 'splitplan:{self.state['endpoint']}' AS wh")
+        return connection
+
+    def create_table(self, name: str, query: str, *load_options: object) -> Path:
+        """Loads the result of `query` as wh.<name>, and returns the path of the Parquet file that holds it."""
+        path = self.directory / f"{name}.parquet"
+        connect_plain_duckdb().execute(f"COPY ({query}) TO '{path}'")
+        self.run_command("load", name, path, "--create", *load_options)
+        return path
+
+    def connect_oracle(self) -> duckdb.DuckDBPyConnection:
+        """Returns plain DuckDB with every table of `create_table` under `wh`."""
+        connection = connect_plain_duckdb()
+        connection.execute("ATTACH ':memory:' AS wh")
+        for path in self.directory.glob("*.parquet"):
+            connection.execute(f"""CREATE TABLE wh."{path.stem}" AS FROM '{path}'""")
+        return connection
+
+
+def create_cluster(directory: Path) -> LocalCluster:
+    """Returns a cluster that is not started, with its data and its input files under `directory`."""
+    cluster = LocalCluster(directory / "cluster")
+    cluster.command_timeout_seconds = 300
+    return cluster
+
+
+@contextmanager
+def manage_clusters(tmp_path_factory: "pytest.TempPathFactory") -> Iterator[Callable[..., LocalCluster]]:
+    """Yields a function that starts a cluster with the given options of `cluster up`. Stops them all on exit."""
+    with ExitStack() as stack:
+
+        def start_cluster(*options: object) -> LocalCluster:
+            cluster = create_cluster(tmp_path_factory.mktemp("warehouse"))
+            stack.callback(cluster.stop_processes)
+            cluster.start_processes(*options)
+            return cluster
+
+        yield start_cluster
 
 
 @contextmanager

@@ -36,8 +36,8 @@ class DeployedHost(LocalCluster):
         self.ca_path = generated_directory / "ca.pem"
         self.bundle_path = generated_directory / "hosts" / f"{name}.json"
 
-    def start_processes(self) -> None:
-        self.run_command("deploy", "up", "--bundle", self.bundle_path, "--data-dir", self.data_directory)
+    def start_processes(self, *options: object) -> None:
+        self.run_command("deploy", "up", "--bundle", self.bundle_path, "--data-dir", self.data_directory, *options)
         self.read_state()
 
     def read_state(self) -> None:

@@ -1,5 +1,5 @@
 // Brings a restarted Garage node up to date, and reports missing replicas. See
-// journal/bug-interrupted_catch_up_counts_as_complete.md.
+// journal/bugs/interrupted_catch_up_counts_as_complete.md.
 #pragma once
 
 #include <filesystem>

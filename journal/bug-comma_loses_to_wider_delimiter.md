@@ -1,13 +1,0 @@
-# comma_loses_to_wider_delimiter
-
-**Found by.** An independent tester (a model) of the fix of [other_delimiter_pairs_are_guessed](bug-other_delimiter_pairs_are_guessed.md).
-
-**Symptom.** `load --create` split `route,origin|via|destination` and its rows at `|`.
-
-**Cause.** The sniffer prefers more columns, and the comma was not tested as a rival.
-
-**Fix.** All four delimiters are rivals.
-
-**Cost.** A file with `;` and the same number of commas in its header and in each of its first rows needs `--delimiter`.
-
-**Test.** `tests/bugs/lost_data/test_comma_loses_to_wider_delimiter.py`

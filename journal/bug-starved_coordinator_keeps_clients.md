@@ -1,17 +1,0 @@
-# starved_coordinator_keeps_clients
-
-**Found by.** An independent tester (a model) of the fix of [busy_coordinators_close_in_turn](bug-busy_coordinators_close_in_turn.md).
-
-**Symptom.** An idle coordinator that was starved for a second time kept its clients, and a query of 17 ms took 365 ms.
-
-**Cause.** That fix suspended the detection for an hour, whatever had caused the starvation.
-
-**Fix.** The suspension applies only while the process uses a fifth of a core or more.
-
-**Open.** The test passed in two whole runs and then failed 29 times in a row on the same machine, twice with an earlier commit. The coordinator used 0.7 to 1.6 cores
-during the pauses, probably for stopping and waking its threads, and so counted as busy. No further fix was tried, and the test's timeout is an expected failure.
-
-**Cost.** A repeated diversion starts 2 s later than the first.
-
-**Test.** `tests/bugs/promises/test_starved_coordinator_keeps_clients.py`. It is the tester's case without its two skips for a loaded machine,
-and with the pauses and timeout of `tests/fault/test_whole_hosts.py`.
