@@ -1,4 +1,4 @@
-cmake_minimum_required(VERSION 3.29)
+cmake_minimum_required(VERSION 4.0)
 project(splitplan VERSION 0.2.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -8,6 +8,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)
+set(CMAKE_UNITY_BUILD_RELOCATABLE ON)  # Lets checkouts share their ccache entries.
 set(CMAKE_LINKER_TYPE MOLD)
 set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
@@ -55,8 +57,8 @@ include(cmake/module.cmake)
 add_subdirectory(proto)
 
 # A module can depend only on modules that precede it in this list.
-foreach(module base rpc object_store catalog storage dispatch bridge scan planner icu containment ingest worker coordinator
-        extension cli)
+foreach(module base rpc object_store catalog storage transport bridge scan plan duckdb_compat pruning placement staging
+        icu containment ingest scheduler query worker write views coordinator extension deploy cli)
     add_subdirectory(src/${module})
 endforeach()
 

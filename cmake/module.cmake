@@ -5,6 +5,8 @@ add_custom_target(unit_tests)
 #
 # MODULES lists the splitplan modules that it depends on, LIBRARIES the external ones. Each module has its own include
 # root, so including a header of a module that is not a dependency fails to compile.
+#
+# Several sources share a translation unit, so a name in an anonymous namespace must be unique within its module.
 function(add_module name)
     cmake_parse_arguments(MODULE "" "" "MODULES;LIBRARIES" ${ARGN})
     list(TRANSFORM MODULE_MODULES PREPEND splitplan_)
@@ -21,7 +23,7 @@ function(add_module name)
     file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
     list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
     add_library(splitplan_${name} STATIC ${sources} CMakeLists.txt)
-    set_target_properties(splitplan_${name} PROPERTIES LINKER_LANGUAGE CXX)
+    set_target_properties(splitplan_${name} PROPERTIES LINKER_LANGUAGE CXX UNITY_BUILD ON)
     target_include_directories(splitplan_${name} PUBLIC ${include_root})
     target_link_libraries(splitplan_${name} PUBLIC ${MODULE_MODULES} ${MODULE_LIBRARIES})
 
@@ -30,7 +32,7 @@ function(add_module name)
         add_executable(${name}_test ${test_sources} ${PROJECT_SOURCE_DIR}/tests/unit/sanitizer_defaults.cpp)
         target_link_options(${name}_test PRIVATE LINKER:--export-dynamic-symbol=__?san_default_*)
         add_dependencies(unit_tests ${name}_test)
-        set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+        set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests UNITY_BUILD ON)
         target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
         target_link_libraries(${name}_test PRIVATE splitplan_${name} GTest::gmock_main)
     endif()

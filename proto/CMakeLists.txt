@@ -1,5 +1,6 @@
 file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
 add_library(splitplan_proto STATIC)
+set_target_properties(splitplan_proto PROPERTIES UNITY_BUILD ON)
 target_link_libraries(splitplan_proto PUBLIC protobuf::libprotobuf gRPC::grpc++)
 target_include_directories(splitplan_proto SYSTEM PUBLIC ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
@@ -13,4 +14,6 @@ foreach(proto_file ${proto_files})
                 --grpc_out=${CMAKE_BINARY_DIR}/generated
                 --plugin=protoc-gen-grpc=$<TARGET_FILE:gRPC::grpc_cpp_plugin> ${proto_file})
     target_sources(splitplan_proto PRIVATE ${outputs})
+    # Unlike the services, the messages of different files have equal file-local names.
+    set_source_files_properties(${prefix}.pb.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endforeach()

@@ -101,7 +101,7 @@ def retail_directory(cluster, tmp_path_factory):
 def client(cluster):
     """Stock DuckDB with the cluster attached as `wh`."""
     with cluster.connect_client(threads=4, uses_result_cache=True) as connection:
-        yield connection
+        yield connection.execute("SET GLOBAL splitplan_verify_passes = true")
 
 
 @pytest.fixture

@@ -2,4 +2,4 @@ add_executable(compaction_simulator EXCLUDE_FROM_ALL simulator.cpp)
 target_link_libraries(compaction_simulator PRIVATE splitplan_storage CLI11::CLI11)
 
 add_executable(merge_benchmark EXCLUDE_FROM_ALL merge_benchmark.cpp)
-target_link_libraries(merge_benchmark PRIVATE splitplan_worker CLI11::CLI11)
+target_link_libraries(merge_benchmark PRIVATE splitplan_write CLI11::CLI11)

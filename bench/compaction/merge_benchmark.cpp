@@ -10,7 +10,7 @@
 #include "ingest/temporary_directory.hpp"
 #include "object_store/directory_object_store.hpp"
 #include "storage/segment_store.hpp"
-#include "worker/compaction/segment_merge.hpp"
+#include "write/compaction/segment_merge.hpp"
 
 namespace splitplan {
 namespace {

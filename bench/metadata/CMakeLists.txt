@@ -4,4 +4,4 @@ target_link_libraries(metadata_benchmark PRIVATE splitplan_storage CLI11::CLI11)
 
 add_executable(dispatch_benchmark dispatch_benchmark.cpp)
 set_target_properties(dispatch_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
-target_link_libraries(dispatch_benchmark PRIVATE splitplan_coordinator CLI11::CLI11)
+target_link_libraries(dispatch_benchmark PRIVATE splitplan_query CLI11::CLI11)

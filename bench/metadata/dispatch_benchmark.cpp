@@ -3,7 +3,7 @@
 #include <iostream>
 
 #include "base/thread.hpp"
-#include "coordinator/execution/task_requests.hpp"
+#include "query/task_requests.hpp"
 #include "storage/segment_store.hpp"
 
 namespace splitplan {

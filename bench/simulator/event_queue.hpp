@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "dispatch/worker_status.hpp"
+#include "transport/worker_status.hpp"
 
 namespace splitplan {
 

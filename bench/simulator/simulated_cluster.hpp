@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "coordinator/cache/cache_warmer.hpp"
-#include "coordinator/scheduler/admission_controller.hpp"
+#include "query/cache/cache_warmer.hpp"
+#include "scheduler/admission_controller.hpp"
 #include "simulator/simulated_worker.hpp"
 #include "simulator/simulation.hpp"
 

@@ -1,7 +1,7 @@
 // Drives one QueryScheduler with simulated calls, as QueryExecutor does with real ones.
 #pragma once
 
-#include "coordinator/scheduler/query_scheduler.hpp"
+#include "scheduler/query_scheduler.hpp"
 #include "simulator/simulated_cluster.hpp"
 
 namespace splitplan {

@@ -59,7 +59,7 @@ Json RunCreate(const CLI::App& command, ObjectStore& repository) {
     return FormatResult(CreateBackup(database, repository, check));
 }
 
-Json RunRestore(const CLI::App& command, ObjectStore& repository) {
+Json RunBackupRestore(const CLI::App& command, ObjectStore& repository) {
     const proto::NodeConfig config = ReadNodeConfig(command);
     ChannelPool channels(config.security());
     Catalog catalog(config.catalog(), channels);
@@ -88,7 +88,7 @@ CLI::App* AddBackupAction(CLI::App& backup, const std::string& name, const std::
 void AddBackupCommand(CLI::App& app) {
     auto* backup = app.add_subcommand("backup", "Create and restore backups")->require_subcommand(1);
     auto* create = AddBackupAction(*backup, "create", "Copy the latest snapshot, incrementally", RunCreate);
-    auto* restore = AddBackupAction(*backup, "restore", "Copy a backup into an empty cluster", RunRestore);
+    auto* restore = AddBackupAction(*backup, "restore", "Copy a backup into an empty cluster", RunBackupRestore);
     auto* verify =
         AddBackupAction(*backup, "verify", "Check every object of a backup against its checksums", RunVerify);
     AddBackupAction(*backup, "list", "List the backup ids, oldest first", RunList);

@@ -5,8 +5,8 @@
 #include "base/json_file.hpp"
 #include "base/logging.hpp"
 #include "base/shutdown_signal.hpp"
-#include "cli/catalog_member/member_supervisor.hpp"
 #include "cli/commands.hpp"
+#include "deploy/catalog_member/member_supervisor.hpp"
 #include "storage/catalog_restore.hpp"
 #include "storage/database.hpp"
 
@@ -24,7 +24,7 @@ void AddRunCommand(CLI::App& catalog) {
     });
 }
 
-void RunRestore(const proto::NodeConfig& config) {
+void RunCatalogRestore(const proto::NodeConfig& config) {
     ChannelPool channels(config.security());
     Catalog catalog(config.catalog(), channels);
     const RestoreResult result =
@@ -41,7 +41,7 @@ void AddRestoreCommand(CLI::App& catalog) {
     auto* command = catalog.add_subcommand("restore", "Rebuild a lost or outdated catalog from the object store");
     const auto* path =
         command->add_option("--config", "A coordinator's configuration file")->type_name("FILE")->required();
-    command->callback([path] { RunRestore(ReadJsonFile<proto::NodeConfig>(path->as<std::string>())); });
+    command->callback([path] { RunCatalogRestore(ReadJsonFile<proto::NodeConfig>(path->as<std::string>())); });
 }
 
 }  // namespace

@@ -9,9 +9,9 @@
 #include "base/file.hpp"
 #include "base/json_file.hpp"
 #include "cli/commands.hpp"
-#include "cli/launcher/garage_node.hpp"
-#include "cli/launcher/local_cluster.hpp"
-#include "cli/launcher/process_table.hpp"
+#include "deploy/launcher/garage_node.hpp"
+#include "deploy/launcher/local_cluster.hpp"
+#include "deploy/launcher/process_table.hpp"
 
 namespace splitplan {
 namespace {
@@ -74,7 +74,7 @@ void AddSettingOptions(CLI::App& command, proto::NodeConfig& settings, google::p
         ->type_name("FILE");
 }
 
-void AddUpCommand(CLI::App& cluster) {
+void AddClusterUpCommand(CLI::App& cluster) {
     auto* command = cluster.add_subcommand("up", "Start a cluster on loopback, or restart its missing processes");
     auto options = std::make_shared<LocalClusterOptions>();
     AddDataDirectoryOption(*command, options->data_directory);
@@ -131,7 +131,7 @@ void SetDirectoryAction(CLI::App& command, void (*action)(const std::filesystem:
 
 void AddClusterCommand(CLI::App& app) {
     auto* cluster = app.add_subcommand("cluster", "Manage the processes on this machine")->require_subcommand(1);
-    AddUpCommand(*cluster);
+    AddClusterUpCommand(*cluster);
     SetDirectoryAction(*cluster->add_subcommand("status", "Print the processes as JSON"), PrintStatus);
     SetDirectoryAction(*cluster->add_subcommand("down", "Stop the processes and keep the data"), StopCluster);
 }

@@ -15,7 +15,7 @@
 
 #include "base/file.hpp"
 #include "base/shutdown_signal.hpp"
-#include "cli/process.hpp"
+#include "deploy/process.hpp"
 
 namespace splitplan {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/json_file.hpp"
 #include "cli/commands.hpp"
-#include "cli/deployment/deployment.hpp"
-#include "cli/launcher/host_launcher.hpp"
+#include "deploy/hosts/deployment.hpp"
+#include "deploy/launcher/host_launcher.hpp"
 
 namespace splitplan {
 namespace {
@@ -23,7 +23,7 @@ void AddGenerateCommand(CLI::App& deploy) {
     });
 }
 
-void AddUpCommand(CLI::App& deploy) {
+void AddDeployUpCommand(CLI::App& deploy) {
     auto* command = deploy.add_subcommand("up", "Start this host's processes, or restart the missing ones");
     const auto* bundle_file = command->add_option("--bundle", "This host's bundle")->type_name("FILE")->required();
     const auto* directory = command->add_option("--data-dir", "Directory of this host's data, configuration and logs")
@@ -45,7 +45,7 @@ void AddUpCommand(CLI::App& deploy) {
 void AddDeployCommand(CLI::App& app) {
     auto* deploy = app.add_subcommand("deploy", "Set up a cluster on several machines")->require_subcommand(1);
     AddGenerateCommand(*deploy);
-    AddUpCommand(*deploy);
+    AddDeployUpCommand(*deploy);
 }
 
 }  // namespace splitplan

@@ -10,7 +10,7 @@
 #include "base/logging.hpp"
 #include "base/shutdown_signal.hpp"
 #include "cli/commands.hpp"
-#include "cli/launcher/haproxy_config.hpp"
+#include "deploy/launcher/haproxy_config.hpp"
 
 namespace splitplan {
 namespace {

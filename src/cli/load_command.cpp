@@ -52,7 +52,7 @@ void ParseColumnTypes(const std::vector<std::string>& assignments, TableOptions&
 }
 
 /// Spill files can be as large as the input, so an interrupted load must not leave them behind.
-void ExitOnShutdownSignal(const std::filesystem::path& directory, const std::string& retry_advice) {
+void RemoveDirectoryOnShutdownSignal(const std::filesystem::path& directory, const std::string& retry_advice) {
     WaitForShutdownSignal();
     std::error_code ignored_error;
     // Other threads create and remove files until the directory is gone, which makes an attempt fail.
@@ -93,7 +93,7 @@ void RunLoad(LoadArguments arguments) {
         std::format("repeat it with --batch-id {} to load the rows exactly once", arguments.load.batch_id);
     const TemporaryDirectory directory(arguments.temporary_directory.empty() ? std::filesystem::temp_directory_path()
                                                                              : arguments.temporary_directory);
-    StartThread(ExitOnShutdownSignal, directory.GetPath(), retry_advice).detach();
+    StartThread(RemoveDirectoryOnShutdownSignal, directory.GetPath(), retry_advice).detach();
 
     try {
         CommandConnection connection(arguments.client);

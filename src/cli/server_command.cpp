@@ -6,10 +6,10 @@
 #include "cli/commands.hpp"
 #include "cli/crash_restart.hpp"
 #include "cli/metrics_server.hpp"
-#include "cli/process.hpp"
+#include "cli/worker_process.hpp"
 #include "coordinator/coordinator.hpp"
+#include "deploy/process.hpp"
 #include "rpc/address.hpp"
-#include "worker/worker.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {

@@ -19,9 +19,9 @@
 #include "base/thread.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
-#include "cli/installation.hpp"
 #include "cli/result_marker.hpp"
 #include "cli/script_inspection.hpp"
+#include "deploy/installation.hpp"
 
 namespace splitplan {
 namespace {

@@ -1,1 +1,1 @@
-add_module(coordinator MODULES dispatch icu ingest containment planner scan storage)
+add_module(coordinator MODULES views)

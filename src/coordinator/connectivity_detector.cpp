@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr auto kRoundInterval = 2s;
 /// Allows for one retransmission of the SYN.
 constexpr auto kConnectionTimeout = 2s;
-constexpr auto kPeerTimeout = 5s;
+constexpr auto kConnectivityTimeout = 5s;
 constexpr size_t kMaxProbedAddressCount = 4;
 /// Every round but the first fails on an address that the peer has just reached, so the end of an outage cannot count.
 constexpr uint64_t kMinFailedRoundCount = 3;
@@ -90,8 +90,9 @@ bool ConnectivityDetector::CompareConnectivity() {
     }
     const NodeDescription& peer = peers[peer_index_ % peers.size()];
     try {
-        const auto response = CallUnaryMethod(channels_.GetChannel(peer.address), peer.name,
-                                              &proto::ConnectivityService::Stub::ProbeConnectivity, {}, kPeerTimeout);
+        const auto response =
+            CallUnaryMethod(channels_.GetChannel(peer.address), peer.name,
+                            &proto::ConnectivityService::Stub::ProbeConnectivity, {}, kConnectivityTimeout);
         worker_probe_.SetPreferredAddress(response.worker_address());
         object_store_probe_.SetPreferredAddress(response.object_store_endpoint());
         return true;

@@ -10,18 +10,19 @@
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership_service.hpp"
 #include "catalog/partition_detector.hpp"
-#include "coordinator/admin/admin_service.hpp"
+#include "coordinator/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
 #include "coordinator/connectivity_detector.hpp"
-#include "coordinator/history/history_service.hpp"
-#include "coordinator/history/view_advice_service.hpp"
-#include "coordinator/query/query_service.hpp"
+#include "coordinator/query_service.hpp"
 #include "coordinator/starvation_detector.hpp"
-#include "coordinator/views/view_service.hpp"
-#include "coordinator/write/manifest_service.hpp"
-#include "coordinator/write/write_service.hpp"
-#include "dispatch/worker_client.hpp"
+#include "query/history/history_service.hpp"
 #include "rpc/server.hpp"
+#include "transport/worker_client.hpp"
+#include "views/advice/view_advice_service.hpp"
+#include "views/maintenance/view_tasks.hpp"
+#include "views/view_service.hpp"
+#include "write/manifest_service.hpp"
+#include "write/write_service.hpp"
 
 namespace splitplan {
 namespace {
@@ -109,11 +110,8 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
                          .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
                              environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
                          }});
-    const WorkerAccess workers{.directory = worker_directory,
-                               .channels = channels,
-                               .pool = worker_pool,
-                               .result_storage = environment.result_storage,
-                               .planner_options = limits.planner_options};
+    const WorkerAccess workers{
+        .directory = worker_directory, .queries = environment.resources, .cover_new_segments = CoverNewSegments};
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));

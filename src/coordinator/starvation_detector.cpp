@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPeerTimeout = 1s;
+constexpr auto kStarvationReportTimeout = 1s;
 /// Each return of a coordinator that is still starved delays some queries.
 constexpr auto kRecoveryDuration = 3s;
 /// A coordinator's own load delays its threads too. The peer that receives its clients then looks starved in turn, and
@@ -35,7 +35,7 @@ bool StarvationDetector::DetectStarvation(std::vector<NodeDescription> coordinat
         try {
             const auto delay =
                 CallUnaryMethod(channels_.GetChannel(peer.address), peer.name,
-                                &proto::SchedulingDelayService::Stub::GetSchedulingDelay, {}, kPeerTimeout);
+                                &proto::SchedulingDelayService::Stub::GetSchedulingDelay, {}, kStarvationReportTimeout);
             if (delay.is_serving() && monitor_.IsStarved(std::chrono::microseconds(delay.microseconds()))) {
                 recovery_time_ = std::chrono::steady_clock::now() + kRecoveryDuration;
             }

@@ -1,4 +1,4 @@
-add_module(extension MODULES scan planner ingest LIBRARIES absl::flat_hash_map)
+add_module(extension MODULES scan placement ingest LIBRARIES absl::flat_hash_map)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS decimal_correction.py)
 file(READ decimal_correction.py python_source)

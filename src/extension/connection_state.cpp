@@ -6,6 +6,8 @@
 #include <duckdb/planner/extension_callback.hpp>
 
 #include "base/error.hpp"
+#include "duckdb_compat/group_key_merging.hpp"
+#include "duckdb_compat/variable_binding.hpp"
 #include "extension/catalog/pivot_labels.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
@@ -13,8 +15,6 @@
 #include "extension/csv_fallback/date_casts.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/file_cache/pipe_registry.hpp"
-#include "extension/group_key_merging.hpp"
-#include "extension/variable_binding.hpp"
 
 namespace splitplan {
 namespace {

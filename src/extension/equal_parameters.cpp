@@ -7,9 +7,9 @@
 #include <duckdb/planner/planner.hpp>
 
 #include "base/error.hpp"
+#include "duckdb_compat/variable_binding.hpp"
 #include "extension/connection_state.hpp"
-#include "extension/variable_binding.hpp"
-#include "planner/placement/subexpressions.hpp"
+#include "plan/subexpressions.hpp"
 
 namespace splitplan {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <exception>
 
-#include "extension/variable_binding.hpp"
+#include "duckdb_compat/variable_binding.hpp"
 
 namespace splitplan {
 

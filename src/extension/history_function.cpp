@@ -16,8 +16,6 @@ namespace {
 using duckdb::LogicalType;
 using duckdb::Value;
 
-Value MakeOptionalText(const std::string& text) { return text.empty() ? Value(LogicalType::VARCHAR) : Value(text); }
-
 Value MakeTextList(const google::protobuf::RepeatedPtrField<std::string>& texts) {
     return Value::LIST(LogicalType::VARCHAR, duckdb::vector<Value>(texts.begin(), texts.end()));
 }

@@ -5,6 +5,9 @@
 #include <duckdb/planner/expression/bound_parameter_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include "duckdb_compat/collated_arguments.hpp"
+#include "duckdb_compat/plan_preparation.hpp"
+#include "duckdb_compat/repeated_group_keys.hpp"
 #include "extension/bridge/bridge_download.hpp"
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/kept_rows.hpp"
@@ -20,16 +23,14 @@
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
-#include "planner/corrections/collated_arguments.hpp"
-#include "planner/corrections/repeated_group_keys.hpp"
-#include "planner/placement/client_function_pullup.hpp"
-#include "planner/placement/folded_labels.hpp"
-#include "planner/placement/in_list_filters.hpp"
-#include "planner/placement/local_statistics.hpp"
-#include "planner/placement/placement.hpp"
-#include "planner/placement/remote_table.hpp"
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_preparation.hpp"
+#include "placement/client_function_pullup.hpp"
+#include "placement/folded_labels.hpp"
+#include "placement/in_list_filters.hpp"
+#include "placement/local_statistics.hpp"
+#include "placement/placement.hpp"
+#include "plan/pass_runner.hpp"
+#include "plan/remote_table.hpp"
+#include "plan/subexpressions.hpp"
 
 namespace splitplan {
 namespace {
@@ -84,15 +85,17 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
         }
     });
     if (state->is_bound_to_remote_table) {
+        RestartPassTrace(input.context);
+        const PassRunner runner(input.context);
         EqualParameters::InspectBoundPlan(input.context, *plan);
         state->can_fold_enum_labels = CanFoldEnumLabels(input.context, *plan);
         PreparePlan(PlanPhase::kBound, {.client = input.context, .optimizer = &input.optimizer}, plan);
-        BlockClientFilterPushdown(input.context, *plan);
+        runner.RunPass("block_client_filter_pushdown", plan, [&] { BlockClientFilterPushdown(input.context, *plan); });
         state->binds_every_column = BindsEveryColumn(*plan) || HasBoundHiddenSql(input.context);
         if (state->binds_every_column || pins->IsInPivot()) {
             RequireCurrentSchemas(input.context);
         }
-        HideLocalStatistics(input.optimizer, plan);
+        runner.RunPass("hide_local_statistics", plan, [&] { HideLocalStatistics(input.optimizer, plan); });
     }
 }
 
@@ -128,14 +131,16 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     }
     RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
-    EnableFileCacheRecording(*plan);
+    const PassRunner runner(input.context);
+    runner.RunPass("enable_file_cache_recording", plan, [&] { EnableFileCacheRecording(*plan); });
     PlacementOptions options{.can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
     if (ConnectionState::Get(input.context)->can_fold_enum_labels) {
         options.possible_labels = CollectConstantStrings(*plan);
     }
     // A moved predicate would send its constants, which can be ENUM labels.
     if (options.possible_labels.empty()) {
-        PushFiltersBelowClientInLists(input.context, *plan);
+        runner.RunPass("push_filters_below_client_in_lists", plan,
+                       [&] { PushFiltersBelowClientInLists(input.context, *plan); });
     }
     bool has_bridge = false;
     // DESCRIBE, for example, looks a table up without scanning it, and the optimizer can remove a scan.
@@ -164,8 +169,8 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     }
     PreparePlan(PlanPhase::kExecutable, {.client = input.context}, plan);
     PreparePlan(PlanPhase::kFinal, {.client = input.context}, plan);
-    MarkBridges(*plan, has_unscanned_tables);
-    AddKeptRowCounters(plan);
+    runner.RunPass("mark_bridges", plan, [&] { MarkBridges(*plan, has_unscanned_tables); });
+    runner.RunPass("add_kept_row_counters", plan, [&] { AddKeptRowCounters(plan); });
     AnnotateExplain(*plan);
 }
 

@@ -1,6 +1,8 @@
 // The entry point that DuckDB calls on LOAD.
 #include <duckdb/main/extension/extension_loader.hpp>
 
+#include "duckdb_compat/default_casts.hpp"
+#include "duckdb_compat/variable_binding.hpp"
 #include "extension/catalog/attach_options.hpp"
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/catalog/scan_function.hpp"
@@ -13,9 +15,7 @@
 #include "extension/query_list_functions.hpp"
 #include "extension/settings.hpp"
 #include "extension/status_functions.hpp"
-#include "extension/variable_binding.hpp"
-#include "planner/corrections/default_casts.hpp"
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_leaves.hpp"
 
 extern "C" {
 

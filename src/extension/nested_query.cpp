@@ -1,8 +1,8 @@
 #include "extension/nested_query.hpp"
 
 #include "extension/client/remote_session.hpp"
-#include "planner/plan_codec.hpp"
-#include "planner/plan_statement.hpp"
+#include "plan/plan_codec.hpp"
+#include "plan/plan_statement.hpp"
 
 namespace splitplan {
 namespace {

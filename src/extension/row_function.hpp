@@ -17,4 +17,9 @@ duckdb::TableFunction MakeRowFunction(const std::string& name,
                                       const duckdb::vector<duckdb::LogicalType>& argument_types,
                                       duckdb::child_list_t<duckdb::LogicalType> columns, RowProducer produce_rows);
 
+/// Returns NULL for an empty `text`.
+inline duckdb::Value MakeOptionalText(const std::string& text) {
+    return text.empty() ? duckdb::Value(duckdb::LogicalType::VARCHAR) : duckdb::Value(text);
+}
+
 }  // namespace splitplan

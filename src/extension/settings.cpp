@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "plan/pass_runner.hpp"
 
 namespace splitplan {
 namespace {
@@ -62,6 +63,10 @@ void SetByteLimit(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb
     ShareWithCursors(context, scope, Name, value);
 }
 
+void ValidatePassNames(duckdb::ClientContext& context, duckdb::SetScope scope, duckdb::Value& value) {
+    CheckOptionalPassNames(value.IsNull() ? "" : value.ToString());
+}
+
 }  // namespace
 
 duckdb::Value GetSetting(duckdb::ClientContext& context, const std::string& name) {
@@ -92,6 +97,16 @@ void RegisterSettings(duckdb::DatabaseInstance& database) {
     config.AddExtensionOption(kStatementTimeoutName,
                               "The time after which a statement's remote work is cancelled; 0: the cluster's default",
                               duckdb::LogicalType::DOUBLE, duckdb::Value::DOUBLE(0), ValidateTimeout);
+    // These are NULL by default, so that a plan does not carry them.
+    config.AddExtensionOption(kDisabledPassesSettingName,
+                              "The optional planner passes and fast paths to turn off, separated by commas",
+                              duckdb::LogicalType::VARCHAR, duckdb::Value(), ValidatePassNames);
+    config.AddExtensionOption(kTracePassesSettingName,
+                              "Whether splitplan_last_passes() lists the time and the result of each planner pass",
+                              duckdb::LogicalType::BOOLEAN);
+    config.AddExtensionOption(kVerifyPassesSettingName,
+                              "Whether the plan's column references are checked after each planner pass",
+                              duckdb::LogicalType::BOOLEAN);
 }
 
 UploadPolicy GetUploadPolicy(duckdb::ClientContext& context) {

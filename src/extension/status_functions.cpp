@@ -5,14 +5,13 @@
 #include "extension/profile_tree.hpp"
 #include "extension/row_function.hpp"
 #include "extension/settings.hpp"
+#include "plan/pass_runner.hpp"
 
 namespace splitplan {
 namespace {
 
 using duckdb::LogicalType;
 using duckdb::Value;
-
-Value MakeOptionalText(const std::string& text) { return text.empty() ? Value() : Value(text); }
 
 duckdb::TableFunction MakeLastQueryFunction() {
     duckdb::child_list_t<LogicalType> columns = {{"snapshot_id", LogicalType::BIGINT}};
@@ -59,6 +58,19 @@ std::vector<ValueRow> ListLastProfile(duckdb::ClientContext& context, const Valu
     return rows;
 }
 
+std::vector<ValueRow> ListLastPasses(duckdb::ClientContext& context, const ValueRow& /*arguments*/) {
+    std::vector<ValueRow> rows;
+    const auto append_rows = [&](const char* site, const std::vector<proto::PassRecord>& records) {
+        for (const proto::PassRecord& record : records) {
+            rows.push_back({Value(site), Value(record.name()), Value::UBIGINT(record.nanoseconds()),
+                            MakeOptionalText(record.plan())});
+        }
+    };
+    append_rows("client", GetPassTrace(context));
+    append_rows("coordinator", ConnectionState::Get(context)->GetLastStatistics().value_or(QueryStatistics()).passes);
+    return rows;
+}
+
 std::vector<ValueRow> ListSnapshots(duckdb::ClientContext& context, const ValueRow& arguments) {
     auto& catalog = RemoteCatalog::Get(context, arguments[0].ToString());
     auto& transaction = RemoteTransaction::Get(context, catalog);
@@ -93,6 +105,12 @@ void RegisterStatusFunctions(duckdb::ExtensionLoader& loader) {
                                              {"cpu_microseconds", LogicalType::BIGINT},
                                              {"details", LogicalType::VARCHAR}},
                                             ListLastProfile));
+    loader.RegisterFunction(MakeRowFunction("splitplan_last_passes", {},
+                                            {{"site", LogicalType::VARCHAR},
+                                             {"pass_name", LogicalType::VARCHAR},
+                                             {"nanoseconds", LogicalType::BIGINT},
+                                             {"plan", LogicalType::VARCHAR}},
+                                            ListLastPasses));
     loader.RegisterFunction(MakeRowFunction(kSnapshotsFunctionName, {LogicalType::VARCHAR},
                                             {{"snapshot_id", LogicalType::BIGINT},
                                              {"committed_at", LogicalType::TIMESTAMP_TZ},

@@ -12,4 +12,4 @@ target_compile_options(vendored_icu PRIVATE -w -g0 -fvisibility=hidden
 set_target_properties(vendored_icu PROPERTIES CXX_STANDARD 17 EXPORT_COMPILE_COMMANDS OFF)
 target_link_libraries(vendored_icu PRIVATE duckdb)
 
-add_module(icu MODULES planner LIBRARIES vendored_icu)
+add_module(icu MODULES plan LIBRARIES vendored_icu)

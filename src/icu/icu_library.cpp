@@ -4,8 +4,8 @@
 #include <icu_extension.hpp>
 
 #include "base/error.hpp"
-#include "planner/icu_version.hpp"
-#include "planner/plan_codec.hpp"
+#include "plan/icu_version.hpp"
+#include "plan/plan_codec.hpp"
 
 namespace splitplan {
 namespace {

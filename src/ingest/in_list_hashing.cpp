@@ -8,7 +8,7 @@
 #include <cmath>
 
 #include "bridge/column_bounds.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 namespace {

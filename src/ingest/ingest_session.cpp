@@ -9,10 +9,10 @@
 #include <duckdb/storage/buffer/buffer_pool.hpp>
 
 #include "base/file.hpp"
+#include "duckdb_compat/plan_preparation.hpp"
 #include "ingest/compressed_input.hpp"
 #include "ingest/in_list_hashing.hpp"
-#include "planner/placement/deferred_errors.hpp"
-#include "planner/plan_preparation.hpp"
+#include "plan/deferred_errors.hpp"
 
 namespace splitplan {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "planner/sql_quoting.hpp"
+#include "plan/sql_quoting.hpp"
 
 namespace splitplan {
 

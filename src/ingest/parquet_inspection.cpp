@@ -26,7 +26,7 @@ using duckdb::LogicalTypeId;
 using duckdb_parquet::Encoding;
 using duckdb_parquet::SchemaElement;
 
-constexpr const char* kReaderName = "read_physical_parquet";
+constexpr const char* kPhysicalReaderName = "read_physical_parquet";
 constexpr int32_t kMaxDecimalWidth = 38;
 
 enum class LossyType : uint8_t {
@@ -243,12 +243,12 @@ void ScanParquetFiles(duckdb::ClientContext& context, duckdb::TableFunctionInput
 
 void RegisterPhysicalReader(IngestSession& session) {
     duckdb::ExtensionLoader loader(*session.GetDatabase().instance, "splitplan");
-    if (loader.TryGetTableFunction(kReaderName)) {
+    if (loader.TryGetTableFunction(kPhysicalReaderName)) {
         return;
     }
-    duckdb::TableFunctionSet functions(kReaderName);
+    duckdb::TableFunctionSet functions(kPhysicalReaderName);
     for (auto function : loader.GetTableFunction("read_parquet").functions.functions) {
-        function.name = kReaderName;
+        function.name = kPhysicalReaderName;
         function.function = ScanParquetFiles;
         function.get_multi_file_reader = [](const duckdb::TableFunction&) { return PhysicalFileReader().Copy(); };
         functions.AddFunction(std::move(function));

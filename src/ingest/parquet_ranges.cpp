@@ -15,7 +15,7 @@ using duckdb::LogicalTypeId;
 using duckdb::ParquetColumnSchema;
 using duckdb_parquet::FileMetaData;
 using duckdb_parquet::SchemaElement;
-using PhysicalType = duckdb_parquet::Type;
+using ParquetType = duckdb_parquet::Type;
 
 /// Inclusive bounds of the physical values.
 struct ValueRange {
@@ -40,7 +40,7 @@ int64_t GetUnitsPerDay(duckdb::ParquetExtraTypeInfo unit) {
 
 /// Returns nullopt if every physical value is valid, or is checked when it is decoded.
 std::optional<ValueRange> FindValueRange(const ParquetColumnSchema& leaf, const SchemaElement& element) {
-    if (element.type != PhysicalType::INT32 && element.type != PhysicalType::INT64 &&
+    if (element.type != ParquetType::INT32 && element.type != ParquetType::INT64 &&
         leaf.type.id() != LogicalTypeId::DECIMAL) {
         return std::nullopt;
     }

@@ -78,7 +78,7 @@ std::string FormatFloat(Float number) {
 }
 
 template <typename Integer>
-std::string FormatDecimal(std::string_view bytes) {
+std::string FormatVariantDecimal(std::string_view bytes) {
     const auto scale = ConsumeNumber<uint8_t>(bytes);
     std::string text = duckdb::hugeint_t(ConsumeNumber<Integer>(bytes)).ToString();
     const bool is_negative = text.starts_with('-');
@@ -108,11 +108,11 @@ std::string FormatPrimitive(PrimitiveType type, std::string_view bytes) {
         case PrimitiveType::kFloat:
             return FormatFloat(ConsumeNumber<float>(bytes));
         case PrimitiveType::kDecimal4:
-            return FormatDecimal<int32_t>(bytes);
+            return FormatVariantDecimal<int32_t>(bytes);
         case PrimitiveType::kDecimal8:
-            return FormatDecimal<int64_t>(bytes);
+            return FormatVariantDecimal<int64_t>(bytes);
         case PrimitiveType::kDecimal16:
-            return FormatDecimal<duckdb::hugeint_t>(bytes);
+            return FormatVariantDecimal<duckdb::hugeint_t>(bytes);
         case PrimitiveType::kString: {
             const auto size = ConsumeNumber<uint32_t>(bytes);
             return FormatString(ConsumeBytes(bytes, size));
@@ -167,7 +167,7 @@ const Value* FindField(const Value& group, std::string_view name) {
     return nullptr;
 }
 
-std::string_view GetBytes(const Value* value) {
+std::string_view GetValueBytes(const Value* value) {
     if (value == nullptr || value->type().id() != LogicalTypeId::BLOB) {
         ThrowMalformedVariant();
     }
@@ -196,13 +196,13 @@ public:
     std::optional<std::string> DecodeGroup(const Value& group) {
         const Value* value = FindField(group, "value");
         const Value* typed_value = FindField(group, "typed_value");
-        remaining_value_count_ += value == nullptr ? 0 : GetBytes(value).size();
+        remaining_value_count_ += value == nullptr ? 0 : GetValueBytes(value).size();
         if (typed_value == nullptr) {
-            return value == nullptr ? std::nullopt : std::optional(DecodeValue(GetBytes(value), 0));
+            return value == nullptr ? std::nullopt : std::optional(DecodeValue(GetValueBytes(value), 0));
         }
         const auto& type = typed_value->type();
         if (type.id() == LogicalTypeId::STRUCT) {
-            JsonFields fields = value == nullptr ? JsonFields() : DecodeObject(GetBytes(value), 0);
+            JsonFields fields = value == nullptr ? JsonFields() : DecodeObject(GetValueBytes(value), 0);
             for (size_t index = 0; const Value& field : duckdb::StructValue::GetChildren(*typed_value)) {
                 const std::string& key = duckdb::StructType::GetChildName(type, index++);
                 if (auto text = DecodeGroup(field); text && !fields.emplace(key, std::move(*text)).second) {
@@ -295,7 +295,8 @@ void DecodeVariants(duckdb::DataChunk& arguments, duckdb::ExpressionState& /*sta
         }
         try {
             duckdb::FlatVector::GetData<duckdb::string_t>(result)[row] = duckdb::StringVector::AddString(
-                result, VariantDecoder(GetBytes(FindField(group, "metadata"))).DecodeGroup(group).value_or("null"));
+                result,
+                VariantDecoder(GetValueBytes(FindField(group, "metadata"))).DecodeGroup(group).value_or("null"));
         } catch (const Error& error) {
             throw duckdb::InvalidInputException(arguments.GetValue(1, row).ToString() +
                                                 std::string(error.GetMessage()));

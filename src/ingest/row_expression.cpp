@@ -11,14 +11,14 @@
 #include <duckdb/planner/operator/logical_dummy_scan.hpp>
 
 #include "base/digest.hpp"
+#include "duckdb_compat/plan_preparation.hpp"
 #include "ingest/table_definition.hpp"
-#include "planner/determinism.hpp"
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_builder.hpp"
-#include "planner/plan_preparation.hpp"
-#include "planner/pruning/predicate_ranges.hpp"
-#include "planner/pruning/preimage.hpp"
-#include "planner/validation/allow_list.hpp"
+#include "plan/determinism.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/subexpressions.hpp"
+#include "plan/validation/allow_list.hpp"
+#include "pruning/predicate_ranges.hpp"
+#include "pruning/preimage.hpp"
 
 namespace splitplan {
 namespace {
@@ -86,7 +86,7 @@ std::vector<proto::ColumnRange> FindColumnRanges(duckdb::Binder& binder, const p
     FoldConstants(context, plan->expressions[0]);
     std::vector<proto::ColumnRange> ranges;
     for (auto [operand, values] : pruning::ExtractRanges(*plan->expressions[0])) {
-        for (; const auto call = pruning::MatchMonotonicCall(*operand); operand = call->argument) {
+        for (; const auto call = MatchMonotonicCall(*operand); operand = call->argument) {
             values = pruning::FindPreimage(context, *call, values);
         }
         const auto binding = GetReferencedBinding(*operand);

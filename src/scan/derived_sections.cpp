@@ -24,8 +24,8 @@ void ComputeSortedCodes(const ImageHeader& header, const char* head, uint64_t ro
     std::ranges::fill(codes, header.frame.null_code);
 }
 
-void ComputeValues(const ImageHeader& header, const char* head, const ImageSection& section, uint64_t first_index,
-                   std::span<uint64_t> values) {
+void ComputeSectionValues(const ImageHeader& header, const char* head, const ImageSection& section,
+                          uint64_t first_index, std::span<uint64_t> values) {
     if (section.progression_step == 0) {
         ComputeSortedCodes(header, head, first_index, values);
         return;
@@ -54,7 +54,7 @@ void ComputePages(const ImageHeader& header, const char* head, const ImageSectio
     // Each group of 8 values starts at a byte.
     for (uint64_t index = begin / section.bit_width * 8; index < end_index; index += kVectorSize) {
         const auto block = std::span(values).first(std::min(kVectorSize, end_index - index));
-        ComputeValues(header, head, section, index, block);
+        ComputeSectionValues(header, head, section, index, block);
         BitPacker(bytes.data(), section.bit_width).AppendValues(block);
         const uint64_t block_offset = index / 8 * section.bit_width;
         const uint64_t first_byte = std::max(begin, block_offset);

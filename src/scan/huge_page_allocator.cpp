@@ -140,7 +140,7 @@ private:
     size_t used_bytes_ = 0;
 };
 
-bool IsPooledSize(size_t byte_count) { return byte_count >= kMinExtentBytes && byte_count <= kMaxExtentBytes; }
+bool IsExtentSize(size_t byte_count) { return byte_count >= kMinExtentBytes && byte_count <= kMaxExtentBytes; }
 
 ExtentPool& GetExtentPool() {
     static auto* const kPool = new ExtentPool();  // Never destroyed, because other threads can outlive main.
@@ -150,7 +150,7 @@ ExtentPool& GetExtentPool() {
 }  // namespace
 
 void* AllocateOnHugePages(size_t byte_count) {
-    if (!IsPooledSize(byte_count)) {
+    if (!IsExtentSize(byte_count)) {
         return operator new(byte_count);
     }
     byte_count = hwy::RoundUpTo(byte_count, kPageBytes);
@@ -159,7 +159,7 @@ void* AllocateOnHugePages(size_t byte_count) {
 }
 
 void FreeOnHugePages(void* pointer, size_t byte_count) {
-    if (!IsPooledSize(byte_count)) {
+    if (!IsExtentSize(byte_count)) {
         operator delete(pointer);
         return;
     }

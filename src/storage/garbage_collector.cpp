@@ -81,7 +81,7 @@ std::vector<IncompleteUpload> TryListUploads(ObjectStore& object_store) {
 }
 
 /// Returns the keys of the objects and of the `uploads` whose writers can no longer commit.
-std::vector<std::string> ListCandidates(Database& database, const std::vector<IncompleteUpload>& uploads) {
+std::vector<std::string> ListCandidateKeys(Database& database, const std::vector<IncompleteUpload>& uploads) {
     std::vector<std::string> object_keys = database.GetObjectStore().ListObjects(kDataPrefix, "");
     std::ranges::transform(uploads, std::back_inserter(object_keys), &IncompleteUpload::key);
     std::ranges::sort(object_keys);
@@ -185,7 +185,7 @@ CollectionResult CollectGarbage(Database& database, const CollectionOptions& opt
     AdvanceHorizon(database, options);
     ReachFaultPoint("collection.before_listing");
     const auto uploads = TryListUploads(database.GetObjectStore());
-    std::vector<std::string> object_keys = ListCandidates(database, uploads);
+    std::vector<std::string> object_keys = ListCandidateKeys(database, uploads);
 
     ReachFaultPoint("collection.before_marking");
     const SnapshotPointer horizon = PinHorizon(database);

@@ -12,7 +12,7 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kMaxBuildBytes = uint64_t{1} << 30;
-constexpr size_t kMaxInputCount = 256;
+constexpr size_t kMaxViewInputCount = 256;
 constexpr size_t kMaxBuildInputCount = 4096;
 
 struct MergeLimits {
@@ -79,7 +79,7 @@ private:
 };
 
 /// Maps bounds to numbers in the same order.
-double GetPosition(const proto::Bound& bound, size_t prefix_size) {
+double GetBoundPosition(const proto::Bound& bound, size_t prefix_size) {
     auto position = static_cast<double>(bound.integer());
     for (int exponent = 0; const char byte : bound.text() | std::views::drop(prefix_size)) {
         exponent -= CHAR_BIT;
@@ -118,8 +118,8 @@ void LocateKeys(Candidates& candidates, uint32_t column_id) {
     for (Candidate& candidate : candidates) {
         const proto::ColumnRange& range = GetRange(candidate.segment->column_ranges(), column_id);
         if (range.minimum().value_case() == range.maximum().value_case()) {
-            candidate.first_key = GetPosition(range.minimum(), prefix_size);
-            candidate.last_key = GetPosition(range.maximum(), prefix_size);
+            candidate.first_key = GetBoundPosition(range.minimum(), prefix_size);
+            candidate.last_key = GetBoundPosition(range.maximum(), prefix_size);
         }
     }
 }
@@ -228,7 +228,7 @@ private:
         for (const Candidate& candidate : candidates) {
             size.row_count += candidate.segment->row_count();
             size.byte_count += candidate.segment->byte_count();
-            if (!groups.empty() && groups.back().size() < kMaxInputCount && size.row_count <= limits.row_count &&
+            if (!groups.empty() && groups.back().size() < kMaxViewInputCount && size.row_count <= limits.row_count &&
                 size.byte_count <= limits.byte_count && can_link(groups.back().back(), candidate)) {
                 links.LinkParts(groups.back().back().part_index, candidate.part_index);
             } else {

@@ -1,4 +1,4 @@
-add_module(worker MODULES storage dispatch planner icu scan ingest containment)
+add_module(worker MODULES storage transport staging icu scan ingest containment)
 
 # -O2 vectorizes only loops with a constant trip count.
 set_source_files_properties(operators/accumulator.cpp operators/dense_aggregate.cpp operators/lookup_join.cpp
@@ -13,4 +13,4 @@ target_include_directories(scan_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(scan_benchmark PRIVATE splitplan_worker CLI11::CLI11)
 
 # Stage plans can hold joins that only the worker's operators execute.
-target_link_libraries(planner_test PRIVATE splitplan_worker)
+target_link_libraries(staging_test PRIVATE splitplan_worker)

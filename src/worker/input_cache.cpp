@@ -4,7 +4,7 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
-#include "planner/plan_codec.hpp"
+#include "plan/plan_codec.hpp"
 #include "rpc/upload_size.hpp"
 #include "scan/vector_memory.hpp"
 #include "worker/input_source.hpp"

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "bridge/batch_buffer.hpp"
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_leaves.hpp"
 #include "scan/input_relation.hpp"
 
 namespace splitplan {

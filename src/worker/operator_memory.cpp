@@ -28,7 +28,7 @@ constexpr std::chrono::milliseconds kNewTaskCpuTime{50};
 constexpr uint64_t kConfinedPoolPercent = 75;
 constexpr uint64_t kConfinedSpillPercent = 60;
 /// Revocations depend on time, so waiting tasks poll. A task that has waited for less than this is not yet paused.
-constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::milliseconds kMemoryPollInterval{50};
 
 }  // namespace
 
@@ -82,7 +82,7 @@ void OperatorMemory::Reservation::WaitForMemory(const std::stop_token& stop_toke
             is_revoked_ = true;
             break;
         }
-        if (memory_.memory_released_.wait_for(lock, stop_token, kPollInterval, can_continue)) {
+        if (memory_.memory_released_.wait_for(lock, stop_token, kMemoryPollInterval, can_continue)) {
             break;
         }
     }
@@ -214,7 +214,7 @@ bool OperatorMemory::Reservation::ShouldConfine() const {
 }
 
 bool OperatorMemory::Reservation::IsPaused() const {
-    return wait_start_time_ && Clock::now() - *wait_start_time_ >= kPollInterval;
+    return wait_start_time_ && Clock::now() - *wait_start_time_ >= kMemoryPollInterval;
 }
 
 bool OperatorMemory::Reservation::IsShort() const {
@@ -242,8 +242,8 @@ uint64_t OperatorMemory::Reservation::GetCpuMicroseconds() const {
 bool OperatorMemory::Reservation::IsNextForGrant() const {
     // Highest response ratio next: short queries go first, and a long one's wait is proportional to its CPU time.
     const auto compute_priority = [now = Clock::now()](const Reservation& task) {
-        return std::chrono::duration<double>(now - task.wait_start_time_.value_or(now) + kPollInterval) /
-               (kPollInterval + std::chrono::microseconds(task.GetCpuMicroseconds()));
+        return std::chrono::duration<double>(now - task.wait_start_time_.value_or(now) + kMemoryPollInterval) /
+               (kMemoryPollInterval + std::chrono::microseconds(task.GetCpuMicroseconds()));
     };
     return std::ranges::none_of(memory_.large_reservations_, [&](const Reservation* task) {
         return task != this && task->wait_start_time_ && !task->is_revoked_ &&

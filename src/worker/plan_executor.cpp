@@ -8,8 +8,8 @@
 
 #include "base/file.hpp"
 #include "containment/aggregate_partitions.hpp"
-#include "planner/plan_preparation.hpp"
-#include "planner/plan_statement.hpp"
+#include "duckdb_compat/plan_preparation.hpp"
+#include "plan/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
 #include "worker/operators/memory_window.hpp"
 #include "worker/spill_file_system.hpp"

@@ -10,7 +10,7 @@
 
 #include "base/error.hpp"
 #include "icu/icu_library.hpp"
-#include "planner/plan_codec.hpp"
+#include "plan/plan_codec.hpp"
 
 namespace splitplan {
 

@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "base/memory_clearing.hpp"
+#include "duckdb_compat/plan_preparation.hpp"
 #include "storage/fault_point.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
@@ -167,7 +168,7 @@ private:
 
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         profiler_.StartPlan(context);
-        auto plan = DeserializePlan(context, stage_.request.stage().plan());
+        auto plan = DeserializeExecutablePlan(context, stage_.request.stage().plan());
         ChooseBuildSides(plan, CountPartitionedRows(task_));
         if (rewrites_skewed_join_) {
             auto row_counts = CountPartitionedRows(task_);

@@ -4,10 +4,10 @@
 
 #include "bridge/batch_stream.hpp"
 #include "catalog/membership.hpp"
-#include "dispatch/task_calls.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
 #include "scan/row_group_statistics.hpp"
+#include "transport/task_calls.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/task_runner.hpp"
 

@@ -1,8 +1,8 @@
 // The gRPC services that a worker offers to other cluster nodes.
 #pragma once
 
-#include "dispatch/task_relay.hpp"
 #include "proto/task.grpc.pb.h"
+#include "transport/task_relay.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {

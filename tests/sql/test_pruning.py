@@ -185,7 +185,7 @@ def test_derived_ranges_keep_every_matching_row(client, plain_duckdb, samples_sq
     plain_duckdb.execute(f"ATTACH ':memory:' AS wh; CREATE TABLE wh.samples AS {samples_sql}")
     plain_duckdb.execute("CREATE TABLE wh.recent AS FROM wh.samples WHERE id BETWEEN 11 AND 27")
     plain_duckdb.execute("PRAGMA disable_optimizer")
-    # Plain DuckDB casts 127.5 to -128; see src/planner/corrections/float_casts.hpp.
+    # Plain DuckDB casts 127.5 to -128; see src/duckdb_compat/float_casts.hpp.
     plain_duckdb.execute("CREATE MACRO round_to_tinyint(x) AS TRY_CAST(TRY_CAST(x AS BIGINT) AS TINYINT)")
     client.execute("CREATE OR REPLACE TEMP MACRO round_to_tinyint(x) AS TRY_CAST(x AS TINYINT)")
     for connection in (client, plain_duckdb):

@@ -9,8 +9,11 @@ import pytest
 from harness.cluster import BUILD_DIRECTORY
 
 MODULE_NAMES = sorted({path.parent.name for path in Path(__file__).parent.glob("*/*_test.cpp")})
-CONCURRENT_MODULE_NAMES = ["base", "bridge", "catalog", "coordinator", "scan", "storage", "worker"]
-SHARD_COUNTS = {"planner": 7, "worker": 10}
+CONCURRENT_MODULE_NAMES = [
+    *("base", "bridge", "catalog", "coordinator", "query", "scan"),
+    *("scheduler", "storage", "transport", "worker", "write"),
+]
+SHARD_COUNTS = {"staging": 7, "worker": 8, "write": 3}
 # These tests run on one thread, and take minutes under the thread sanitizer.
 SINGLE_THREADED_TESTS = "*ScanResultsTest*"
 

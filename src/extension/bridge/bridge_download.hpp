@@ -4,7 +4,7 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
 #include "extension/bridge/kept_rows.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

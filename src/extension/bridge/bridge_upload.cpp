@@ -7,8 +7,8 @@
 #include "extension/bridge/explain.hpp"
 #include "extension/bridge/input_timeout.hpp"
 #include "extension/settings.hpp"
-#include "planner/plan_builder.hpp"
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {

@@ -9,9 +9,9 @@
 #include <set>
 
 #include "extension/bridge/bridge_upload.hpp"
-#include "planner/placement/enum_labels.hpp"
-#include "planner/placement/folded_labels.hpp"
-#include "planner/plan_leaves.hpp"
+#include "placement/enum_labels.hpp"
+#include "placement/folded_labels.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {

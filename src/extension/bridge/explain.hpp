@@ -4,7 +4,7 @@
 #include <duckdb/execution/physical_plan_generator.hpp>
 
 #include "extension/client/query_statistics.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

@@ -5,13 +5,13 @@
 
 #include <utility>
 
+#include "duckdb_compat/plan_preparation.hpp"
 #include "extension/bridge/upload_scan.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/nested_query.hpp"
-#include "planner/placement/input_reduction.hpp"
-#include "planner/plan_leaves.hpp"
-#include "planner/plan_preparation.hpp"
-#include "planner/plan_statement.hpp"
+#include "placement/input_reduction.hpp"
+#include "plan/plan_leaves.hpp"
+#include "plan/plan_statement.hpp"
 
 namespace splitplan {
 namespace {

@@ -4,7 +4,7 @@
 #include "extension/bridge/local_input.hpp"
 #include "extension/bridge/remote_result.hpp"
 #include "extension/connection_state.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

@@ -14,15 +14,15 @@
 #include <set>
 
 #include "base/digest.hpp"
+#include "duckdb_compat/pass_through.hpp"
 #include "extension/file_cache/csv_scan.hpp"
 #include "extension/file_cache/file_version.hpp"
-#include "planner/corrections/pass_through.hpp"
-#include "planner/determinism.hpp"
-#include "planner/icu_version.hpp"
-#include "planner/placement/portability.hpp"
-#include "planner/placement/projection_map.hpp"
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/determinism.hpp"
+#include "plan/icu_version.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/portability.hpp"
+#include "plan/projection_map.hpp"
+#include "plan/subexpressions.hpp"
 #include "rpc/channel.hpp"
 
 namespace splitplan {

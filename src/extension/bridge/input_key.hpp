@@ -6,7 +6,7 @@
 
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/file_cache/parquet_files.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

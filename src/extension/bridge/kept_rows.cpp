@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "extension/bridge/bridge_download.hpp"
-#include "planner/placement/raw_downloads.hpp"
+#include "placement/raw_downloads.hpp"
 
 namespace splitplan {
 namespace {

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <memory>
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

@@ -9,11 +9,11 @@
 #include "extension/catalog/schema_validation.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
-#include "planner/icu_version.hpp"
-#include "planner/placement/anonymous_plan.hpp"
-#include "planner/placement/enum_labels.hpp"
-#include "planner/plan_codec.hpp"
-#include "planner/plan_leaves.hpp"
+#include "placement/anonymous_plan.hpp"
+#include "placement/enum_labels.hpp"
+#include "plan/icu_version.hpp"
+#include "plan/plan_codec.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {

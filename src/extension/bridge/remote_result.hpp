@@ -7,7 +7,7 @@
 
 #include "bridge/batch_codec.hpp"
 #include "extension/client/remote_query.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

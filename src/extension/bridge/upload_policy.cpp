@@ -9,8 +9,8 @@
 
 #include "base/error.hpp"
 #include "extension/settings.hpp"
-#include "planner/placement/enum_labels.hpp"
-#include "planner/placement/folded_labels.hpp"
+#include "placement/enum_labels.hpp"
+#include "placement/folded_labels.hpp"
 
 namespace splitplan {
 namespace {

@@ -1,7 +1,7 @@
 // Enforces splitplan_upload_policy.
 #pragma once
 
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

@@ -9,9 +9,9 @@
 
 #include "extension/catalog/remote_catalog.hpp"
 #include "extension/settings.hpp"
-#include "planner/placement/eager_aggregation.hpp"
-#include "planner/placement/input_join.hpp"
-#include "planner/placement/input_reduction.hpp"
+#include "placement/eager_aggregation.hpp"
+#include "placement/input_join.hpp"
+#include "placement/input_reduction.hpp"
 
 namespace splitplan {
 namespace {

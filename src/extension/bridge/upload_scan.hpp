@@ -2,7 +2,7 @@
 #pragma once
 
 #include "extension/client/remote_query.hpp"
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "planner/placement/opaque_ids.hpp"
+#include "plan/expression_identity.hpp"
 #include "scan/value_bytes.hpp"
 
 namespace splitplan {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "extension/bridge/value_store.hpp"
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 #include "scan/string_table.hpp"
 
 namespace splitplan {

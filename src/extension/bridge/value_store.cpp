@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "bridge/batch_codec.hpp"
-#include "planner/plan_codec.hpp"
+#include "plan/plan_codec.hpp"
 #include "scan/vector_memory.hpp"
 
 namespace splitplan {

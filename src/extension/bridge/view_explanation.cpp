@@ -7,9 +7,9 @@
 #include "extension/bridge/upload_policy.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/settings.hpp"
-#include "planner/placement/anonymous_plan.hpp"
-#include "planner/plan_builder.hpp"
-#include "planner/plan_leaves.hpp"
+#include "placement/anonymous_plan.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/plan_leaves.hpp"
 #include "proto/view.grpc.pb.h"
 
 namespace splitplan {

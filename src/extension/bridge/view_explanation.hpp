@@ -1,7 +1,7 @@
 // Asks the cluster which materialized views a plan would read, without running it.
 #pragma once
 
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

@@ -7,7 +7,7 @@
 #include "base/digest.hpp"
 #include "base/error.hpp"
 #include "extension/catalog/scan_function.hpp"
-#include "planner/placement/remote_table.hpp"
+#include "plan/remote_table.hpp"
 
 namespace splitplan {
 namespace {

@@ -29,8 +29,8 @@
 #include "extension/catalog/table_contents.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/nested_query.hpp"
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/subexpressions.hpp"
 
 namespace splitplan {
 namespace {

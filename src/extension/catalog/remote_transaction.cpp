@@ -5,7 +5,7 @@
 #include "extension/connection_state.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/settings.hpp"
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {

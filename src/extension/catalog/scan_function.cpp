@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
-#include "planner/placement/remote_table.hpp"
+#include "plan/remote_table.hpp"
 
 namespace splitplan {
 namespace {

@@ -15,8 +15,8 @@
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
-#include "planner/placement/remote_table.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/remote_table.hpp"
 
 namespace splitplan {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <duckdb/planner/logical_operator.hpp>
 
-#include "planner/placement/remote_fragment.hpp"
+#include "placement/remote_fragment.hpp"
 
 namespace splitplan {
 

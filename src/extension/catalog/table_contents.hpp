@@ -1,7 +1,7 @@
 // Lets another connection run a plan on the local tables as one transaction sees them.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

@@ -42,6 +42,7 @@ void QueryStatistics::AddCall(const QueryStatistics& call) {
     upload_rewrite = call.upload_rewrite.empty() ? upload_rewrite : call.upload_rewrite;
     snapshot_id = call.snapshot_id ? call.snapshot_id : snapshot_id;
     profiles.insert(profiles.end(), call.profiles.begin(), call.profiles.end());
+    passes.insert(passes.end(), call.passes.begin(), call.passes.end());
     view_decisions.insert(view_decisions.end(), call.view_decisions.begin(), call.view_decisions.end());
     for (const auto& [name, counter] : kClientCounters) {
         this->*counter += call.*counter;

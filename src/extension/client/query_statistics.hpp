@@ -22,7 +22,8 @@ struct QueryStatistics {
     std::vector<proto::QueryProfile> profiles;  ///< Of each finished call, if DuckDB profiles the statement.
 
     std::vector<proto::ViewDecision> view_decisions;
-    std::string upload_rewrite;  ///< The rewrite that reduced a large upload, if any.
+    std::vector<proto::PassRecord> passes;  ///< The coordinator's, with splitplan_trace_passes.
+    std::string upload_rewrite;             ///< The rewrite that reduced a large upload, if any.
 
     [[nodiscard]] std::string GetUploadStrategy() const { return upload_rewrite.empty() ? "relation" : upload_rewrite; }
     /// Returns the distinct names of the materialized views that were read, in order and separated by commas.

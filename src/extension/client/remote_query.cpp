@@ -317,6 +317,7 @@ void RemoteQuery::ReceiveResponse(const std::shared_ptr<grpc::Channel>& channel,
         statistics_.execution.set_retry_count(statistics_.execution.retry_count() + sent_plan_count_ - 1);
         statistics_.view_decisions.assign(response.summary().view_decisions().begin(),
                                           response.summary().view_decisions().end());
+        statistics_.passes.assign(response.summary().passes().begin(), response.summary().passes().end());
         if (response.summary().has_profile()) {
             statistics_.profiles = {response.summary().profile()};
         }

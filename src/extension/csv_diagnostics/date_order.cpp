@@ -8,7 +8,7 @@
 #include "extension/csv_diagnostics/csv_call.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "ingest/ingest_session.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 namespace {

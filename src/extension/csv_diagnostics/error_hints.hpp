@@ -5,7 +5,7 @@
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/parser/sql_statement.hpp>
 
-#include "extension/variable_binding.hpp"
+#include "duckdb_compat/variable_binding.hpp"
 
 namespace splitplan {
 

@@ -11,8 +11,8 @@
 #include <ranges>
 #include <set>
 
-#include "planner/placement/subexpressions.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
+#include "plan/subexpressions.hpp"
 
 namespace splitplan {
 namespace {
@@ -24,7 +24,7 @@ using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
 /// A text column of one scan. Each reader of a CTE and each correlated subquery has its own copy.
-struct ScannedColumn {
+struct CsvColumnOrigin {
     CsvColumnName name;
     bool is_used = false;             ///< Returned, compared or sorted without a cast.
     bool is_used_as_text = false;     ///< In a way that the date type would break.
@@ -36,9 +36,9 @@ struct ScannedColumn {
 
 /// What an expression or an operator's output column has to do with the scanned columns.
 struct Lineage {
-    ScannedColumn* column = nullptr;        ///< The column that it equals.
-    std::set<ScannedColumn*> text_sources;  ///< The columns from whose text it is computed, including `column`.
-    std::set<ScannedColumn*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
+    CsvColumnOrigin* column = nullptr;        ///< The column that it equals.
+    std::set<CsvColumnOrigin*> text_sources;  ///< The columns from whose text it is computed, including `column`.
+    std::set<CsvColumnOrigin*> cast_columns;  ///< The columns that it casts whenever it is evaluated.
 };
 
 /// Such an operator writes or prepares the rows of its children, and has no real column bindings.
@@ -174,13 +174,14 @@ public:
         ReturnColumns(plan);
         for (auto& [name, uses] : uses_) {
             const auto has_scan = [&](const auto& matches) {
-                return std::ranges::any_of(columns_, [&](const ScannedColumn& column) {
+                return std::ranges::any_of(columns_, [&](const CsvColumnOrigin& column) {
                     return column.name == name && std::invoke(matches, column);
                 });
             };
-            const auto bypasses_cast = [](const ScannedColumn& column) { return column.is_used && !column.is_cast; };
-            uses.needs_date_type = has_scan(&ScannedColumn::is_used) && !has_scan(&ScannedColumn::is_used_as_text) &&
-                                   (has_scan(&ScannedColumn::is_cast_unfiltered) || !has_scan(bypasses_cast));
+            const auto bypasses_cast = [](const CsvColumnOrigin& column) { return column.is_used && !column.is_cast; };
+            uses.needs_date_type = has_scan(&CsvColumnOrigin::is_used) &&
+                                   !has_scan(&CsvColumnOrigin::is_used_as_text) &&
+                                   (has_scan(&CsvColumnOrigin::is_cast_unfiltered) || !has_scan(bypasses_cast));
         }
         return std::move(uses_);
     }
@@ -316,7 +317,7 @@ private:
         duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
             const Lineage lineage = TraceExpression(**expression, false);
             MarkEvaluated(lineage);
-            for (const ScannedColumn* column : lineage.cast_columns) {
+            for (const CsvColumnOrigin* column : lineage.cast_columns) {
                 uses_[column->name].casts_unmatched_rows |= is_filter;
             }
             if (is_sort) {
@@ -377,14 +378,14 @@ private:
     }
 
     void RecordPivotKey(const Lineage& key, const std::vector<std::string>& label_parts) {
-        for (const ScannedColumn* column : key.text_sources) {
+        for (const CsvColumnOrigin* column : key.text_sources) {
             for (const std::string& part : label_parts) {
                 key_sources_by_label_part_[part].insert(column->name);
             }
         }
     }
 
-    void MarkCast(duckdb::BoundCastExpression& cast, ScannedColumn& column, Lineage& result) {
+    void MarkCast(duckdb::BoundCastExpression& cast, CsvColumnOrigin& column, Lineage& result) {
         CsvColumnUses& uses = uses_[column.name];
         uses.date_casts.push_back(&cast);
         result.cast_columns.insert(&column);
@@ -400,10 +401,10 @@ private:
             const bool keeps_unmatched_rows =
                 join_type != duckdb::JoinType::INNER && join_type != duckdb::JoinType::SEMI &&
                 join_type != (side == 0 ? duckdb::JoinType::RIGHT : duckdb::JoinType::LEFT);
-            for (ScannedColumn* column : keys[side].lineage.text_sources) {
+            for (CsvColumnOrigin* column : keys[side].lineage.text_sources) {
                 column->is_matched |= !keeps_unmatched_rows;
                 auto& names = uses_[column->name].joined_columns;
-                std::ranges::transform(other_columns, std::inserter(names, names.end()), &ScannedColumn::name);
+                std::ranges::transform(other_columns, std::inserter(names, names.end()), &CsvColumnOrigin::name);
                 if (other_columns.empty()) {
                     names.emplace();
                 }
@@ -424,8 +425,8 @@ private:
     }
 
     /// CASE and coalesce always evaluate only their first operand, and AND and OR can start with any operand.
-    std::set<ScannedColumn*> FindCastColumns(const Expression& expression, const std::vector<Operand>& operands) {
-        std::set<ScannedColumn*> columns;
+    std::set<CsvColumnOrigin*> FindCastColumns(const Expression& expression, const std::vector<Operand>& operands) {
+        std::set<CsvColumnOrigin*> columns;
         for (const Operand& operand : operands) {
             columns.insert(operand.lineage.cast_columns.begin(), operand.lineage.cast_columns.end());
             if (expression.type == ExpressionType::CASE_EXPR || expression.type == ExpressionType::OPERATOR_COALESCE) {
@@ -434,7 +435,7 @@ private:
         }
         if (expression.GetExpressionClass() == ExpressionClass::BOUND_CONJUNCTION) {
             for (const Operand& operand : operands) {
-                std::erase_if(columns, [&](ScannedColumn* column) {
+                std::erase_if(columns, [&](CsvColumnOrigin* column) {
                     return !operand.lineage.cast_columns.contains(column) && !IsNullTest(*operand.expression, column);
                 });
             }
@@ -442,7 +443,7 @@ private:
         return columns;
     }
 
-    bool IsNullTest(const Expression& expression, const ScannedColumn* column) {
+    bool IsNullTest(const Expression& expression, const CsvColumnOrigin* column) {
         const auto* test = dynamic_cast<const duckdb::BoundOperatorExpression*>(&expression);
         const auto* reference = test != nullptr && IsIndependentOfOperandType(*test)
                                     ? dynamic_cast<const duckdb::BoundColumnRefExpression*>(test->children[0].get())
@@ -473,7 +474,7 @@ private:
     }
 
     void MarkCompared(const Lineage& lineage) {
-        for (ScannedColumn* column : lineage.text_sources) {
+        for (CsvColumnOrigin* column : lineage.text_sources) {
             column->is_used = true;
             uses_[column->name].is_compared = true;
         }
@@ -487,7 +488,7 @@ private:
 
     /// DuckDB removes the expression of a column that nothing uses, so a cast counts only from here on.
     static void MarkEvaluated(const Lineage& lineage) {
-        for (ScannedColumn* column : lineage.cast_columns) {
+        for (CsvColumnOrigin* column : lineage.cast_columns) {
             column->is_cast = true;
             column->is_cast_unfiltered |= !column->is_filtered;
         }
@@ -497,7 +498,7 @@ private:
         for (const auto& child : node.children) {
             for (Lineage& lineage : GetLineages(*child)) {
                 lineage.text_sources.merge(lineage.cast_columns);
-                for (ScannedColumn* column : lineage.text_sources) {
+                for (CsvColumnOrigin* column : lineage.text_sources) {
                     column->is_filtered = true;
                 }
             }
@@ -507,7 +508,7 @@ private:
     void ReturnColumns(LogicalOperator& node) {
         for (const Lineage& lineage : GetLineages(node)) {
             MarkEvaluated(lineage);
-            for (ScannedColumn* column : lineage.text_sources) {
+            for (CsvColumnOrigin* column : lineage.text_sources) {
                 column->is_used = true;
             }
         }
@@ -531,10 +532,10 @@ private:
 
     /// Returns `lineages` with one new copy of each scanned column.
     std::vector<Lineage> CopyLineages(std::vector<Lineage> lineages) {
-        std::map<ScannedColumn*, ScannedColumn*> copies;
+        std::map<CsvColumnOrigin*, CsvColumnOrigin*> copies;
         for (Lineage& lineage : lineages) {
             for (auto* columns : {&lineage.text_sources, &lineage.cast_columns}) {
-                for (ScannedColumn* column : std::exchange(*columns, {})) {
+                for (CsvColumnOrigin* column : std::exchange(*columns, {})) {
                     auto& copy = copies[column];
                     copy = copy != nullptr ? copy : &columns_.emplace_back(*column);
                     columns->insert(copy);
@@ -549,7 +550,7 @@ private:
     const LogicalOperator* operator_ = nullptr;   ///< The one whose expressions are being traced.
     LabelKind label_kind_ = LabelKind::kUnknown;  ///< Of the innermost LogicalPivot above that operator.
     duckdb::LogicalPivot* pivot_ = nullptr;       ///< That LogicalPivot.
-    std::deque<ScannedColumn> columns_;
+    std::deque<CsvColumnOrigin> columns_;
     duckdb::column_binding_map_t<Lineage> lineages_;
     std::map<uint64_t, std::vector<Lineage>> cte_columns_;  ///< By table index.
     std::vector<Lineage> correlated_columns_;               ///< Of the innermost correlated subquery.

@@ -13,7 +13,7 @@
 #include "extension/file_cache/file_version.hpp"
 #include "ingest/schema_inference.hpp"
 #include "ingest/type_widening.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 namespace {

@@ -14,7 +14,7 @@
 #include "extension/connection_state.hpp"
 #include "extension/csv_fallback/column_uses.hpp"
 #include "extension/csv_fallback/csv_fallback.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 namespace {

@@ -13,8 +13,8 @@
 #include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "extension/settings.hpp"
-#include "planner/icu_version.hpp"
-#include "planner/plan_codec.hpp"
+#include "plan/icu_version.hpp"
+#include "plan/plan_codec.hpp"
 #include "rpc/channel.hpp"
 
 namespace splitplan {

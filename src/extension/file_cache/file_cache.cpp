@@ -17,7 +17,7 @@
 #include "extension/file_cache/sequential_reader.hpp"
 #include "extension/file_cache/utf16_byte_order.hpp"
 #include "ingest/compressed_input.hpp"
-#include "planner/pruning/predicate_ranges.hpp"
+#include "pruning/predicate_ranges.hpp"
 
 namespace splitplan {
 namespace {

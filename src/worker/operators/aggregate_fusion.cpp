@@ -7,9 +7,9 @@
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
-#include "planner/determinism.hpp"
-#include "planner/moments.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/determinism.hpp"
+#include "plan/moments.hpp"
+#include "plan/value_summaries.hpp"
 #include "worker/operators/dense_aggregate.hpp"
 
 namespace splitplan {

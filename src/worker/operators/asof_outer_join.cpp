@@ -8,14 +8,11 @@
 
 #include <numeric>
 
-#include "planner/staging/join_properties.hpp"
+#include "plan/join_properties.hpp"
 #include "worker/operators/skewed_joins.hpp"
 
 namespace splitplan {
 namespace {
-
-using staging::kLeftSide;
-using staging::kRightSide;
 
 constexpr auto kMaterialize = duckdb::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
 
@@ -66,8 +63,7 @@ void SetRightKeys(duckdb::LogicalComparisonJoin& join, duckdb::idx_t table_index
 }  // namespace
 
 void RewriteAsofOuterJoin(TableIndexAllocator& indexes, OperatorPointer& plan) {
-    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN ||
-        !duckdb::IsRightOuterJoin(staging::GetJoinType(*plan))) {
+    if (plan->type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN || !duckdb::IsRightOuterJoin(GetJoinType(*plan))) {
         return;
     }
     auto& asof_join = plan->Cast<duckdb::LogicalComparisonJoin>();

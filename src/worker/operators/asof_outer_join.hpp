@@ -2,7 +2,7 @@
 // first scan has left absolute pointers in them, which the second takes for offsets.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

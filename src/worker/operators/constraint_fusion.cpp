@@ -6,8 +6,8 @@
 
 #include <cmath>
 
-#include "planner/pruning/monotonic_calls.hpp"
-#include "planner/pruning/scan_ranges.hpp"
+#include "plan/monotonic_calls.hpp"
+#include "pruning/scan_ranges.hpp"
 #include "worker/operators/filter_fusion.hpp"
 
 namespace splitplan {
@@ -111,12 +111,12 @@ void FuseKeyFilter(ScanPipeline& pipeline, Slot slot, const InputRelation& input
     const duckdb::LogicalType& column_type = pipeline.GetBatch().GetType(slot);
     const duckdb::LogicalType& key_type = input.GetTypes()[key_column];
     const auto is_integer = [](const duckdb::LogicalType& type) { return type.IsIntegral() && IsIntegerOrdered(type); };
-    const int64_t units_per_day = pruning::GetUnitsPerDay(column_type);
+    const int64_t units_per_day = GetUnitsPerDay(column_type);
     if ((column_type == key_type && KeyIndex::SupportsType(key_type)) ||
         (is_integer(column_type) && is_integer(key_type))) {
         pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(input, {key_column}));
     } else if ((is_integer(column_type) && key_type.IsNumeric()) ||
-               (units_per_day > 0 && pruning::GetUnitsPerDay(key_type) > units_per_day)) {
+               (units_per_day > 0 && GetUnitsPerDay(key_type) > units_per_day)) {
         if (const auto keys = CastKeysBack(*input.GetColumn(key_column), column_type)) {
             pipeline.GetSelector().AddKeyFilter(slot, pipeline.GetKeyIndex(pipeline.AddConstantInput(*keys), {0}));
         }

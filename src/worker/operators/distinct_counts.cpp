@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "planner/expression_identity.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/expression_identity.hpp"
+#include "plan/value_summaries.hpp"
 
 namespace splitplan {
 namespace {

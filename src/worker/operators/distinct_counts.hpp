@@ -1,7 +1,7 @@
 // Lets `count(DISTINCT x)` of strings spill as `SELECT DISTINCT` does.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

@@ -12,7 +12,7 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kMaxCellCount = 1 << 17;
+constexpr uint64_t kMaxCachedCellCount = 1 << 17;
 constexpr uint64_t kMaxValueBytes = 4 << 20;
 /// Clearing this many cells costs less than evaluating one row.
 constexpr uint64_t kCellsPerRow = 32;
@@ -49,7 +49,7 @@ public:
 
     bool TryEvaluate(duckdb::Vector& output) {
         if (!cell_count_) {
-            cell_count_ = coder_.BindRowGroup(kMaxCellCount);
+            cell_count_ = coder_.BindRowGroup(kMaxCachedCellCount);
         }
         const size_t row_count = batch_.GetRowCount();
         row_count_ += row_count;

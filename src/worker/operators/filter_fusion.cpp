@@ -34,8 +34,8 @@ std::optional<IntegerRange> MatchNotNull(const Expression& expression) {
     return IntegerRange{.slot = operand.Cast<duckdb::BoundReferenceExpression>().index};
 }
 
-std::optional<IntegerRange> MatchComparison(const Expression& left, duckdb::ExpressionType comparison,
-                                            const Expression& right) {
+std::optional<IntegerRange> MatchRangeComparison(const Expression& left, duckdb::ExpressionType comparison,
+                                                 const Expression& right) {
     const auto range = MatchNotNull(left);
     const auto constant = MatchConstant(right);
     if (!range || !constant) {
@@ -64,9 +64,10 @@ std::optional<IntegerRange> MatchRange(const Expression& predicate) {
     }
     if (predicate.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON) {
         const auto& comparison = predicate.Cast<duckdb::BoundComparisonExpression>();
-        const auto range = MatchComparison(*comparison.left, type, *comparison.right);
-        return range ? range
-                     : MatchComparison(*comparison.right, duckdb::FlipComparisonExpression(type), *comparison.left);
+        const auto range = MatchRangeComparison(*comparison.left, type, *comparison.right);
+        return range
+                   ? range
+                   : MatchRangeComparison(*comparison.right, duckdb::FlipComparisonExpression(type), *comparison.left);
     }
     if (predicate.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN) {
         const auto& between = predicate.Cast<duckdb::BoundBetweenExpression>();

@@ -10,7 +10,7 @@
 
 #include "containment/aggregate_finalizers.hpp"
 #include "containment/allocation_hooks.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/value_summaries.hpp"
 #include "worker/operators/compact_sum.hpp"
 
 namespace splitplan {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "planner/value_summaries.hpp"
+#include "plan/value_summaries.hpp"
 #include "worker/operators/partitioned_group_table.hpp"
 
 namespace splitplan {

@@ -13,7 +13,7 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "planner/staging/join_properties.hpp"
+#include "plan/join_properties.hpp"
 #include "scan/vector_memory.hpp"
 #include "worker/operators/asof_outer_join.hpp"
 #include "worker/operators/join_matcher.hpp"
@@ -25,8 +25,6 @@ using duckdb::ClientContext;
 using duckdb::DataChunk;
 using duckdb::ExecutionContext;
 using duckdb::Vector;
-using staging::kLeftSide;
-using staging::kRightSide;
 
 constexpr uint64_t kIndexBytesPerRow = 80;  // Includes temporary arrays.
 /// A part of the build side takes this fraction of the memory limit. Encoding it needs up to three times as much.
@@ -520,7 +518,7 @@ bool BenefitsFromIndexes(const duckdb::LogicalOperator& join) {
 
 void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildScheduler& scheduler,
                  bool replaces_hash_joins) {
-    const bool is_required = staging::HasResidualPredicate(*plan);
+    const bool is_required = HasResidualPredicate(*plan);
     const bool is_multipass =
         context.config.force_external &&
         (plan->type == duckdb::LogicalOperatorType::LOGICAL_ANY_JOIN ||
@@ -532,7 +530,7 @@ void ReplaceJoin(ClientContext& context, OperatorPointer& plan, const BuildSched
         plan = duckdb::make_uniq<LogicalIndexedJoin>(*plan, std::move(*lookups), scheduler, is_multipass);
     } else if (is_required) {
         throw Error(ErrorCode::kInvalidPlan, "no operator can evaluate the predicate of a join of type={}",
-                    duckdb::JoinTypeToString(staging::GetJoinType(*plan)));
+                    duckdb::JoinTypeToString(GetJoinType(*plan)));
     }
 }
 

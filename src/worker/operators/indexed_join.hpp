@@ -1,7 +1,7 @@
 // A join operator for the conditions on which DuckDB compares all pairs of rows, or all pairs with equal keys.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 #include "scan/build_scheduler.hpp"
 
 namespace splitplan {

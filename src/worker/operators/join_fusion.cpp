@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "planner/determinism.hpp"
+#include "plan/determinism.hpp"
 #include "worker/operators/constraint_fusion.hpp"
 #include "worker/operators/filter_fusion.hpp"
 #include "worker/operators/indexed_join_step.hpp"
@@ -55,7 +55,7 @@ std::optional<BuildSide> MatchBuildSide(ScanPipeline& pipeline, duckdb::LogicalO
 
 /// Returns the type of the equivalent join that has the scan on the left, or INVALID if its result depends on more
 /// than one scanned row at a time.
-JoinType GetProbeJoinType(JoinType join_type, size_t scan_child_index) {
+JoinType GetScanJoinType(JoinType join_type, size_t scan_child_index) {
     switch (join_type) {
         case JoinType::INNER:
             return join_type;
@@ -177,7 +177,7 @@ bool TryFuseEquiJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& node, size
         return false;
     }
     const auto& join = node.Cast<duckdb::LogicalComparisonJoin>();
-    const JoinType join_type = GetProbeJoinType(join.join_type, scan_child_index);
+    const JoinType join_type = GetScanJoinType(join.join_type, scan_child_index);
     const bool is_correlated_mark =
         join_type == JoinType::MARK && !join.mark_types.empty() && join.conditions.size() > 1;
     if (join_type == JoinType::INVALID || is_correlated_mark || HasVolatileCondition(join)) {

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "planner/determinism.hpp"
-#include "planner/staging/join_properties.hpp"
+#include "plan/determinism.hpp"
+#include "plan/join_properties.hpp"
 #include "scan/key_index.hpp"
 
 namespace splitplan {
@@ -15,7 +15,6 @@ namespace {
 
 using duckdb::JoinCondition;
 using duckdb::JoinType;
-using staging::kLeftSide;
 using enum duckdb::ExpressionType;
 
 /// Each lookup has an index of its own.
@@ -24,7 +23,7 @@ constexpr size_t kMaxLookupCount = 16;
 void AppendTerms(const JoinTerms& source, JoinTerms& target) {
     for (const auto& comparison : source.comparisons) {
         target.comparisons.push_back(
-            staging::MakeJoinCondition(comparison.comparison, comparison.left->Copy(), comparison.right->Copy()));
+            MakeJoinCondition(comparison.comparison, comparison.left->Copy(), comparison.right->Copy()));
     }
     std::ranges::move(CopyExpressions(source.residuals), std::back_inserter(target.residuals));
 }
@@ -36,9 +35,9 @@ JoinTerms GetTerms(duckdb::LogicalOperator& join, const JoinSides& sides, size_t
     auto& comparison_join = join.Cast<duckdb::LogicalComparisonJoin>();
     JoinTerms terms = comparison_join.predicate ? sides.SplitPredicate(*comparison_join.predicate) : JoinTerms();
     for (auto& condition : comparison_join.conditions) {
-        auto comparison = staging::MakeJoinCondition(
+        auto comparison = MakeJoinCondition(
             probe_side == kLeftSide ? condition.comparison : duckdb::FlipComparisonExpression(condition.comparison),
-            staging::GetOperand(condition, probe_side)->Copy(), staging::GetOperand(condition, 1 - probe_side)->Copy());
+            GetOperand(condition, probe_side)->Copy(), GetOperand(condition, 1 - probe_side)->Copy());
         if (comparison.right->IsFoldable()) {  // An index on a constant narrows nothing.
             terms.residuals.push_back(JoinCondition::CreateExpression(std::move(comparison)));
         } else {
@@ -159,7 +158,7 @@ private:
             return equality.comparison == COMPARE_EQUAL ? MakeValueOrNull(MakeIsNotNull(operand.Copy()), std::move(key))
                                                         : std::move(key);
         };
-        return staging::MakeJoinCondition(COMPARE_EQUAL, hash_operand(*equality.left), hash_operand(*equality.right));
+        return MakeJoinCondition(COMPARE_EQUAL, hash_operand(*equality.left), hash_operand(*equality.right));
     }
 
     /// A term of one side, as in `a.code = b.code OR b.code IS NULL`, becomes a key.
@@ -188,7 +187,7 @@ private:
 
 /// Returns the type of the equivalent join with `probe_side` on the left, or INVALID if lookups cannot compute it.
 JoinType GetProbeJoinType(duckdb::LogicalOperator& join, size_t probe_side) {
-    JoinType type = staging::GetJoinType(join);
+    JoinType type = GetJoinType(join);
     if (probe_side != kLeftSide) {
         const bool can_swap =
             duckdb::HasInverseJoinType(type) && join.type != duckdb::LogicalOperatorType::LOGICAL_ASOF_JOIN;
@@ -203,7 +202,7 @@ JoinType GetProbeJoinType(duckdb::LogicalOperator& join, size_t probe_side) {
 
 std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::LogicalOperator& join, size_t probe_side,
                                       bool expands_disjunction) {
-    if (!staging::IsJoin(join) || join.type == duckdb::LogicalOperatorType::LOGICAL_CROSS_PRODUCT) {
+    if (!IsJoin(join) || join.type == duckdb::LogicalOperatorType::LOGICAL_CROSS_PRODUCT) {
         return std::nullopt;
     }
     bool is_volatile = false;
@@ -231,9 +230,8 @@ std::optional<LookupPlan> PlanLookups(duckdb::ClientContext& context, duckdb::Lo
     }
     const auto inequality_count = std::ranges::count_if(terms.comparisons, IsInequality);
     const JoinLookup& lookup = plan.lookups.emplace_back(planner.MakeLookup(std::move(terms)));
-    const bool is_usable = plan.is_asof
-                               ? inequality_count == 1 && lookup.bounds.size() == 1
-                               : !lookup.keys.empty() || !lookup.bounds.empty() || staging::HasResidualPredicate(join);
+    const bool is_usable = plan.is_asof ? inequality_count == 1 && lookup.bounds.size() == 1
+                                        : !lookup.keys.empty() || !lookup.bounds.empty() || HasResidualPredicate(join);
     return is_usable ? std::optional(std::move(plan)) : std::nullopt;
 }
 

@@ -1,7 +1,7 @@
 // Expresses a join as lookups in indexes of its build side, whose cost follows the matches and not the inputs' product.
 #pragma once
 
-#include "planner/joins/join_terms.hpp"
+#include "plan/join_terms.hpp"
 
 namespace splitplan {
 

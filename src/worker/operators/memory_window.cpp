@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "planner/expression_identity.hpp"
-#include "planner/plan_builder.hpp"
+#include "plan/expression_identity.hpp"
+#include "plan/plan_builder.hpp"
 #include "worker/operators/window_function.hpp"
 
 namespace splitplan {
@@ -191,10 +191,10 @@ private:
     BuildScheduler scheduler_;
 };
 
-PhysicalOperator& ReplaceInSubtree(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan, PhysicalOperator& root,
-                                   const std::function<void()>& yield_cpu) {
+PhysicalOperator& ReplaceWindowsInSubtree(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan,
+                                          PhysicalOperator& root, const std::function<void()>& yield_cpu) {
     for (auto& child : root.children) {
-        child = ReplaceInSubtree(context, plan, child, yield_cpu);
+        child = ReplaceWindowsInSubtree(context, plan, child, yield_cpu);
     }
     auto* window = dynamic_cast<duckdb::PhysicalWindow*>(&root);
     auto definition = window != nullptr ? MatchWindow(context, *window) : std::nullopt;
@@ -206,7 +206,7 @@ PhysicalOperator& ReplaceInSubtree(duckdb::ClientContext& context, duckdb::Physi
 void ReplaceWindows(duckdb::ClientContext& context, duckdb::PhysicalPlan& plan,
                     const std::function<void()>& yield_cpu) {
     if (!context.config.force_external) {
-        plan.SetRoot(ReplaceInSubtree(context, plan, plan.Root(), yield_cpu));
+        plan.SetRoot(ReplaceWindowsInSubtree(context, plan, plan.Root(), yield_cpu));
     }
 }
 

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "planner/determinism.hpp"
-#include "planner/expression_identity.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/determinism.hpp"
+#include "plan/expression_identity.hpp"
+#include "plan/value_summaries.hpp"
 
 namespace splitplan {
 namespace {

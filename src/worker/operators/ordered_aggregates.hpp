@@ -1,7 +1,7 @@
 // Sorts the input of aggregates such as `string_agg(x ORDER BY y)` once. DuckDB would buffer each group separately.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

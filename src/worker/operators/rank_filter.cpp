@@ -11,9 +11,9 @@
 
 #include <algorithm>
 
-#include "planner/staging/range_partitioning.hpp"
-#include "planner/staging/rank_limit.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/value_summaries.hpp"
+#include "staging/range_partitioning.hpp"
+#include "staging/rank_limit.hpp"
 #include "worker/operators/group_index.hpp"
 #include "worker/operators/row_sorter.hpp"
 
@@ -27,8 +27,8 @@ using duckdb::LogicalOperatorType;
 using KeyPrefix = hwy::uint128_t;
 
 /// Applies to the buffered rows, and again to the partitions.
-constexpr uint64_t kMaxMemoryBytes = 16 << 20;
-constexpr size_t kPrefetchRowCount = 32;
+constexpr uint64_t kMaxRankFilterBytes = 16 << 20;
+constexpr size_t kRankPrefetchRowCount = 32;
 
 struct RankDefinition {
     ExpressionList keys;          ///< Those of `orders`, and then those of the partition.
@@ -106,7 +106,7 @@ public:
 
     [[nodiscard]] bool IsFull() const {
         return is_reading_ || HasFullHeaps() ||
-               rows_.AllocationSize() + std::span(candidates_).size_bytes() > kMaxMemoryBytes;
+               rows_.AllocationSize() + std::span(candidates_).size_bytes() > kMaxRankFilterBytes;
     }
 
     void AddRows(DataChunk& input) {
@@ -120,7 +120,7 @@ public:
         duckdb::SelectionVector selection(input.size());
         size_t count = 0;
         for (size_t index = 0; index < input.size(); ++index) {
-            hwy::Prefetch(&heaps_[partitions[std::min(index + kPrefetchRowCount, input.size() - 1)]]);
+            hwy::Prefetch(&heaps_[partitions[std::min(index + kRankPrefetchRowCount, input.size() - 1)]]);
             const Candidate candidate{.prefix = prefixes[index], .partition = partitions[index]};
             if (CanQualify(candidate)) {
                 InsertPrefix(candidate);
@@ -186,7 +186,7 @@ private:
     [[nodiscard]] bool HasFullHeaps() const {
         return partitions_ &&
                partitions_->GetMemoryBytes() + std::span(heaps_).size_bytes() + (prefix_count_ * sizeof(KeyPrefix)) >
-                   kMaxMemoryBytes;
+                   kMaxRankFilterBytes;
     }
 
     [[nodiscard]] bool CanQualify(const Candidate& candidate) const {

@@ -1,7 +1,7 @@
 // Discards most rows of a top-n per group before its window sorts them.
 #pragma once
 
-#include "planner/plan_builder.hpp"
+#include "plan/plan_builder.hpp"
 
 namespace splitplan {
 

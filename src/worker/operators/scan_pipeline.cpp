@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "planner/determinism.hpp"
+#include "plan/determinism.hpp"
 #include "worker/operators/expression_cache.hpp"
 #include "worker/task_profiler.hpp"
 

@@ -3,7 +3,7 @@
 
 #include <duckdb/planner/column_binding_map.hpp>
 
-#include "planner/plan_leaves.hpp"
+#include "plan/plan_leaves.hpp"
 #include "worker/operators/row_group_cursor.hpp"
 #include "worker/operators/row_selector.hpp"
 

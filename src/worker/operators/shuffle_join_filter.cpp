@@ -4,15 +4,15 @@
 
 #include "base/error.hpp"
 #include "bridge/batch_codec.hpp"
-#include "planner/staging/join_properties.hpp"
+#include "plan/join_properties.hpp"
 
 namespace splitplan {
 namespace {
 
 using duckdb::DataChunk;
 /// DuckDB builds its hash table on the right child.
-constexpr size_t kProbeSide = staging::kLeftSide;
-constexpr size_t kBuildSide = staging::kRightSide;
+constexpr size_t kProbeSide = kLeftSide;
+constexpr size_t kFilterSide = kRightSide;
 
 /// Limits a filter to 16 MiB.
 constexpr uint64_t kMaxKeyCount = 16 << 20;
@@ -175,9 +175,9 @@ std::optional<JoinInput> MatchJoinInput(duckdb::LogicalOperator& join, size_t si
     JoinInput input{.input_id = leaf->input_id,
                     .types = leaf->column_types,
                     .row_count = row_counts.at(leaf->input_id),
-                    .keeps_unmatched_rows = staging::PreservesUnmatchedRows(staging::GetJoinType(join), side)};
-    for (duckdb::JoinCondition* condition : staging::GetKeyConditions(join)) {
-        const auto binding = GetReferencedBinding(*staging::GetOperand(*condition, side));
+                    .keeps_unmatched_rows = PreservesUnmatchedRows(GetJoinType(join), side)};
+    for (duckdb::JoinCondition* condition : GetKeyConditions(join)) {
+        const auto binding = GetReferencedBinding(*GetOperand(*condition, side));
         const auto column_index = binding ? FindBinding(leaf->bindings, *binding) : std::nullopt;
         if (!column_index) {
             return std::nullopt;
@@ -192,16 +192,16 @@ std::optional<JoinInput> MatchJoinInput(duckdb::LogicalOperator& join, size_t si
 void BindShuffleJoinInputs(duckdb::LogicalOperator& plan, const PartitionedInputs& inputs) {
     VisitOperators(plan, [&](duckdb::LogicalOperator& join) {
         if (join.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN ||
-            staging::GetJoinType(join) == duckdb::JoinType::MARK) {
+            GetJoinType(join) == duckdb::JoinType::MARK) {
             return;
         }
         const auto probe = MatchJoinInput(join, kProbeSide, inputs.row_counts);
-        const auto build = MatchJoinInput(join, kBuildSide, inputs.row_counts);
+        const auto build = MatchJoinInput(join, kFilterSide, inputs.row_counts);
         if (!probe || !build) {
             return;
         }
         const auto filtered_inputs = std::make_shared<FilteredJoinInputs>(*probe, *build, inputs);
-        for (const size_t side : {kProbeSide, kBuildSide}) {
+        for (const size_t side : {kProbeSide, kFilterSide}) {
             BindInputs(join.children[side], [=](uint32_t /*input_id*/, const auto& /*types*/) -> ChunkReader {
                 return std::bind_front(
                     side == kProbeSide ? &FilteredJoinInputs::ReadProbeChunk : &FilteredJoinInputs::ReadBuildChunk,

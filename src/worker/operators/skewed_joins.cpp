@@ -3,13 +3,13 @@
 #include <duckdb/planner/operator/logical_distinct.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 
-#include "planner/plan_leaves.hpp"
-#include "planner/staging/join_properties.hpp"
+#include "plan/join_properties.hpp"
+#include "plan/plan_leaves.hpp"
 
 namespace splitplan {
 namespace {
 
-constexpr size_t kBuildSide = staging::kRightSide;
+constexpr size_t kBuildSide = kRightSide;
 
 void RemoveDuplicateRows(OperatorPointer& plan) {
     auto distinct =
@@ -45,7 +45,7 @@ void ListHashJoins(OperatorPointer& plan, std::vector<OperatorPointer*>& joins) 
 void SwapSidesKeepingColumnOrder(OperatorPointer& plan) {
     const BindingList bindings = plan->GetColumnBindings();
     auto& join = plan->Cast<duckdb::LogicalComparisonJoin>();
-    staging::SwapJoinSides(join);
+    SwapJoinSides(join);
     join.filter_pushdown.reset();
     join.join_stats.clear();
     // Unlike a projection, a filter without a predicate reorders columns and keeps their bindings.
@@ -67,11 +67,11 @@ void ChooseBuildSides(OperatorPointer& plan, const std::map<uint32_t, uint64_t>&
         const auto* input = dynamic_cast<LogicalInput*>(child.get());
         return input != nullptr && row_counts.contains(input->input_id);
     };
-    if (!staging::IsEquiJoin(*plan) || !std::ranges::all_of(plan->children, is_counted_input)) {
+    if (!IsEquiJoin(*plan) || !std::ranges::all_of(plan->children, is_counted_input)) {
         return;
     }
     using enum duckdb::JoinType;
-    const duckdb::JoinType type = staging::GetJoinType(*plan);
+    const duckdb::JoinType type = GetJoinType(*plan);
     if ((type == INNER || type == LEFT || type == RIGHT || type == OUTER) &&
         CountInputRows(*plan->children[kBuildSide], row_counts) >
             kMinSizeRatio * CountInputRows(*plan->children[1 - kBuildSide], row_counts)) {
@@ -90,7 +90,7 @@ bool RewriteSkewedJoin(OperatorPointer& plan, const std::map<uint32_t, uint64_t>
         return CountInputRows(*(*candidate)->children[kBuildSide], row_counts);
     });
     using enum duckdb::JoinType;
-    const duckdb::JoinType type = staging::GetJoinType(*join);
+    const duckdb::JoinType type = GetJoinType(*join);
     if (type == SEMI || type == ANTI || type == MARK) {
         RemoveDuplicateRows(join->children[kBuildSide]);
     } else if (type != SINGLE && !join->Cast<duckdb::LogicalComparisonJoin>().predicate) {

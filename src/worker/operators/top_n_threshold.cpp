@@ -4,7 +4,7 @@
 
 #include <queue>
 
-#include "planner/determinism.hpp"
+#include "plan/determinism.hpp"
 
 namespace splitplan {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "planner/aggregate_finalizers.hpp"
-#include "planner/determinism.hpp"
+#include "plan/aggregate_finalizers.hpp"
+#include "plan/determinism.hpp"
 #include "scan/kernels.hpp"
 
 namespace splitplan {

@@ -1,4 +1,4 @@
-#include "coordinator/query/query_registry.hpp"
+#include "coordinator/query_registry.hpp"
 
 #include <gmock/gmock.h>
 

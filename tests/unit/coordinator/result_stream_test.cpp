@@ -1,4 +1,4 @@
-#include "coordinator/query/result_stream.hpp"
+#include "coordinator/result_stream.hpp"
 
 #include <gmock/gmock.h>
 

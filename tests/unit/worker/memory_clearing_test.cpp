@@ -6,7 +6,7 @@
 #include <span>
 #include <thread>
 
-#include "planner/plan_codec.hpp"
+#include "plan/plan_codec.hpp"
 #include "scan/huge_page_allocator.hpp"
 #include "scan/pooling_allocator.hpp"
 

@@ -9,6 +9,7 @@
 #include <duckdb/planner/operator/logical_join.hpp>
 #include <duckdb/planner/planner.hpp>
 
+#include "duckdb_compat/plan_preparation.hpp"
 #include "worker/input_source.hpp"
 #include "worker/operators/scan_binding.hpp"
 
@@ -134,7 +135,7 @@ ScanExecution ScanHarness::ExecutePlan(const ScanPlan& plan, const ScanOptions& 
                   .statistics = execution.statistics,
                   .options = options};
     const auto create_plan = [&](duckdb::ClientContext& context) {
-        auto bound_plan = BindScan(context, DeserializePlan(context, plan.bytes), task);
+        auto bound_plan = BindScan(context, DeserializeExecutablePlan(context, plan.bytes), task);
         VisitOperators(bound_plan, [&](PlanPointer& node) {
             if (dynamic_cast<duckdb::LogicalJoin*>(node.get()) != nullptr) {
                 ++execution.unfused_join_count;

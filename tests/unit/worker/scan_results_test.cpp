@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/memory_clearing.hpp"
-#include "planner/value_summaries.hpp"
+#include "plan/value_summaries.hpp"
 #include "unit/error_matchers.hpp"
 #include "unit/worker/scan_harness.hpp"
 

@@ -1,0 +1,1 @@
+add_module(duckdb_compat MODULES plan)

@@ -1,0 +1,131 @@
+#include "plan/pass_runner.hpp"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <duckdb/execution/column_binding_resolver.hpp>
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/client_context_state.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+
+#include "base/error.hpp"
+
+namespace splitplan {
+
+struct PassTrace final : duckdb::ClientContextState {
+    std::vector<proto::PassRecord> records;
+};
+
+namespace {
+
+/// The passes and fast paths that change neither a result nor which local values leave the client.
+constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
+    // duckdb_compat
+    "move_one_sided_predicates",
+    // placement
+    "defer_local_joins",
+    // staging
+    "answer_from_metadata",
+    "decorrelate_exists",
+    "join_distinct_keys",
+    "restrict_top_n_scans",
+    // views
+    "use_materialized_views",
+});
+
+constexpr const char* kPassTraceKey = "splitplan_pass_trace";
+
+std::vector<std::string> SplitPassNames(std::string_view names) {
+    return absl::StrSplit(names, absl::ByAnyChar(", "), absl::SkipEmpty());
+}
+
+std::string GetSettingText(duckdb::ClientContext& client, const char* name) {
+    duckdb::Value value;
+    return client.TryGetCurrentSetting(name, value) && !value.IsNull() ? value.ToString() : "";
+}
+
+/// Does not compare types, because a pass can leave LogicalOperator::types unresolved.
+class BindingVerifier final : public duckdb::ColumnBindingResolver {
+public:
+    explicit BindingVerifier(std::string_view pass_name) : pass_name_(pass_name) {}
+
+private:
+    ExpressionPointer VisitReplace(duckdb::BoundColumnRefExpression& reference, ExpressionPointer* /*owner*/) override {
+        if (std::ranges::find(bindings, reference.binding) == bindings.end()) {
+            throw Error(ErrorCode::kInternal, "after pass={}, no operator supplies the column {} with binding={}",
+                        pass_name_, reference.GetName(), reference.binding.ToString());
+        }
+        return nullptr;
+    }
+
+    std::string_view pass_name_;
+};
+
+void VerifyPassResult(std::string_view pass_name, duckdb::LogicalOperator& plan, size_t expected_column_count) {
+    if (const size_t column_count = plan.GetColumnBindings().size(); column_count != expected_column_count) {
+        throw Error(ErrorCode::kInternal, "pass={} changed the plan's column_count from {} to {}", pass_name,
+                    expected_column_count, column_count);
+    }
+    BindingVerifier(pass_name).VisitOperator(plan);
+}
+
+}  // namespace
+
+void CheckOptionalPassNames(std::string_view names) {
+    for (const std::string& name : SplitPassNames(names)) {
+        if (std::ranges::find(kOptionalPassNames, name) == kOptionalPassNames.end()) {
+            throw Error(ErrorCode::kInvalidArgument, "{} names '{}', which is not an optional pass; use any of {}",
+                        kDisabledPassesSettingName, name, absl::StrJoin(kOptionalPassNames, ", "));
+        }
+    }
+}
+
+void RestartPassTrace(duckdb::ClientContext& client) {
+    client.registered_state->Remove(kPassTraceKey);
+    if (GetSettingText(client, kTracePassesSettingName) == "true") {
+        client.registered_state->GetOrCreate<PassTrace>(kPassTraceKey);
+    }
+}
+
+std::vector<proto::PassRecord> GetPassTrace(duckdb::ClientContext& client) {
+    const auto trace = client.registered_state->Get<PassTrace>(kPassTraceKey);
+    return trace ? trace->records : std::vector<proto::PassRecord>();
+}
+
+PassRunner::PassRunner(duckdb::ClientContext& client)
+    : verifies_plans_(GetSettingText(client, kVerifyPassesSettingName) == "true"),
+      trace_(client.registered_state->Get<PassTrace>(kPassTraceKey)) {
+    const std::string names = GetSettingText(client, kDisabledPassesSettingName);
+    CheckOptionalPassNames(names);  // On a coordinator or a worker, the setting is untrusted input.
+    disabled_names_ = SplitPassNames(names);
+}
+
+bool PassRunner::IsDisabled(std::string_view name) const {
+    return std::ranges::find(disabled_names_, name) != disabled_names_.end();
+}
+
+void PassRunner::RunPass(std::string_view name, OperatorPointer& plan, absl::FunctionRef<void()> run) const {
+    if (IsDisabled(name)) {
+        return;
+    }
+    const size_t column_count = verifies_plans_ ? plan->GetColumnBindings().size() : 0;
+    const std::string previous_text = trace_ != nullptr ? plan->ToString() : "";
+    const auto start_time = std::chrono::steady_clock::now();
+    run();
+    if (trace_ != nullptr) {
+        proto::PassRecord& record = trace_->records.emplace_back();
+        record.set_nanoseconds(std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time).count());
+        record.set_name(name);
+        if (std::string text = plan->ToString(); text != previous_text) {
+            record.set_plan(std::move(text));
+        }
+    }
+    if (verifies_plans_) {
+        VerifyPassResult(name, *plan, column_count);
+    }
+}
+
+}  // namespace splitplan

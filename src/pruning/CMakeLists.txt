@@ -1,0 +1,1 @@
+add_module(pruning MODULES plan)

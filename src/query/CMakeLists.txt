@@ -1,0 +1,1 @@
+add_module(query MODULES scheduler staging containment scan)

@@ -1,0 +1,1 @@
+add_module(staging MODULES duckdb_compat pruning)

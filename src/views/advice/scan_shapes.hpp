@@ -1,0 +1,16 @@
+// Records which view would answer each scan, for the query history.
+#pragma once
+
+#include "plan/plan_redaction.hpp"
+#include "staging/stage_builder.hpp"
+#include "views/matching/view_options.hpp"
+
+namespace splitplan::views {
+
+/// Fills ViewOptions::shapes. Requires the ranges, row counts and key filters of the scans.
+void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan);
+
+/// Returns the shape whose smallest view is `view`, if there is one.
+std::optional<proto::ScanShape> FindViewShape(const ViewDefinition& view, const proto::TableSchema& table);
+
+}  // namespace splitplan::views

@@ -1,0 +1,47 @@
+#include "views/maintenance/view_layout.hpp"
+
+#include "storage/segment_tree.hpp"
+#include "views/definition_cache.hpp"
+
+namespace splitplan {
+namespace {
+
+PeriodFinder MakePeriodFinder(const views::ViewDefinition& definition, uint32_t views::ViewPeriod::* column_id) {
+    if (!definition.period) {
+        return [](const proto::Segment& /*segment*/) { return std::nullopt; };
+    }
+    const views::ViewPeriod period = *definition.period;
+    const auto& column = definition.part_schema.columns(static_cast<int>(period.column_id) - 1);
+    return
+        [period, column_id, type = duckdb::TransformStringToLogicalType(column.type())](const proto::Segment& segment) {
+            const proto::ColumnRange& range = GetRange(segment.column_ranges(), period.*column_id);
+            const auto find_period = [&](const proto::Bound& bound) {
+                return bound.has_integer() ? views::RoundTimeDown(bound.integer(), type, period.grain) : std::nullopt;
+            };
+            return std::pair(find_period(range.minimum()).value_or(INT64_MIN),
+                             find_period(range.maximum()).value_or(INT64_MAX));
+        };
+}
+
+}  // namespace
+
+ViewBuildLayout ReadBuildLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view,
+                                size_t worker_count) {
+    const auto definition = GetViewDefinition(view, table.schema());
+    return {.parts = SearchTree(manifests, view.part_root(), {}),
+            .merges_rows = definition->kind != views::ViewKind::kProjection,
+            .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::base_column_id),
+            .worker_count = worker_count};
+}
+
+ViewLayout ReadMergeLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view) {
+    const auto definition = GetViewDefinition(view, table.schema());
+    const auto& key_ids = view.schema().cluster_column_ids();
+    return {.parts = SearchTree(manifests, view.part_root(), {}),
+            .segments = SearchTree(manifests, view.segment_root(), {}),
+            .key_column_id = key_ids.empty() ? 0 : key_ids[0],
+            .merges_rows = definition->kind != views::ViewKind::kProjection,
+            .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::column_id)};
+}
+
+}  // namespace splitplan

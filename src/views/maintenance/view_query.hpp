@@ -1,0 +1,28 @@
+// Computes segments of a materialized view as a query, so that all workers share the work and read cached columns.
+#pragma once
+
+#include "storage/database.hpp"
+#include "write/rewrite_client.hpp"
+
+namespace splitplan {
+
+struct ViewQuery {
+    proto::TableSchema input_schema;  ///< Of the base table or of a view.
+    std::vector<uint32_t> input_column_ids;
+    SegmentGroup input_segments;
+    /// Returns a query with the columns of `view_schema`, given one for the live rows of `input_segments`.
+    std::function<std::string(const std::string& rows_sql)> make_sql;
+    proto::TableSchema view_schema;
+    bool is_background = false;  ///< Its tasks start with the priority of a long query.
+    /// Optional. Is called periodically while the query runs, and cancels it by throwing.
+    std::function<void()> check_cancellation;
+};
+
+/// Stores the result under `lease_id`, starting with the worker `worker_index`. Commits nothing.
+SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
+                          size_t worker_index);
+
+/// Throws if `view_query` cannot be planned. It runs no task.
+void CheckViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query);
+
+}  // namespace splitplan

@@ -1,0 +1,1 @@
+add_module(write MODULES query worker)
