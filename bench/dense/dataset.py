@@ -88,6 +88,9 @@ class DenseDataset(ScaleDataset):
     def select_claimed_shipments(self, begin_row: int, end_row: int) -> str:
         return self._select_rows(f"SELECT shipment_id FROM {super().select_claims(begin_row, end_row)}")
 
+    def select_listed_shipments(self, row_indexes: list[int]) -> str:
+        return self._select_rows(f"SELECT DISTINCT unnest({row_indexes}::BIGINT[])")
+
     def list_sorted_run_loads(self, load_row_count: int) -> list[Callable[[], list[Path]]]:
         """Like list_shipment_loads, but each load has one sorted run of each daily partition that it adds rows to."""
         load_day_count = max(1, load_row_count * RECENT_DAY_COUNT // self.row_count)
@@ -95,11 +98,14 @@ class DenseDataset(ScaleDataset):
         return [
             functools.partial(self._generate_run, *row_range, is_late)
             for is_late, ages in ((True, LATE_RUN_AGES), (False, on_time_ages))
-            for row_range in itertools.pairwise(sorted({self._find_row(age) for age in ages}))
+            for row_range in itertools.pairwise(sorted({self.find_row(age) for age in ages}))
         ]
 
-    def _find_row(self, age_days: float) -> int:
-        """draw_shipped_at rounds to seconds, so a day's first row arrives half a second before midnight."""
+    def find_row(self, age_days: float) -> int:
+        """Returns the first row that arrived at most `age_days` before the last loaded row.
+
+        draw_shipped_at rounds to seconds, so a day's first row arrives half a second before midnight.
+        """
         arrival_days = max(0, RECENT_DAY_COUNT - age_days - 0.5 / 86400)
         return round(self.row_count * arrival_days / RECENT_DAY_COUNT) if age_days else self.row_count
 

@@ -31,7 +31,7 @@ class FreightDataset(Workload):
     def list_queries(self) -> list[Query]:
         return list_queries()
 
-    def draw_request(self, query: Query, analyst: int, generator: random.Random) -> Request:
+    def draw_request(self, query: Query, analyst: int, generator: random.Random) -> workload.Request:
         date_shift_days = generator.randint(0, MAX_DATE_SHIFT_DAYS)
         return Request(query, self.generate_route_plan(analyst), self.generate_daily_plan(), date_shift_days)
 
