@@ -1,46 +1,34 @@
 import os
 import shutil
-from contextlib import chdir
+from contextlib import chdir, contextmanager
 
 import pytest
 
 from harness.cluster import connect_plain_duckdb, create_cluster, manage_clusters
+from harness.cluster_pool import ClusterPool
 from harness.configuration import ONE_WORKER_OPTIONS, TWO_WORKER_OPTIONS
 from harness.old_release import start_old_cluster
 from harness.retail import create_data_set
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-LONGEST_MODULE_NAMES = (
-    "test_wide_partitioned_load",
-    "test_abandoned_upload_keeps_segment",
-    "test_outage_timeout",
-    "test_large_loads_share_outage_timeout",
-    "test_old_catalog_with_stale_replicas",
-    "test_outage_behind_one_endpoint_is_retryable",
-    "test_replaced_disk_loses_no_replica",
-    "test_interrupted_catch_up_is_repeated",
-    "test_catalog_serves_beside_removed_member",
-    "test_worker_memory",
-    "test_freight",
-    "test_storage",
-    "test_schedules",
-    "test_execution",
-    "test_empty_cluster_keeps_backup",
-    "test_fenced_coordinator_refuses_without_store",
-    "test_short_query_gets_memory",
-    "test_query_survives_worker_deaths",
-)
+pytest_plugins = ["harness.scheduling"]
+
+
+@contextmanager
+def delete_data_unless_failed(request, tmp_path_factory, pattern):
+    """pytest would keep the directories of `mktemp` until the session ends, with over 250 MB for each cluster."""
+    base_directory = tmp_path_factory.getbasetemp()
+    earlier_paths, earlier_failure_count = set(base_directory.glob(pattern)), request.session.testsfailed
+    yield
+    if request.session.testsfailed == earlier_failure_count:
+        for path in set(base_directory.glob(pattern)) - earlier_paths:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture(scope="module", autouse=True)
 def delete_data_of_passed_module(request, tmp_path_factory):
-    """pytest would keep the directories of module fixtures, several gigabytes, until the session ends."""
-    base_directory = tmp_path_factory.getbasetemp()
-    earlier_paths, earlier_failure_count = set(base_directory.iterdir()), request.session.testsfailed
-    yield
-    if request.session.testsfailed == earlier_failure_count:
-        for path in set(base_directory.iterdir()) - earlier_paths:
-            shutil.rmtree(path, ignore_errors=True)
+    with delete_data_unless_failed(request, tmp_path_factory, "*"):
+        yield
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -52,29 +40,45 @@ def isolate_user_environment(tmp_path_factory, delete_data_of_passed_module):
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(request, tmp_path_factory):
     """Starts a cluster for one test, with the given options of `cluster up`."""
-    with manage_clusters(tmp_path_factory) as start:
+    with delete_data_unless_failed(request, tmp_path_factory, "warehouse*"), manage_clusters(tmp_path_factory) as start:
         yield start
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """A cluster shared by the tests of one module."""
-    with manage_clusters(tmp_path_factory) as start:
-        yield start("--workers", 3, "--worker-threads", 2)
+@pytest.fixture(scope="session", autouse=True)
+def cluster_pool(tmp_path_factory):
+    """Is autouse so that its directory precedes every module, whose new directories are deleted."""
+    pool = ClusterPool(tmp_path_factory.mktemp("pool"))
+    yield pool
+    pool.stop_clusters()
+
+
+def provide_module_cluster(request, *options):
+    """Yields a new cluster, or one from the pool if the module has the mark shares_cluster."""
+    tmp_path_factory = request.getfixturevalue("tmp_path_factory")
+    if request.node.get_closest_marker("shares_cluster"):
+        pool = request.getfixturevalue("cluster_pool")
+        with pool.borrow_cluster(options, tmp_path_factory.mktemp("inputs"), request.session) as borrowed_cluster:
+            yield borrowed_cluster
+    else:
+        with manage_clusters(tmp_path_factory) as start:
+            yield start(*options)
 
 
 @pytest.fixture(scope="module")
-def small_cluster(tmp_path_factory):
-    with manage_clusters(tmp_path_factory) as start:
-        yield start(*TWO_WORKER_OPTIONS)
+def cluster(request):
+    yield from provide_module_cluster(request, "--workers", 3, "--worker-threads", 2)
 
 
 @pytest.fixture(scope="module")
-def three_worker_cluster(tmp_path_factory):
-    with manage_clusters(tmp_path_factory) as start:
-        yield start("--workers", 3, "--worker-threads", 1, "--worker-memory", "1GiB")
+def small_cluster(request):
+    yield from provide_module_cluster(request, *TWO_WORKER_OPTIONS)
+
+
+@pytest.fixture(scope="module")
+def three_worker_cluster(request):
+    yield from provide_module_cluster(request, "--workers", 3, "--worker-threads", 1, "--worker-memory", "1GiB")
 
 
 @pytest.fixture
@@ -108,14 +112,3 @@ def client(cluster):
 def plain_duckdb():
     with connect_plain_duckdb(threads=4) as connection:
         yield connection
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    """Starts the longest modules first. Keeps a module's tests in one process, unless they share no fixture."""
-    for module_name in reversed(LONGEST_MODULE_NAMES):
-        items.sort(key=lambda item: item.path.stem != module_name)
-    for item in items:
-        if item.path.name not in ("test_cpp_modules.py", "test_fuzzer.py", "test_schedules.py"):
-            store_name = item.callspec.params["store_name"] if "store_name" in item.fixturenames else ""
-            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}{store_name}"))

@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from harness.bucket_requests import send_s3_request
+from harness.bucket import send_s3_request
 from harness.cluster import BINARY_PATH, wait_until
 from harness.cluster_faults import get_process, kill_role
 from harness.configuration import ONE_WORKER_OPTIONS, get_bucket_config, get_config_path
@@ -15,7 +15,7 @@ def test_restore_succeeds_after_scrub_of_corrupt_record(start_cluster):
     cluster = start_cluster(*ONE_WORKER_OPTIONS)
     append_rows(cluster, "numbers", 0, 10)
     append_rows(cluster, "numbers", 10, 20)
-    send_s3_request(get_bucket_config(cluster), "PUT", f"commits/{1:010}/{1:020}.commit", b"x" * 100)
+    send_s3_request(get_bucket_config(cluster), "PUT", f"/commits/{1:010}/{1:020}.commit", b"x" * 100)
     kill_role(cluster, "coordinator")  # A new coordinator starts a pass.
     cluster.start_processes()
     address = get_process(cluster, "coordinator-0")["metrics_address"]

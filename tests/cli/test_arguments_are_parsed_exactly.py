@@ -9,6 +9,8 @@ from harness.cluster import BINARY_PATH
 from harness.queries import fetch_rows_in_utc
 from harness.tables import create_empty_table, generate_table_name, load_or_refuse
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.mark.parametrize("definition", ["INT DEFAULT 5", "INT NOT NULL", "INT PRIMARY KEY", "INT, other INT"])
 def test_column_clause_is_refused(small_cluster, definition):

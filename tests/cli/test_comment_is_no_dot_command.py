@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.mark.parametrize("file_name", [".env", pytest.param("env", id="control")])
 @pytest.mark.parametrize(

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.fixture(scope="module", autouse=True)
 def create_routes(small_cluster):

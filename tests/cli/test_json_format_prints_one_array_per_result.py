@@ -4,6 +4,9 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 COUNT_QUERY = "SELECT count(*) AS row_count FROM wh.shipments;"
 
 

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 OPEN_BUG = pytest.mark.xfail(reason="print_command_removes_empty_array", strict=True, raises=AssertionError)
 
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.fixture(scope="module")
 def warehouse(small_cluster):

@@ -6,6 +6,9 @@ import pytest
 
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 5000
 
 

@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 
-from harness.bucket_requests import send_s3_request
+from harness.bucket import send_s3_request
 from harness.cluster import BINARY_PATH, wait_until
 from harness.cluster_faults import get_process, kill_role, restart_with_environment
 from harness.commands import fetch_shell_rows, start_command
@@ -32,7 +32,7 @@ def replace_catalog(cluster):
 
 
 def list_record_keys(cluster):
-    return send_s3_request(get_bucket_config(cluster), "GET", "?list-type=2&prefix=commits").decode()
+    return send_s3_request(get_bucket_config(cluster), "GET", "/?list-type=2&prefix=commits").decode()
 
 
 def test_discarded_batch_applies_after_second_restore(start_cluster, tmp_path):

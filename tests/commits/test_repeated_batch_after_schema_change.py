@@ -4,6 +4,8 @@ import pytest
 
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def repeat_load(cluster, path, table_command):
     path.write_text("shipment,route_id\nfirst,1\n")

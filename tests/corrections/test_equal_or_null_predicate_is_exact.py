@@ -1,7 +1,12 @@
 """`a = b OR (a IS NULL AND b IS NULL)` is NULL if exactly one operand is NULL, also below NOT."""
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
+
 
 ROWS_SQL = "FROM (VALUES (1, 5, 5), (2, NULL, 5), (3, 5, NULL), (4, NULL, NULL), (5, 5, 6)) t(id, booked_kg, billed_kg)"
 PREDICATE = "NOT (booked_kg = billed_kg OR (booked_kg IS NULL AND billed_kg IS NULL))"

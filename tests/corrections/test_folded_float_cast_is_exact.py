@@ -3,6 +3,9 @@
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 CASES = [("127.5", "TINYINT"), ("255.5", "UTINYINT"), ("32767.7", "SMALLINT"), ("2147483647.5", "INTEGER")]
 
 

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Every tenth contract is open. A date part of an infinite time is NULL.
 CONTRACTS_SQL = """
     SELECT i AS id, CASE WHEN i % 10 = 0 THEN {open_end}

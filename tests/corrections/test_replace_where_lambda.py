@@ -5,6 +5,9 @@ import pytest
 from harness.queries import fetch_rows
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROWS_SQL = "SELECT i::INTEGER AS id, (i % 3)::INTEGER AS depot, ['a', 'b' || i % 2] AS tags FROM range(100) t(i)"
 PREDICATES = [
     "len(list_filter(tags, lambda tag: tag = 'b1')) > 0",

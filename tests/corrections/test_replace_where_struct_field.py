@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def delete_rows(cluster, table, predicate):
     cluster.create_table(table, "SELECT i AS id, {'city': 'city ' || i % 4} AS address FROM range(100) AS t(i)")

@@ -2,9 +2,13 @@
 
 import subprocess
 
+import pytest
+
 from harness.cluster import BINARY_PATH
 from harness.queries import fetch_rows_in_utc
 from harness.tables import create_empty_table
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def check_load(cluster, directory, output_path):

@@ -12,6 +12,8 @@ from harness.cluster import connect_plain_duckdb
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name, load_or_refuse
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def check_amount(cluster, directory, cents):
     """Returns True if the load of one DECIMAL(4,2) with the INT32 value `cents` was acknowledged."""

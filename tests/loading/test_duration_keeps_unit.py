@@ -3,9 +3,12 @@
 import datetime
 
 import polars
+import pytest
 
 from harness.queries import fetch_rows
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def check_loads(cluster, directory, time_units):

@@ -8,6 +8,8 @@ from harness.cluster import connect_plain_duckdb
 from harness.queries import fetch_rows_in_utc
 from harness.tables import create_empty_table, load_or_refuse
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def append_number(cluster, tmp_path, text, file_type, column_type):
     """Returns the stored value as it prints, or None if the load is refused."""

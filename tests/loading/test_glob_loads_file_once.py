@@ -1,7 +1,11 @@
 """Each file that the FILE arguments name must be loaded exactly once."""
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def write_file(path, shipment):

@@ -8,6 +8,9 @@ import pytest
 from harness.cluster import BINARY_PATH
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Without these capabilities, file modes apply to root too.
 UNPRIVILEGED_PREFIX = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 PATTERNS = ["*/*.csv", "**/*.csv"]

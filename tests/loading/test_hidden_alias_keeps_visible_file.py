@@ -1,6 +1,10 @@
 """A hidden name of a file must not remove its visible name from the matches of `**` (D2, docs/loading.md)."""
 
+import pytest
+
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def load_ids(cluster, pattern):

@@ -6,6 +6,9 @@ from decimal import Decimal
 import pandas as pd
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 10_000
 MAX_CPU_RATIO = 10
 QUERY = "SELECT sum(amount) FROM wh.routes JOIN amounts USING (route_id)"

@@ -3,9 +3,13 @@
 import struct
 
 import polars
+import pytest
 
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
+
 
 ROW_GROUP_VALUES = [[7, 12], [200, 3_000_000_000]]
 VALUES = [value for values in ROW_GROUP_VALUES for value in values]

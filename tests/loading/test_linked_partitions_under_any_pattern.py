@@ -1,6 +1,10 @@
 """A linked file is loaded once for each distinct set of NAME=VALUE directories (D2, docs/loading.md)."""
 
+import pytest
+
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def load_rows(cluster, pattern, *options):

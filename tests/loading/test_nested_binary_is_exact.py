@@ -1,8 +1,12 @@
 """A binary field of a struct must be decoded or refused for a VARCHAR field, and never stored as escapes (L3)."""
 
+import pytest
+
 from harness.cluster import connect_plain_duckdb
 from harness.queries import fetch_rows_in_utc
 from harness.tables import create_empty_table, load_or_refuse
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def check_name(cluster, directory, other_type):

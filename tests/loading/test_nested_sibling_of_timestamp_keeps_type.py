@@ -8,6 +8,8 @@ import pytest
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def check_load(cluster, path, time_unit, tags):
     scan_type = polars.Struct({"scanned_at": polars.Datetime(time_unit, "UTC"), "tags": polars.List(polars.String)})

@@ -8,6 +8,9 @@ import pytest
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 DATE = datetime.date(2024, 1, 2)
 CASES = {
     "list": ([[None], ["a"]], "VARCHAR[]", ["[NULL]", "[a]"]),

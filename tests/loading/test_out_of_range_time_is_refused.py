@@ -12,6 +12,9 @@ from harness.commands import run_sql
 from harness.configuration import ONE_WORKER_OPTIONS
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 HOUR_MICROSECONDS = 3_600_000_000
 NOT_A_TIME = -(2**63)
 PLACEHOLDER_MICROSECONDS = 3_723_456_789

@@ -3,8 +3,13 @@
 import struct
 from pathlib import Path
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name, load_or_refuse
+
+pytestmark = pytest.mark.shares_cluster
+
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/spark"
 FIXTURE_PATH = FIXTURE_DIRECTORY / "page_checksums.parquet"

@@ -8,6 +8,8 @@ from harness.cluster import connect_plain_duckdb, quote_literal
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def load_orders(cluster, directory, index_name):
     """Loads what pandas writes for a frame whose RangeIndex has `index_name`. Returns the rows, or None if refused."""

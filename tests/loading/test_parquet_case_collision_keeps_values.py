@@ -6,6 +6,8 @@ import pytest
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.mark.parametrize("is_nested", [False, True], ids=["columns", "struct"])
 @pytest.mark.parametrize("upper_name", ["T", pytest.param("tare", id="control")])

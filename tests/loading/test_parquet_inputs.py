@@ -16,6 +16,9 @@ import pytest
 from harness.parquet_editing import BINARY, I32, LIST, STRUCT, EditableParquetFile
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SPARK_DIRECTORY = Path(__file__).parents[1] / "fixtures/spark"
 LEGACY_CALENDAR = {"org.apache.spark.version": "3.5.1", "org.apache.spark.legacyDateTime": ""}
 

@@ -1,7 +1,11 @@
 """`load` must neither drop nor repeat the rows of a linked partition directory without an error (D2, L8)."""
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def load_partitions(cluster, directory, target, links, patterns):

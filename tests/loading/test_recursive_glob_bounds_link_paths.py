@@ -1,7 +1,11 @@
 """`**` must load linked directories that also link to each other (D2, docs/loading.md)."""
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def check_directories(cluster, directory, directory_count, list_linked_indexes, may_refuse=False):

@@ -2,7 +2,11 @@
 
 import json
 
+import pytest
+
 from harness.tables import generate_table_name
+
+pytestmark = pytest.mark.shares_cluster
 
 
 def load_export(cluster, directory, is_linked):

@@ -8,6 +8,9 @@ import pytest
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/spark"
 
 

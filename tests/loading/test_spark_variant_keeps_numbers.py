@@ -3,8 +3,13 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from harness.queries import fetch_rows_in_utc
 from harness.tables import generate_table_name, load_or_refuse
+
+pytestmark = pytest.mark.shares_cluster
+
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/spark"
 

@@ -10,6 +10,9 @@ import pytest
 from harness.queries import fetch_rows
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
+
 VALUES = [1, 5, 2**40]
 I32, I64, BINARY, LIST, STRUCT = 5, 6, 8, 9, 12
 LOAD_OPTIONS = [("--cluster-by", "amount"), ("--partition-by", "amount % 2"), ("--column-type", "amount=INTEGER")]

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 READINGS_SQL = "SELECT i AS id, CASE WHEN i % 10 = 0 THEN 'n/a' ELSE i::VARCHAR END AS weight FROM range(300) t(i)"
 
 

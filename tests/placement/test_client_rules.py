@@ -8,6 +8,9 @@ import pytest
 from harness.cluster import BINARY_PATH, get_last_query
 from harness.results import assert_results_equal, compute_download_bound, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 EVENTS = """SELECT ['Zoë', 'zoe', 'Åke', 'öl'][range % 4 + 1] AS name, range AS id,
     ['America/Tijuana', 'Europe/Chisinau', 'Asia/Tokyo'][range % 3 + 1] AS zone,
     to_timestamp(range * 60000 - 600000000) AS instant FROM range(50000)"""

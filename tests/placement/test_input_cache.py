@@ -6,6 +6,9 @@ import pytest
 
 from harness.cluster import connect_plain_duckdb
 
+pytestmark = pytest.mark.shares_cluster
+
+
 JOIN_SQL = "SELECT list(label ORDER BY label) FROM wh.numbers JOIN ({}) USING (id)"
 
 

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PREPARED_QUERIES = {
     "udf_join": "SELECT count(*) FROM plan JOIN (FROM wh.{0} WHERE is_valid(weight_kg)) USING (route_id)",
     "udf_in": "SELECT count(*) FROM plan WHERE route_id IN (SELECT route_id FROM wh.{0} WHERE is_valid(weight_kg))",

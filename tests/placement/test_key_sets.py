@@ -7,6 +7,9 @@ from harness.key_sets import JOIN_CONDITIONS, QUERY_TEMPLATES, make_events_sql, 
 from harness.proxy import CountingProxy
 from harness.results import assert_results_equal, compute_download_bound, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 300_000
 DOMAIN_SIZE = 400_000
 DETAIL_COUNT = 3_000_000

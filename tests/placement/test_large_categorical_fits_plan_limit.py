@@ -3,6 +3,9 @@
 import pandas
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 LABEL_COUNT = 300_000
 QUERIES = {
     "arg_max": "SELECT arg_max(customer, weight)::VARCHAR FROM wh.shipments JOIN customers USING (id)",

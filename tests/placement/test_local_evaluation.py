@@ -6,6 +6,9 @@ import pytest
 from harness.cluster import get_last_query
 from harness.results import assert_results_equal, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 EVENTS_SQL = """
     SELECT i % 100 AS site_id, i % 3 AS weight, if(i % 2 = 0, i::VARCHAR, 'none') AS tag,
            '{"n":' || tag || '}' AS document, if(i % 2 = 0, '{"n":' || weight || '}', tag) AS weight_document,

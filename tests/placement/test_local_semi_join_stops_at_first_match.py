@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 EVENTS = """
     SELECT i AS id, TIMESTAMP '2024-01-01' + to_seconds((hash(i) % 30000000)::BIGINT) AS scanned_at
     FROM range(2000000) t(i)"""

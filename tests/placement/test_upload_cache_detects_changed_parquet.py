@@ -8,6 +8,9 @@ import pytest
 
 from harness.cluster import connect_plain_duckdb
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 600_000  # Inputs of at least 500,000 scanned rows are stored in the cache directory.
 
 

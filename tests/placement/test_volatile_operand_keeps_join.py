@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 300_000
 QUERY = "SELECT count(*) FROM wh.shipments s, wh.scans c WHERE s.id = c.shipment_number::BIGINT AND {predicate}"
 

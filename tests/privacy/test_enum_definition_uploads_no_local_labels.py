@@ -5,6 +5,9 @@ import pytest
 from harness.fault_proxies import RecordingProxy
 from harness.queries import connect_endpoint
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PRIVATE_LABEL = "private-label-7f3a9c"
 SETUP_SQL = f"""
     CREATE TYPE tier AS ENUM ('gold', 'silver');

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 LONG_LIST = "('a', 'b', 'c', 'd', 'e')"
 TWO_WAREHOUSES = (
     "SELECT id, region FROM wh.parcels JOIN other.routes USING (route_id) "

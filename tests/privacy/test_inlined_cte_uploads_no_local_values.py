@@ -5,6 +5,9 @@ import pytest
 from harness.fault_proxies import RecordingProxy
 from harness.queries import connect_endpoint
 
+pytestmark = pytest.mark.shares_cluster
+
+
 MIN_SALARY = 987_654_321_987
 QUERY_SQL = """
     WITH plan AS {hint} (FROM staff)

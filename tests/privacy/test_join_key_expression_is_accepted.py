@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SETUP_SQL = "CREATE TABLE routes AS SELECT i AS route_id FROM range(10) t(i)"
 JOIN = "FROM routes p JOIN wh.trips s USING (route_id)"
 QUERIES = {

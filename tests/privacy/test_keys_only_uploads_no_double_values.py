@@ -9,6 +9,9 @@ import pytest
 from harness.fault_proxies import RecordingProxy
 from harness.queries import connect_endpoint
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PRIVATE_RATE = 0.7319284650192837
 QUERIES = {
     "scalar_subquery": """

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SETUP_SQL = """
     SET splitplan_upload_policy = 'keys_only';
     CREATE TABLE routes AS SELECT i AS route_id, 'memo ' || i % 3 AS memo, i % 4 AS quota FROM range(10) t(i)"""

@@ -5,6 +5,9 @@ import pytest
 from harness.fault_proxies import RecordingProxy
 from harness.queries import connect_endpoint
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PRIVATE_MEMO = "Kq7-private-Zx41-Wv93"
 JOIN_SQL = "FROM plan p JOIN wh.shipments s USING (route_id)"
 QUERIES = {

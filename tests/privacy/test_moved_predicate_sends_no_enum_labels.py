@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERIES = {
     "in_list": "SELECT id FROM wh.parcels WHERE to_upper(note) IN ('N1', 'N2', 'N3', 'N5', 'N7') AND {} ORDER BY ALL",
     "lateral_join": "SELECT id, word FROM wh.parcels, unnest(tokenize(note)) t(word) WHERE {} ORDER BY ALL",

@@ -4,6 +4,9 @@ import pytest
 
 from harness.results import assert_results_equal, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 REMOTE_SQL = "SELECT i AS id, i % 12 AS route_id, i % 5 AS weight FROM range(300) t(i)"
 # The routes from 12 have no remote rows, and their `document` is invalid.
 LOCAL_SQL = """

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PLAN_SQL = """
     CREATE TABLE plan AS SELECT i AS route_id, 'region ' || i % 5 AS region,
         CASE WHEN i < 90 THEN i::VARCHAR ELSE 'n/a' END AS capacity

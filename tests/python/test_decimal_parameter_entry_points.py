@@ -9,6 +9,8 @@ import pytest
 import splitplan
 from harness.cluster import EXTENSION_PATH
 
+pytestmark = pytest.mark.shares_cluster
+
 
 @pytest.fixture
 def connection(small_cluster):

@@ -4,6 +4,8 @@ import pytest
 
 from harness.tables import generate_table_name
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def fetch_totals(cluster, added_status, get_names):
     table_name = generate_table_name()

@@ -1,6 +1,10 @@
 """After `add-column`, a statement that reads a Python relation by its variable name must not keep its old meaning."""
 
 import duckdb
+import pytest
+
+pytestmark = pytest.mark.shares_cluster
+
 
 # `total` means the alias until the table has a column with that name.
 RELATION_QUERY = "SELECT id, id * 2 AS total FROM wh.{table_name} WHERE total > 5"

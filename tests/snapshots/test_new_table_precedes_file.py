@@ -6,6 +6,8 @@ import pytest
 
 from harness.cluster import BINARY_PATH
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def read_after_creation(cluster, table_name, directory, has_file):
     """Returns the rows that an open session and a new session read under table_name after its creation."""

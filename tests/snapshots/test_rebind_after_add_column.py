@@ -5,6 +5,9 @@ import itertools
 import pandas
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 COLUMN_INDEXES = itertools.count()
 rates = pandas.DataFrame({"route_id": [1, 2], "rate": [5, 6]})
 

@@ -3,6 +3,9 @@
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERIES = {
     "removed_scan": "FROM wh.routes LEFT JOIN (FROM wh.{table_name} WHERE false) USING (id)",
     "describe": "SELECT (SELECT count(*) FROM (DESCRIBE wh.{table_name})), max(id) FROM wh.routes",

@@ -5,6 +5,9 @@ import itertools
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROWS_SQL = """
     SELECT i, ['air', 'AIR', 'Sea', NULL][i % 4 + 1] AS mode,
            if(i > 0, TIMESTAMP '2025-03-25' + to_hours(i * 6), NULL) AS ts, ts::DATE AS d, timezone('UTC', ts) AS tz

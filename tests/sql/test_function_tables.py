@@ -5,6 +5,9 @@ import pytest
 
 from harness.results import assert_results_equal, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 REMOTE_SQL = "SELECT i AS id, i % 40 AS route_id, i % 7 AS weight, (i % 9)::VARCHAR AS code FROM range(20000) t(i)"
 # Routes from 40 have no remote rows. `amount` is invalid for them, and `partial_amount` also for route 3.
 LOCAL_SQL = """

@@ -5,6 +5,8 @@ import pytest
 from fuzzer import views
 from fuzzer.runner import run_seed
 
+pytestmark = pytest.mark.parallel
+
 QUERY_COUNT = 250
 
 

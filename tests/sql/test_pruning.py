@@ -7,6 +7,9 @@ import pytest
 
 from harness.cluster import get_last_query
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # In ascending order, so that the segments have narrow ranges.
 VALUES_BY_TYPE = {
     "TINYINT": ["-128", "-1", "0", "1", "2", "127"],

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 
-from harness.bucket_requests import send_s3_request
+from harness.bucket import send_s3_request
 from harness.cluster import BINARY_PATH
 from harness.cluster_faults import kill_role, start_unused_bucket
 from harness.configuration import ONE_WORKER_OPTIONS, write_json
@@ -17,7 +17,7 @@ from harness.throttling_proxy import ThrottlingProxy
 
 def list_stored_segments(bucket_config):
     """Returns the keys of the complete objects and of the incomplete multipart uploads."""
-    listings = [send_s3_request(bucket_config, "GET", query).decode() for query in ("?list-type=2", "?uploads=")]
+    listings = [send_s3_request(bucket_config, "GET", f"/{query}").decode() for query in ("?list-type=2", "?uploads=")]
     return set(re.findall(r"<Key>([^<]*\.parquet)</Key>", "".join(listings)))
 
 

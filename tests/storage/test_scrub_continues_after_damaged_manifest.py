@@ -2,7 +2,7 @@
 
 import re
 
-from harness.bucket_requests import send_s3_request
+from harness.bucket import send_s3_request
 from harness.cluster import wait_until
 from harness.cluster_faults import kill_role
 from harness.configuration import ONE_WORKER_OPTIONS, get_bucket_config
@@ -14,7 +14,7 @@ def get_segment_key(cluster, table_name):
 
 
 def list_keys(cluster):
-    return re.findall(r"<Key>(.*?)</Key>", send_s3_request(get_bucket_config(cluster), "GET", "").decode())
+    return re.findall(r"<Key>(.*?)</Key>", send_s3_request(get_bucket_config(cluster), "GET", "/").decode())
 
 
 def check_scrub(start_cluster, damages_manifest):
@@ -23,9 +23,9 @@ def check_scrub(start_cluster, damages_manifest):
     (manifest_key,) = [key for key in list_keys(cluster) if key.endswith(".manifest")]
     append_rows(cluster, "shipments", 0, 10)
     segment_key = get_segment_key(cluster, "shipments")
-    send_s3_request(get_bucket_config(cluster), "DELETE", segment_key)
+    send_s3_request(get_bucket_config(cluster), "DELETE", f"/{segment_key}")
     if damages_manifest:
-        send_s3_request(get_bucket_config(cluster), "DELETE", manifest_key)
+        send_s3_request(get_bucket_config(cluster), "DELETE", f"/{manifest_key}")
     kill_role(cluster, "coordinator")  # A new coordinator starts a pass.
     cluster.start_processes()
     log_path = cluster.data_directory / "logs/coordinator-0.log"

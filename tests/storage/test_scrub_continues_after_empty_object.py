@@ -3,7 +3,7 @@
 import re
 import urllib.request
 
-from harness.bucket_requests import send_s3_request
+from harness.bucket import send_s3_request
 from harness.cluster import wait_until
 from harness.cluster_faults import kill_role, start_unused_bucket
 from harness.configuration import ONE_WORKER_OPTIONS, get_bucket_config, get_config_path, write_json
@@ -27,8 +27,8 @@ def check_scrub(start_cluster, content):
     cluster = start_cluster(*ONE_WORKER_OPTIONS)
     for table_name in ("truncated", "deleted"):
         append_rows(cluster, table_name, 0, 1000)
-    send_s3_request(get_bucket_config(cluster), "PUT", get_segment_key(cluster, "truncated"), content)
-    send_s3_request(get_bucket_config(cluster), "DELETE", get_segment_key(cluster, "deleted"))
+    send_s3_request(get_bucket_config(cluster), "PUT", "/" + get_segment_key(cluster, "truncated"), content)
+    send_s3_request(get_bucket_config(cluster), "DELETE", "/" + get_segment_key(cluster, "deleted"))
     kill_role(cluster, "coordinator")  # A new coordinator starts a pass.
     cluster.start_processes()
     wait_until(lambda: fetch_damaged_count(cluster) == 2, timeout_seconds=60)
@@ -39,7 +39,7 @@ def check_backup_repair(start_cluster, content):
     append_rows(cluster, "shipments", 0, 1000)
     location = ("--bucket-config", write_json(cluster.directory / "bucket.json", bucket_config))
     cluster.run_command("backup", "create", *location, "--config", get_config_path(cluster))
-    send_s3_request(bucket_config, "PUT", get_segment_key(cluster, "shipments"), content)
+    send_s3_request(bucket_config, "PUT", "/" + get_segment_key(cluster, "shipments"), content)
     verification = cluster.run_command("backup", "verify", *location, check=False)
     cluster.run_command("backup", "create", "--verify-all", *location, "--config", get_config_path(cluster))
     cluster.run_command("backup", "verify", *location)

@@ -3,6 +3,9 @@
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERIES = {
     "grouping_sets": "SELECT v % 2 AS x, v % 3 AS z, count(*) FROM wh.numbers GROUP BY GROUPING SETS (({}), (x, z))",
     "derived_column": "SELECT v % 2 AS x, x * 10 AS y, count(*) FROM wh.numbers GROUP BY {}, x",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERY = "SELECT depot, getvariable('week'), count(*) FROM wh.parcels GROUP BY 1, getvariable('week')"
 SCRIPTS = {
     "view": f"CREATE VIEW totals AS {QUERY}; FROM totals",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SETS = "GROUP BY GROUPING SETS ((), ())"
 QUERIES = [
     f"SELECT 1 FROM {{}} {SETS}",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PLAN_SQL = "CREATE TABLE plan AS FROM (VALUES (0, 'north'), (1, 'south'), (2, 'south')) t(route_id, region)"
 SELECT_SQL = "SELECT p.region AS area, mode, sum(weight_kg) FROM wh.shipments s JOIN plan p USING (route_id)"
 GROUPINGS = {

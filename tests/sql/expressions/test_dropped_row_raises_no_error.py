@@ -3,6 +3,9 @@
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ITEMS_SQL = """
     SELECT i::INTEGER AS id, if(i = 99, {amount}, i)::INTEGER AS amount, if(i = 99, '{code}', i::VARCHAR) AS code,
            if(i = 99, {key}, i)::INTEGER AS key

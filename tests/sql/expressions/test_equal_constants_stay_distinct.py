@@ -10,6 +10,9 @@ import pytest
 
 from harness.queries import SHIPMENTS_SQL
 
+pytestmark = pytest.mark.shares_cluster
+
+
 DAY = "(DATE '2026-01-20' + id)"
 MONTH_PAIR = ("INTERVAL 1 MONTH", "INTERVAL 30 DAY")
 CASES = [

@@ -8,6 +8,9 @@ import pytest
 
 from harness.results import assert_results_equal, fetch_result
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERIES_PER_SEED = 100
 REMOTE_SQL = "SELECT i AS id, 'tag' || i AS tag FROM range(12) source(i)"
 # The matching rows lie in the middle of a vector. `code` and `document` are invalid in some of them, and the `clean_`

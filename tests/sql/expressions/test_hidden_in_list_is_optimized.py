@@ -4,6 +4,9 @@ import pytest
 
 from harness.cluster import get_last_query
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SHIPMENTS_SQL = """
     SELECT i AS id, (i % 100)::INTEGER AS route_id, DATE '2024-01-01' + (i // 10000)::INTEGER AS day,
         md5(i::VARCHAR) AS note

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 QUERY = """
     SELECT count(*) FROM (SELECT DISTINCT id, kind FROM {source}) a JOIN wh.shipments b USING (id)
     WHERE TRY_CAST(a.kind AS TINYINT) = 2 OR a.id IN ({values})"""

@@ -4,6 +4,9 @@ import pytest
 
 from harness.cluster import get_last_query
 
+pytestmark = pytest.mark.shares_cluster
+
+
 IN_LIST = "to_upper(kind) IN ('NUMBERS', 'A', 'B', 'C', 'D')"
 PREDICATES = {
     "list_cast": "list_contains(string_split(payload, ',')::INTEGER[], 4)",

@@ -1,5 +1,9 @@
 """A NULL trim_extension in one row must not change parse_filename's result in other rows."""
 
+import pytest
+
+pytestmark = pytest.mark.shares_cluster
+
 
 def count_trimmed_names(cluster, table_name, first_flag):
     rows_sql = (

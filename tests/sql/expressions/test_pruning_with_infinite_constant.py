@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PREDICATES = [
     "'inf'::DOUBLE - factor * 1e308 > 'inf'",
     "'inf'::DOUBLE - factor * 1e308 = 'nan'",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 KEYS = ["[7, 8]", "[7, 8]::INTEGER[2]", "{'n': 1, 'tags': [7]}", "MAP {1: 2}", "[]::INTEGER[]"]
 BASKETS_SQL = "SELECT 1 AS shop, {} AS tags, [NULL, NULL, 4, 4, 5, NULL, 6] AS items"
 ITEMS_SQL = "(SELECT shop, tags, unnest(items) AS item FROM {})"

@@ -2,7 +2,12 @@
 
 import random
 
+import pytest
+
 from harness.cluster import connect_plain_duckdb
+
+pytestmark = pytest.mark.shares_cluster
+
 
 ROWS_SQL = """SELECT i AS id, (hash(i, {seed}) % 40)::BIGINT AS x, nullif(hash(i, {seed}, 1) % 40, 7)::BIGINT AS y,
                      nullif(hash(i, {seed}, 2) % 5, 4)::BIGINT AS region FROM range({row_count}) t(i)"""

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 OPERAND_SQL = "SELECT shipped_at::TIMETZ AS local_time FROM wh.shipments WHERE id {}"
 
 

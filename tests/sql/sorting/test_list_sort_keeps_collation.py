@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 LISTS = [
     "[upper(name) COLLATE de, 'B']",
     "[upper(name COLLATE de), name || 'x', 'B']",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Danish sorts "AA" after "Z", so collating the hexadecimal digits of a collation key again changes their order.
 NAMES = """
     SELECT i AS id, i % 3 AS route, chr((97 + hash(i) % 26)::INTEGER) || chr((192 + hash(-i) % 900)::INTEGER) AS name

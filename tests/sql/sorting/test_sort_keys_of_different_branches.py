@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROWS = "SELECT i AS id, chr((97 + hash(i) % 26)::INTEGER) AS name FROM range({}, {}) r(i)"
 ALL_ROWS = "(FROM wh.current_shipments UNION ALL FROM wh.archived_shipments)"
 FEW_ROWS = f"(FROM {ALL_ROWS} WHERE id BETWEEN 519900 AND 520100)"

@@ -4,6 +4,9 @@ import itertools
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 SETUP_SQL = """
     CREATE TABLE reports AS FROM (VALUES (3, [1, 2]), (20, [8, 30]), (20, [9]), (45, []), (NULL, NULL)) t(cutoff, days);
     CREATE TABLE orders AS FROM wh.orders; CREATE TABLE rates AS FROM wh.rates"""

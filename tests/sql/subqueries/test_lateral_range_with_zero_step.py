@@ -3,6 +3,9 @@
 import duckdb
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 CALLS = [
     "range(0, 5, step)",
     "generate_series(0, 5, step)",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 PLANS_SQL = "CREATE TABLE plans AS FROM (VALUES ('north', [0, 1]), ('south', [2]), ('none', [99])) t(name, route_ids)"
 CTE_SUBQUERY = """
     WITH heavy AS (FROM wh.shipments WHERE weight_kg >= 100)

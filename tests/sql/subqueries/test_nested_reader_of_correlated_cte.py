@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 DEFINITION = "SELECT id * 2 AS doubled, length(name) AS name_length"
 READERS = [
     "SELECT doubled FROM (FROM {}) WHERE name_length < id",

@@ -4,6 +4,8 @@ import pytest
 
 from harness.queries import assert_same_rows
 
+pytestmark = pytest.mark.shares_cluster
+
 
 def check_not_in(cluster, excluded_rows):
     excluded = f"(VALUES {excluded_rows}) e(excluded_route, excluded_day)"

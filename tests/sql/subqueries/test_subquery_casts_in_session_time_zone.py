@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Each pair is equivalent by definition, because cutoffs has one row without NULLs.
 PREDICATES = [
     ("shipped_at IN (SELECT local_time FROM wh.cutoffs)", "shipped_at = (SELECT local_time FROM wh.cutoffs)"),

@@ -4,6 +4,9 @@ import pytest
 
 from harness.queries import assert_same_rows
 
+pytestmark = pytest.mark.shares_cluster
+
+
 CALLS = [
     "fill({}) OVER (ORDER BY id)",
     "fill({} ORDER BY id) OVER (ORDER BY id)",

@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 CONTRACTS_SQL = """
     FROM (VALUES (1, '2024-01-01'), (2, NULL), (3, 'infinity'), (4, '2024-01-07')) t(id, valid_until)"""
 QUERY = "SELECT (fill(valid_until::{}) OVER (ORDER BY id))::VARCHAR FROM wh.contracts WHERE {} ORDER BY id"

@@ -4,6 +4,9 @@ import pytest
 
 from harness.queries import assert_same_rows
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Each value is a query and an equivalent reference query.
 CASES = {
     "zero_preceding": (

@@ -4,6 +4,9 @@ import itertools
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 INPUTS = {
     "local_union": "(SELECT 10 AS id UNION ALL SELECT 20 UNION ALL SELECT 30)",
     "mixed_union": "(SELECT 10 AS id UNION ALL FROM wh.numbers UNION ALL SELECT 30)",

@@ -5,6 +5,9 @@ import statistics
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 # Each row is (id, key, value, near, far). The last two serve as offsets.
 ROWS = [
     (index, index * 7 % 23 // 2, None if index % 9 == 0 else index * 37 % 101, index % 3, index % 5)

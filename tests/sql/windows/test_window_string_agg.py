@@ -2,6 +2,9 @@
 
 import pytest
 
+pytestmark = pytest.mark.shares_cluster
+
+
 ROW_COUNT = 16
 LABELS_SQL = " UNION ALL ".join(f"SELECT 'label-{index:02}' AS label" for index in range(ROW_COUNT))
 
