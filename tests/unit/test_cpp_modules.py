@@ -8,6 +8,8 @@ import pytest
 
 from harness.cluster import BUILD_DIRECTORY
 
+pytestmark = pytest.mark.parallel
+
 MODULE_NAMES = sorted({path.parent.name for path in Path(__file__).parent.glob("*/*_test.cpp")})
 CONCURRENT_MODULE_NAMES = [
     *("base", "bridge", "catalog", "coordinator", "query", "scan"),
