@@ -6,6 +6,7 @@
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 
 #include <algorithm>
 #include <array>
@@ -34,6 +35,23 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "restrict_top_n_scans",
     // views
     "use_materialized_views",
+    // worker: passes
+    "add_rank_filters",
+    "choose_build_sides",
+    "filter_shuffle_joins",
+    "replace_windows",
+    "split_distinct_counts",
+    // worker: the fields of ScanOptions
+    "dense_aggregation",
+    "encoded_filters",
+    "key_filters",
+    "lookup_joins",
+    "run_index",
+    "run_kernels",
+    "secondary_indexes",
+    "top_n_threshold",
+    "vector_arithmetic",
+    "zone_maps",
 });
 
 constexpr const char* kPassTraceKey = "splitplan_pass_trace";
@@ -51,6 +69,21 @@ std::string GetSettingText(duckdb::ClientContext& client, const char* name) {
 class BindingVerifier final : public duckdb::ColumnBindingResolver {
 public:
     explicit BindingVerifier(std::string_view pass_name) : pass_name_(pass_name) {}
+
+    /// A join's predicate can read columns that its projection maps omit, which the base class would report.
+    void VisitOperator(duckdb::LogicalOperator& plan) override {
+        auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&plan);
+        if (join == nullptr || !join->predicate) {
+            return ColumnBindingResolver::VisitOperator(plan);
+        }
+        ExpressionPointer predicate = std::move(join->predicate);
+        ColumnBindingResolver::VisitOperator(plan);
+        join->predicate = std::move(predicate);
+        bindings = plan.children[0]->GetColumnBindings();
+        std::ranges::copy(plan.children[1]->GetColumnBindings(), std::back_inserter(bindings));
+        VisitExpression(&join->predicate);
+        bindings = plan.GetColumnBindings();
+    }
 
 private:
     ExpressionPointer VisitReplace(duckdb::BoundColumnRefExpression& reference, ExpressionPointer* /*owner*/) override {

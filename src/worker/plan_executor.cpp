@@ -9,6 +9,7 @@
 #include "base/file.hpp"
 #include "containment/aggregate_partitions.hpp"
 #include "duckdb_compat/plan_preparation.hpp"
+#include "plan/pass_runner.hpp"
 #include "plan/plan_statement.hpp"
 #include "worker/operators/hash_aggregate.hpp"
 #include "worker/operators/memory_window.hpp"
@@ -95,7 +96,9 @@ void PlanExecutor::RunTransaction(const PlanCallbacks& callbacks) {
     context.config.get_result_collector = [&](duckdb::ClientContext&,
                                               duckdb::PreparedStatementData& statement) -> duckdb::PhysicalOperator& {
         ReplaceHashAggregates(context, *statement.physical_plan, callbacks.is_partial, callbacks.yield_cpu);
-        ReplaceWindows(context, *statement.physical_plan, callbacks.yield_cpu);
+        if (!PassRunner(context).IsDisabled("replace_windows")) {
+            ReplaceWindows(context, *statement.physical_plan, callbacks.yield_cpu);
+        }
         return statement.physical_plan->Make<PhysicalCallbackCollector>(statement, callbacks);
     };
     context.transaction.SetAutoCommit(false);  // Begins a transaction without parsing a statement.

@@ -9,6 +9,7 @@
 #include "base/file.hpp"
 #include "base/memory_clearing.hpp"
 #include "duckdb_compat/plan_preparation.hpp"
+#include "plan/pass_runner.hpp"
 #include "storage/fault_point.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/input_source.hpp"
@@ -169,41 +170,59 @@ private:
     duckdb::unique_ptr<duckdb::LogicalOperator> CreatePlan(duckdb::ClientContext& context) {
         profiler_.StartPlan(context);
         auto plan = DeserializeExecutablePlan(context, stage_.request.stage().plan());
-        ChooseBuildSides(plan, CountPartitionedRows(task_));
+        const PassRunner runner(context);
+        const auto run_pass = [&](std::string_view name, absl::FunctionRef<void()> run) {
+            runner.RunPass(name, plan, run);
+        };
+        run_pass("choose_build_sides", [&] { ChooseBuildSides(plan, CountPartitionedRows(task_)); });
         if (rewrites_skewed_join_) {
-            auto row_counts = CountPartitionedRows(task_);
-            for (const proto::TaskInput& input : stage_.request.complete_inputs()) {
-                row_counts[input.input_id()] = CountInputRows(input);
-            }
-            if (!RewriteSkewedJoin(plan, row_counts)) {
-                spill_mode_ = SpillMode::kEager;  // Skips that run too.
-                throw duckdb::OutOfMemoryException("the plan has no join to rewrite");
-            }
+            run_pass("rewrite_skewed_join", [&] { RewriteLargestJoin(plan); });
         }
         if (stage_.request.stage().has_scan()) {
-            const auto requests = ListRelationRequests();
-            // Relations and their indexes are shared, and have their own budget.
-            ExecutionGuard::RunExempt([&] {
-                AcquireRelations(requests);
-                plan = BindScan(context, std::move(plan), scan_task_);
-            });
+            scan_task_.options = GetScanOptions(runner);
+            run_pass("fuse_scan", [&] { FuseScan(context, plan); });
         }
-        const auto open_input = [this](uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
-            return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
-                guard_->RunCheck();
-                return read_chunk(chunk);
-            };
-        };
-        BindShuffleJoinInputs(*plan, {.row_counts = CountPartitionedRows(task_),
-                                      .open_batches = std::bind_front(&TaskExecution::OpenPartitionedInput, this),
-                                      .batch_storage = stage_.worker.batch_storage,
-                                      .yield_cpu = scan_task_.yield_cpu});
-        BindInputs(plan, open_input);
-        ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu}, spill_mode_ == SpillMode::kMinimalMemory);
-        SortAggregateInputs(context, *plan);
-        SplitDistinctCounts(*plan);
-        AddRankFilters(context, plan, stage_.request.stage().is_partial());
+        run_pass("filter_shuffle_joins", [&] {
+            BindShuffleJoinInputs(*plan, {.row_counts = CountPartitionedRows(task_),
+                                          .open_batches = std::bind_front(&TaskExecution::OpenPartitionedInput, this),
+                                          .batch_storage = stage_.worker.batch_storage,
+                                          .yield_cpu = scan_task_.yield_cpu});
+        });
+        run_pass("bind_inputs", [&] { BindInputs(plan, std::bind_front(&TaskExecution::OpenGuardedInput, this)); });
+        run_pass("replace_joins", [&] {
+            ReplaceJoins(context, plan, {.yield_cpu = scan_task_.yield_cpu}, spill_mode_ == SpillMode::kMinimalMemory);
+        });
+        run_pass("sort_aggregate_inputs", [&] { SortAggregateInputs(context, *plan); });
+        run_pass("split_distinct_counts", [&] { SplitDistinctCounts(*plan); });
+        run_pass("add_rank_filters", [&] { AddRankFilters(context, plan, stage_.request.stage().is_partial()); });
         return plan;
+    }
+
+    void RewriteLargestJoin(OperatorPointer& plan) {
+        auto row_counts = CountPartitionedRows(task_);
+        for (const proto::TaskInput& input : stage_.request.complete_inputs()) {
+            row_counts[input.input_id()] = CountInputRows(input);
+        }
+        if (!RewriteSkewedJoin(plan, row_counts)) {
+            spill_mode_ = SpillMode::kEager;  // Skips that run too.
+            throw duckdb::OutOfMemoryException("the plan has no join to rewrite");
+        }
+    }
+
+    void FuseScan(duckdb::ClientContext& context, OperatorPointer& plan) {
+        const auto requests = ListRelationRequests();
+        // Relations and their indexes are shared, and have their own budget.
+        ExecutionGuard::RunExempt([&] {
+            AcquireRelations(requests);
+            plan = BindScan(context, std::move(plan), scan_task_);
+        });
+    }
+
+    ChunkReader OpenGuardedInput(uint32_t input_id, const duckdb::vector<duckdb::LogicalType>& types) {
+        return [this, read_chunk = OpenInput(input_id, types)](duckdb::DataChunk& chunk) {
+            guard_->RunCheck();
+            return read_chunk(chunk);
+        };
     }
 
     std::vector<InputRelationPool::Request> ListRelationRequests() {

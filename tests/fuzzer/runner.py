@@ -22,6 +22,7 @@ from pathlib import Path
 import duckdb
 
 from fuzzer.expressions import TIME_ZONES
+from fuzzer.fast_paths import count_fast_path_uses
 from fuzzer.oracles import TIMEOUT_SECONDS, Oracles, fetch_with_timeout
 from fuzzer.queries import QueryGenerator
 from fuzzer.schema import generate_tables
@@ -195,6 +196,7 @@ def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
             database.append_rows(generator, append_index)
             for query_index in cached_query_indexes:
                 run_query(query_index)
+        outcomes += count_fast_path_uses(database.cluster)
     return outcomes, failures
 
 

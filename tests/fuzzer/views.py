@@ -15,6 +15,7 @@ from pathlib import Path
 import duckdb
 
 from fuzzer.expressions import TIME_ZONES
+from fuzzer.fast_paths import count_fast_path_uses
 from fuzzer.runner import generate_cluster_arguments, run_seeds
 from fuzzer.view_queries import DIMENSION_SQL, ViewGenerator, render_fact_rows, render_local_rows
 from harness.cluster import connect_plain_duckdb, run_cluster
@@ -195,6 +196,7 @@ def run_seed(seed, change_count, query_count):
                 fuzzer.execute_on_both(f"SET TimeZone = '{fuzzer.random.choice(['UTC', 'UTC', *TIME_ZONES])}'")
                 for _ in range(query_count):
                     fuzzer.run_query()
+            fuzzer.outcomes += count_fast_path_uses(cluster)
     return fuzzer.outcomes, fuzzer.failures
 
 

@@ -1,8 +1,11 @@
 """The quick part of the differential fuzzer."""
 
+from collections import Counter
+
 import pytest
 
 from fuzzer import views
+from fuzzer.fast_paths import QUERY_FAST_PATH_NAMES, VIEW_FAST_PATH_NAMES, list_unreached_fast_paths
 from fuzzer.runner import run_seed
 
 pytestmark = pytest.mark.parallel
@@ -19,6 +22,17 @@ def test_random_queries_equal_plain_duckdb(seed, monkeypatch):
     assert outcomes["equal to both versions"] > 0.8 * QUERY_COUNT
 
 
+def test_random_queries_reach_every_fast_path():
+    total_outcomes = Counter()
+    for seed in range(6, 12):
+        outcomes, failures = run_seed(seed, range(QUERY_COUNT))
+        assert not failures, "\n".join(failures)
+        total_outcomes += outcomes
+        if not (unreached_names := list_unreached_fast_paths(QUERY_FAST_PATH_NAMES, total_outcomes)):
+            break
+    assert not unreached_names
+
+
 def test_queries_repeated_after_appends_equal_plain_duckdb():
     outcomes, failures = run_seed(22000, range(100), append_count=2)
     assert not failures, "\n".join(failures)
@@ -29,3 +43,4 @@ def test_queries_with_materialized_views_equal_plain_duckdb():
     outcomes, failures = views.run_seed(1, change_count=20, query_count=15)
     assert not failures, "\n".join(failures)
     assert outcomes["used a view"] > 100
+    assert not list_unreached_fast_paths(VIEW_FAST_PATH_NAMES, outcomes)

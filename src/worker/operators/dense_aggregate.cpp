@@ -1,5 +1,6 @@
 #include "worker/operators/dense_aggregate.hpp"
 
+#include "base/fast_path_metrics.hpp"
 #include "worker/operators/chunk_aggregator.hpp"
 #include "worker/operators/group_coder.hpp"
 #include "worker/operators/sparse_cells.hpp"
@@ -90,6 +91,9 @@ private:
             has_rows_ = true;
             AllocateCells();
             reads_chunks_ = cell_count_ > 0 && chunk_aggregator_.BindRowGroup(statistics);
+        }
+        if (reads_chunks_ && !std::exchange(has_read_chunks_, true)) {
+            CountFastPathUse("run_kernels");
         }
         return reads_chunks_;
     }
@@ -255,6 +259,7 @@ private:
     std::deque<Accumulator> accumulators_;
     ChunkAggregator chunk_aggregator_;
     bool reads_chunks_ = false;
+    bool has_read_chunks_ = false;  ///< In any row group.
     bool has_rows_ = false;
     uint64_t cell_count_ = 0;
     uint32_t replica_count_ = 1;
@@ -273,6 +278,7 @@ private:
 
 void AddDenseAggregate(ScanPipeline& pipeline, const std::vector<Slot>& group_slots,
                        const std::vector<AccumulatorDefinition>& aggregates) {
+    CountFastPathUse("dense_aggregation");
     pipeline.AddStep(std::make_unique<DenseAggregate>(pipeline, group_slots, aggregates));
 }
 

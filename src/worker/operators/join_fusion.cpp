@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/fast_path_metrics.hpp"
 #include "plan/determinism.hpp"
 #include "worker/operators/constraint_fusion.hpp"
 #include "worker/operators/filter_fusion.hpp"
@@ -245,9 +246,13 @@ bool TryFuseIndexedJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, s
 
 bool TryFuseJoin(ScanPipeline& pipeline, duckdb::LogicalOperator& join, size_t scan_child_index) {
     const auto build_side = MatchBuildSide(pipeline, *join.children[1 - scan_child_index]);
-    return pipeline.GetTask().options.use_lookup_joins && build_side &&
-           (TryFuseEquiJoin(pipeline, join, scan_child_index, *build_side) ||
-            TryFuseIndexedJoin(pipeline, join, scan_child_index, *build_side));
+    const bool is_fused = pipeline.GetTask().options.use_lookup_joins && build_side &&
+                          (TryFuseEquiJoin(pipeline, join, scan_child_index, *build_side) ||
+                           TryFuseIndexedJoin(pipeline, join, scan_child_index, *build_side));
+    if (is_fused) {
+        CountFastPathUse("lookup_joins");
+    }
+    return is_fused;
 }
 
 }  // namespace splitplan

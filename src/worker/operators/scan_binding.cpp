@@ -114,6 +114,19 @@ PlanPointer CreateSource(const std::shared_ptr<ScanPipeline>& pipeline, const Bi
 
 }  // namespace
 
+ScanOptions GetScanOptions(const PassRunner& runner) {
+    return {.use_key_filters = !runner.IsDisabled("key_filters"),
+            .use_run_index = !runner.IsDisabled("run_index"),
+            .use_zone_maps = !runner.IsDisabled("zone_maps"),
+            .use_secondary_indexes = !runner.IsDisabled("secondary_indexes"),
+            .use_encoded_filters = !runner.IsDisabled("encoded_filters"),
+            .use_lookup_joins = !runner.IsDisabled("lookup_joins"),
+            .use_vector_arithmetic = !runner.IsDisabled("vector_arithmetic"),
+            .use_dense_aggregation = !runner.IsDisabled("dense_aggregation"),
+            .use_run_kernels = !runner.IsDisabled("run_kernels"),
+            .use_top_n_threshold = !runner.IsDisabled("top_n_threshold")};
+}
+
 PlanPointer BindScan(duckdb::ClientContext& context, PlanPointer plan, ScanTask& task) {
     const std::vector<PlanPointer*> path = FindScanPath(plan);
     if (path.empty()) {

@@ -3,9 +3,13 @@
 
 #include <duckdb/planner/logical_operator.hpp>
 
+#include "plan/pass_runner.hpp"
 #include "worker/operators/scan_task.hpp"
 
 namespace splitplan {
+
+/// Clears each field `use_NAME` for which `runner` has NAME disabled.
+ScanOptions GetScanOptions(const PassRunner& runner);
 
 /// Returns an equivalent plan in which the scan, and the filters, joins and aggregates that can be fused into it, are
 /// executable once, on one thread. The caller replaces the LogicalInput leaves that remain.

@@ -4,6 +4,7 @@
 
 #include <queue>
 
+#include "base/fast_path_metrics.hpp"
 #include "plan/determinism.hpp"
 
 namespace splitplan {
@@ -224,6 +225,7 @@ void FuseTopNThreshold(ScanPipeline& pipeline, const duckdb::LogicalTopN& top_n)
     const duckdb::Expression& key = *top_n.orders[0].expression;
     if (!IsVolatile(key) &&
         (IsIntegerOrdered(key.return_type) || key.return_type.id() == duckdb::LogicalTypeId::DOUBLE)) {
+        CountFastPathUse("top_n_threshold");
         const Slot slot = pipeline.AddExpression(key);
         const auto predicate = std::make_shared<ThresholdPredicate>(pipeline.GetBatch(), slot, top_n.orders[0],
                                                                     top_n.limit + top_n.offset);

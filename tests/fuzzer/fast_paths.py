@@ -1,0 +1,32 @@
+"""The fast paths that the differential fuzzers must reach, by the names that the servers pass to CountFastPathUse."""
+
+import re
+from collections import Counter
+
+from harness.metrics import fetch_metrics
+
+# Those of fuzzer.runner, sorted.
+QUERY_FAST_PATH_NAMES = [
+    "dense_aggregation",
+    "lookup_joins",
+    "run_kernels",
+    "top_n_threshold",
+]
+# Those of fuzzer.views, sorted.
+VIEW_FAST_PATH_NAMES = []
+OUTCOME_PREFIX = "fast path "
+
+
+def count_fast_path_uses(cluster):
+    """Returns the uses by all coordinators and workers, as outcomes of a fuzzer."""
+    outcomes = Counter()
+    for process in cluster.processes:
+        if process["role"] in ("coordinator", "worker"):
+            for sample, value in fetch_metrics(process["metrics_address"]).items():
+                if match := re.fullmatch(r'splitplan_fast_path_uses_total\{name="(.*)"\}', sample):
+                    outcomes[OUTCOME_PREFIX + match[1]] += int(value)
+    return outcomes
+
+
+def list_unreached_fast_paths(names, outcomes):
+    return [name for name in names if not outcomes[OUTCOME_PREFIX + name]]
