@@ -125,6 +125,10 @@ public:
         SendProgress(progress);
     }
 
+    void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) override {
+        profiler_.RecordDispatch(stage_id, attempt_id);
+    }
+
     void RecordTask(const proto::TaskProfile& profile) override { profiler_.RecordTask(profile); }
 
     void OpenResult(const StagedQuery& staged) override {

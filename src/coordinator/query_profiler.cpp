@@ -52,6 +52,7 @@ void QueryProfiler::StartExecution(const proto::StagePlan& plan, uint32_t thread
     StartPhase(Phase::kExecution, now);
     thread_count_ = std::max(thread_count, 1U);
     profile_.clear_stages();
+    tail_recorders_.assign(plan.stages().size(), {});
     for (const proto::Stage& stage : plan.stages()) {
         proto::StageProfile& profile = *profile_.add_stages();
         profile.set_stage_id(stage.stage_id());
@@ -67,6 +68,12 @@ void QueryProfiler::StartExecution(const proto::StagePlan& plan, uint32_t thread
     }
 }
 
+void QueryProfiler::RecordDispatch(uint32_t stage_id, uint32_t attempt_id, Clock::time_point now) {
+    if (stage_id < tail_recorders_.size()) {
+        tail_recorders_[stage_id].RecordDispatch(attempt_id, (now - start_time_) / kMicrosecond);
+    }
+}
+
 void QueryProfiler::RecordTask(const proto::TaskProfile& task, Clock::time_point now) {
     if (std::cmp_greater_equal(task.stage_id(), profile_.stages_size())) {
         return;
@@ -79,6 +86,7 @@ void QueryProfiler::RecordTask(const proto::TaskProfile& task, Clock::time_point
     stage.set_max_task_cpu_microseconds(std::max(stage.max_task_cpu_microseconds(), task.cpu_microseconds()));
     stage.set_max_task_io_microseconds(std::max(stage.max_task_io_microseconds(), task.io_microseconds()));
     stage.set_end_microseconds((now - start_time_) / kMicrosecond);
+    tail_recorders_[task.stage_id()].RecordTask(task, stage.end_microseconds());
     MergeOperators(task.operators(), *stage.mutable_operators());
 }
 
@@ -90,6 +98,7 @@ proto::QueryProfile QueryProfiler::BuildProfile(Clock::time_point now) {
             stage.set_start_microseconds(producer->end_microseconds());
         }
         stage.set_end_microseconds(std::max(stage.start_microseconds(), stage.end_microseconds()));
+        tail_recorders_.at(stage.stage_id()).SetTail(stage);
     }
 
     uint64_t cpu_time = 0;

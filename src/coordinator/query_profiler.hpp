@@ -2,7 +2,9 @@
 #pragma once
 
 #include <chrono>
+#include <vector>
 
+#include "coordinator/stage_tail_recorder.hpp"
 #include "proto/plan.pb.h"
 #include "proto/profile.pb.h"
 
@@ -24,6 +26,7 @@ public:
     Phase StartPhase(Phase phase, Clock::time_point now = Clock::now());
     /// Starts kExecution. `thread_count` is the number of tasks that the cluster can run at once.
     void StartExecution(const proto::StagePlan& plan, uint32_t thread_count, Clock::time_point now = Clock::now());
+    void RecordDispatch(uint32_t stage_id, uint32_t attempt_id, Clock::time_point now = Clock::now());
     void RecordTask(const proto::TaskProfile& task, Clock::time_point now = Clock::now());
     /// It also works for a query that failed in any phase.
     [[nodiscard]] proto::QueryProfile BuildProfile(Clock::time_point now = Clock::now());
@@ -37,6 +40,7 @@ private:
     std::array<Clock::duration, static_cast<size_t>(Phase::kDownload) + 1> phase_durations_{};
     uint32_t thread_count_ = 1;
     proto::QueryProfile profile_;
+    std::vector<StageTailRecorder> tail_recorders_;  ///< By stage_id.
 };
 
 }  // namespace splitplan

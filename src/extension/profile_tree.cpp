@@ -9,16 +9,42 @@
 namespace splitplan {
 namespace {
 
+/// Returns the name, without its unit, and the value of each field of `message`, which are all microseconds.
+std::vector<std::pair<std::string, uint64_t>> ListDurations(const google::protobuf::Message& message) {
+    std::vector<std::pair<std::string, uint64_t>> parts;
+    const auto& descriptor = *message.GetDescriptor();
+    for (int index = 0; index < descriptor.field_count(); ++index) {
+        const auto* field = descriptor.field(index);
+        parts.emplace_back(absl::StripSuffix(field->name(), "_microseconds"),
+                           message.GetReflection()->GetUInt64(message, field));
+    }
+    return parts;
+}
+
+std::string DescribeTail(const proto::StageTail& tail) {
+    std::string text = std::format(
+        "; worker_count={}; half_finished={}; p90_finished={}; last_finished={}; last_worker={}; last_worker_cpu={}; "
+        "median_worker_cpu={}",
+        tail.worker_count(), FormatMicroseconds(tail.half_microseconds()), FormatMicroseconds(tail.p90_microseconds()),
+        FormatMicroseconds(tail.last_microseconds()), tail.last_worker(),
+        FormatMicroseconds(tail.last_worker_cpu_microseconds()),
+        FormatMicroseconds(tail.median_worker_cpu_microseconds()));
+    for (const auto& [name, microseconds] : ListDurations(tail.last_task())) {
+        text += std::format("; last_{}={}", name, FormatMicroseconds(microseconds));
+    }
+    return text;
+}
+
 std::string DescribeStage(const proto::StageProfile& stage) {
     if (stage.task_count() == 0) {
         return "cached or skipped";
     }
-    return std::format("{} {}; task_count={}; estimated_rows={}; from {}; to {}; max_task_cpu={}; max_task_io={}{}",
-                       stage.parallelism(), stage.table_name(), stage.task_count(), stage.estimated_row_count(),
-                       FormatMicroseconds(stage.start_microseconds()), FormatMicroseconds(stage.end_microseconds()),
-                       FormatMicroseconds(stage.max_task_cpu_microseconds()),
-                       FormatMicroseconds(stage.max_task_io_microseconds()),
-                       stage.is_critical() ? "; on the critical path" : "");
+    return std::format(
+        "{} {}; task_count={}; estimated_rows={}; from {}; to {}; max_task_cpu={}; max_task_io={}{}{}",
+        stage.parallelism(), stage.table_name(), stage.task_count(), stage.estimated_row_count(),
+        FormatMicroseconds(stage.start_microseconds()), FormatMicroseconds(stage.end_microseconds()),
+        FormatMicroseconds(stage.max_task_cpu_microseconds()), FormatMicroseconds(stage.max_task_io_microseconds()),
+        stage.has_tail() ? DescribeTail(stage.tail()) : "", stage.is_critical() ? "; on the critical path" : "");
 }
 
 class TreeBuilder {
@@ -83,14 +109,7 @@ std::vector<ProfileNode> BuildProfileTree(const proto::QueryProfile& profile) {
 }
 
 std::vector<std::pair<std::string, uint64_t>> ListCriticalPath(const proto::CriticalPath& path) {
-    std::vector<std::pair<std::string, uint64_t>> parts;
-    const auto& descriptor = *proto::CriticalPath::descriptor();
-    for (int index = 0; index < descriptor.field_count(); ++index) {
-        const auto* field = descriptor.field(index);
-        parts.emplace_back(absl::StripSuffix(field->name(), "_microseconds"),
-                           proto::CriticalPath::GetReflection()->GetUInt64(path, field));
-    }
-    return parts;
+    return ListDurations(path);
 }
 
 std::string FormatMicroseconds(uint64_t microseconds) {

@@ -91,6 +91,7 @@ void QueryExecutor::StartTasks(const StageState& stage, std::vector<TaskAssignme
         if (part.relay == part.worker && !part.worker->GetClient().IsConnected()) {
             part.worker->GetScannedRowGroups().ClearRowGroups();  // The worker may have restarted.
         }
+        listener_.RecordDispatch(stage.stage->stage_id(), part.attempt_id);
         dispatches.push_back(
             {.task = BuildTask(graph, *stage.stage, assignment),
              .worker = part.worker,

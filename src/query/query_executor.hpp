@@ -21,6 +21,8 @@ public:
 
     /// Called at least every 250 ms, except during AppendResult.
     virtual void ReportProgress(const QueryProgress& progress) = 0;
+    /// Called for each task attempt, before it is sent to its worker.
+    virtual void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) {}
     /// Called for each profile in a task result, when it arrives.
     virtual void RecordTask(const proto::TaskProfile& profile) {}
     /// Offers the output of one task in place of AppendResult. The workers retain it while the executor exists.

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "worker/stage_context.hpp"
+
 namespace splitplan {
 namespace {
 
@@ -52,9 +54,15 @@ TaskProfiler::Scope::~Scope() {
     }
 }
 
-TaskProfiler::TaskProfiler(const proto::RunTasksRequest& request, nanoseconds input_wait)
-    : profiles_operators_(request.profiles_operators()), io_duration_(input_wait), cpu_timer_(request) {
-    profile_.set_stage_id(request.stage().stage_id());
+TaskProfiler::TaskProfiler(const StageContext& stage, uint32_t attempt_id)
+    : profiles_operators_(stage.request.profiles_operators()),
+      receive_time_(stage.receive_time),
+      io_duration_(stage.input_wait),
+      cpu_timer_(stage.request) {
+    profile_.set_stage_id(stage.request.stage().stage_id());
+    profile_.set_attempt_id(attempt_id);
+    profile_.set_worker(stage.worker.config.name());
+    profile_.set_queueing_microseconds((steady_clock::now() - receive_time_ - stage.input_wait) / microseconds(1));
     operator_profiler = profiles_operators_ ? this : nullptr;
 }
 
@@ -130,6 +138,7 @@ void TaskProfiler::FinishTask(proto::TaskResult& result) {
         profile_.mutable_operators(0)->set_row_count(profile_.row_count());
         profile_.mutable_operators(0)->set_byte_count(profile_.byte_count());
     }
+    profile_.set_elapsed_microseconds((steady_clock::now() - receive_time_) / microseconds(1));
     profile_.set_io_microseconds(io_duration_ / microseconds(1));
     profile_.set_cpu_microseconds(cpu_timer_.GetCpuTime() / microseconds(1));
     result.mutable_statistics()->set_cpu_microseconds(profile_.cpu_microseconds());

@@ -1,4 +1,4 @@
-// Measures one task: always its CPU time, I/O waits and output, and on request each of its operators.
+// Measures one task: always its CPU time, waits and output, and on request each of its operators.
 #pragma once
 
 #include <duckdb/main/client_context.hpp>
@@ -15,6 +15,8 @@ class ProfilingNode;
 }
 
 namespace splitplan {
+
+struct StageContext;
 
 /// DuckDB's profiler times DuckDB's operators. Sources, fused operators and the output can wait for I/O or for a CPU
 /// slot, so they are timed with Scope, which counts only CPU time. An instance belongs to the thread that creates it.
@@ -38,8 +40,8 @@ public:
         proto::OperatorProfile* outer_profile_ = nullptr;
     };
 
-    /// `input_wait` is the time that the task's call spent on fetching complete inputs.
-    TaskProfiler(const proto::RunTasksRequest& request, std::chrono::nanoseconds input_wait);
+    /// Construct it when the task starts.
+    TaskProfiler(const StageContext& stage, uint32_t attempt_id);
     TaskProfiler(const TaskProfiler&) = delete;
     TaskProfiler& operator=(const TaskProfiler&) = delete;
     ~TaskProfiler();
@@ -78,6 +80,7 @@ private:
 
     bool profiles_operators_;
     proto::TaskProfile profile_;
+    std::chrono::steady_clock::time_point receive_time_;
     std::chrono::nanoseconds io_duration_;
     TaskCpuTimer cpu_timer_;
     duckdb::ClientContext* context_ = nullptr;

@@ -323,7 +323,7 @@ std::optional<proto::TaskResult> LoadCompleteInputs(StageContext& stage) {
 }
 
 proto::TaskResult RunTask(const StageContext& stage, const proto::Task& task, ScheduledTask& scheduled_task) {
-    TaskProfiler profiler(stage.request, stage.input_wait);
+    TaskProfiler profiler(stage, task.attempt_id());
     if (stage.request.is_background()) {
         scheduled_task.MarkQueryLarge();
     }

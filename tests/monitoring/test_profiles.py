@@ -18,6 +18,7 @@ ENDLESS_QUERY = """
     WITH RECURSIVE steps(n) AS (SELECT min(sale_id) FROM wh.sales UNION ALL SELECT n + 1 FROM steps WHERE n < 1e12)
     SELECT count(*) FROM steps JOIN wh.sales ON n = sale_id"""
 CRITICAL_PATH_PARTS = ["upload", "admission", "pin", "planning", "queueing", "io", "cpu", "download"]
+LAST_TASK_PARTS = ["dispatch", "queueing", "io", "cpu", "suspension", "delivery"]
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -66,9 +67,39 @@ def test_critical_path_is_within_the_latency(client):
     assert sum(parts.values()) < 1000 * (time.monotonic() - start_time)
 
 
+def test_stage_shows_when_its_workers_finished_and_what_the_last_waited_for(cluster, client):
+    sql = "SELECT max(md5(a.sale_id::VARCHAR || b.quantity)) FROM wh.sales a JOIN wh.sales b USING (sale_id)"
+    profile = get_profile(client, sql)
+    worker_names = {process["name"] for process in cluster.processes if process["role"] == "worker"}
+    stages = profile[profile.operator_name.str.startswith("STAGE")]
+    assert len(stages) > 1
+    for stage in stages.itertuples():
+        times = {name: float(value) for name, value in re.findall(r"(\w+)[= ]([\d.]+) ms", stage.details)}
+        assert 0 < times["half_finished"] <= times["p90_finished"] <= times["last_finished"]
+        assert sum(times[f"last_{part}"] for part in LAST_TASK_PARTS) == pytest.approx(
+            times["to"] - times["from"], abs=0.1
+        )
+        assert 0 < times["last_cpu"] <= times["last_worker_cpu"] <= stage.cpu_microseconds / 1000 + 0.01
+        assert re.search(r"last_worker=([\w-]+)", stage.details)[1] in worker_names
+    history_sql = (
+        f"SELECT profile FROM splitplan_query_history() WHERE query_id = '{get_last_query(client)['query_id']}'"
+    )
+    [(history_profile,)] = wait_until(lambda: client.execute(history_sql).fetchall())
+    assert {stage["tail"]["last_worker"] for stage in json.loads(history_profile)["stages"]} <= worker_names
+
+
 def test_explain_analyze_shows_stages_and_operators(client):
     words = " ".join(re.findall(r"\w+", client.execute(f"EXPLAIN ANALYZE {STORE_TOTALS}").fetchone()[1]))
-    for expected in ("CRITICAL_PATH", "STAGE 0", "FUSED_FILTER", "15 000 rows", "CPU", "Bytes", *CRITICAL_PATH_PARTS):
+    for expected in (
+        "CRITICAL_PATH",
+        "STAGE 0",
+        "FUSED_FILTER",
+        "15 000 rows",
+        "CPU",
+        "Bytes",
+        "p90_finished",
+        *CRITICAL_PATH_PARTS,
+    ):
         assert expected in words
     text = client.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {STORE_TOTALS}").fetchone()[1]
     assert "FUSED_AGGREGATE" in json.dumps(json.loads(text))
