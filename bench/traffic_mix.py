@@ -33,7 +33,9 @@ class TrafficMix:
         self._random = random.Random(workload.seed + stream_index * MAX_STREAM_PLAN_COUNT)
         self._new_analysts = itertools.count(session_count + stream_index * MAX_STREAM_PLAN_COUNT)
 
-    def draw_arrivals(self, request_count: int, checked_share: float = 0) -> list[Arrival]:
+    def draw_arrivals(
+        self, request_count: int, checked_share: float = 0, new_file_share: float = NEW_FILE_SHARE
+    ) -> list[Arrival]:
         """Each query has its share of the requests, up to rounding. Generates the local files that they read."""
         weighted_queries = [query for query in self._workload.select_queries() for _ in range(query.weight)]
         repetition_count, remainder = divmod(request_count, len(weighted_queries))
@@ -42,7 +44,7 @@ class TrafficMix:
         weights = list_session_weights(self._sessions)
         session_indexes = self._random.choices(self._sessions, weights, k=request_count)
         analysts = [
-            next(self._new_analysts) if self._random.random() < NEW_FILE_SHARE else index for index in session_indexes
+            next(self._new_analysts) if self._random.random() < new_file_share else index for index in session_indexes
         ]
         generators = [random.Random(self._random.random()) for _ in queries]
 

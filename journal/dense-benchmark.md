@@ -1,6 +1,6 @@
 # Measuring at the density of 60 TB
 
-The figures are in `docs/benchmarks-dense.md`.
+The current figures are in `docs/benchmarks-dense.md`.
 
 ## Drawing a slice
 
@@ -49,6 +49,37 @@ This led to [direct, batched reads](direct-reads.md).
   and q06 of 148 s. Those three queries are the next bottleneck: in the first traffic, single running queries had used 25 to 119 s of CPU time.
 - Without views, workers were still writing about 10 MB/s each 2 minutes after the window. We did not separate spills from cache fills.
 - No time remained for `--merge-on`, the replacement of a worker, half the cache memory, or a second slice that would separate the fixed cost.
+
+## Figures of `ad3ebeb` and `452093b`
+
+Each column is one window on the slice 1/64: 8.30 billion shipments with seed 22, on 40 shared AMD EPYC virtual machines of one core and 4 GiB,
+with TLS, 400 sessions, 150 queries in flight and a commit of the slice's rows every 10 s. `452093b` had sorted runs (225 GB), 56 Garage nodes of two cores,
+three coordinators and 30 ms to the clients. `ad3ebeb` ran earlier on other machines of that kind, with arrival order, 64 Garage nodes of one core, four coordinators and no added delay.
+
+**No window reached a steady state.** q06, q08 and q09 wait for minutes and gradually take the query slots, so throughput falls.
+Latencies and costs are those of the queries that completed in the window, which understates the tails.
+
+| | `ad3ebeb` | `452093b` without views | With views | Required without and with views |
+|---|---|---|---|---|
+| Window, s | 0 to 267, mostly ramp-up | 60 to 270, after earlier traffic | 0 to 150 | |
+| Queries per second | 0.33; 0.6 in the best minute | 4.7; 3.1 in the last minute | 8.5; 3.3 in the last minute | 5x: 14x by the means, 5.2x by those minutes |
+| Short p50 and p99, s | 189 and 267 | 3.0 and 190 | 2.3 and **103: missed** | With views, a p99 of 3 |
+| p99 of q01 to q06, s | | 16, 50, 8, 179, 4, 230 | 9, 18, 12, 19, 7, 148 | |
+| Completed q08 and q09 | 0 | 0 | 1 | |
+| Task CPU time of q01, q02, q03, q05 and q06, s | 1.6, 6.3, 1.0, 0.4, 5.7 | 0.68, 2.9, 0.43, 0.16, 4.7 | 0.04, 0.70, 0.30, 0.03, 4.3 | |
+| Full-scale core-seconds per short query except q04 | 188 | **95: missed** | **43: missed** | 25 and 2 |
+| The same for q04 | 139 | 218 | 41 | |
+| Disk reads per worker, MB/s | 255 | 103 | 34 | |
+| Disk bytes / bytes of the values needed | About 50x | At most 1.4x | | 3x |
+
+- No query of `452093b` failed. Of its 3,244 answers, 3,041 were checked by totals and 26 whole against DuckDB, and all were correct. `ad3ebeb`'s 85 totals were correct.
+- Core-seconds scale all task time by matching rows, so they scale fixed costs too, and exclude CPU time outside tasks. The worker processes used 3.4 times
+  the completed queries' task time without views, and 7 times with them. That includes unfinished queries and cache fills.
+- The seven views (about 1.9 GB, 0.8% of the table) were **created explicitly, not by `suggest --apply`**, which [was too slow](#the-slice-164-at-452093b)
+  for the time available. `suggest` had proposed each on a smaller slice: totals by route and day, week, month or carrier; q02's totals and the top 100 charges by route and month;
+  and the lost shipments. Building them concurrently took 303 s. No view helps q06, q08 or q09, and q06 is about 60% of the 43 core-seconds.
+- The first traffic after `bench.dense.warm` completed about 20 queries in 2 minutes, while workers were still filling their disk caches.
+- Not measured at this size: half the cache memory, the loss of a worker, and `load --merge-on`.
 
 ## Compaction stalls behind view builds
 

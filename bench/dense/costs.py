@@ -1,5 +1,6 @@
-"""Prints each query's mean cost in one recorded phase on a slice, and its projection to 60 TB."""
+"""Prints each query's mean cost in the phase `costs` on a slice, and its projection to 60 TB."""
 
+import argparse
 import functools
 from pathlib import Path
 from statistics import fmean
@@ -8,21 +9,20 @@ from bench.dense import roofline
 from bench.dense.dataset import DenseDataset
 from bench.freight.workload import list_queries
 from bench.scale.dataset import RECENT_DAY_COUNT
-from bench.scale.options import create_argument_parser
-from bench.scale.records import read_records
+from bench.scale.hosts import HostsFile
+from bench.scale.records import REQUESTS_FILE_SUFFIX, Record, read_records
 from bench.workload import Query
+from harness.cluster import BUILD_DIRECTORY
 
 Costs = dict[Query, dict[str, float]]
 
 
-def read_costs(dataset: DenseDataset, record_directory: Path, phase_index: int) -> Costs:
-    """Only a phase that ran one query at a time has the counters of the worker processes, which include I/O."""
-    all_answers = read_records(record_directory, f"{phase_index}.requests.jsonl")
-    all_usages = read_records(record_directory, f"{phase_index}.usage.jsonl")
+def read_costs(dataset: DenseDataset, requests: list[Record]) -> Costs:
+    """Unlike a query's task CPU time, the `usage` of the worker processes includes I/O."""
     get_plan_share = functools.cache(dataset.compute_plan_share)
     costs = {}
     for query in list_queries():
-        if answers := [answer for answer in all_answers if answer["query"] == query.name and "error" not in answer]:
+        if answers := [answer for answer in requests if answer["query"] == query.name and "error" not in answer]:
             row_count = fmean(
                 roofline.count_matching_rows(
                     query,
@@ -37,7 +37,7 @@ def read_costs(dataset: DenseDataset, record_directory: Path, phase_index: int) 
                 "needed_mb": row_count * roofline.get_bytes_per_row(query) / 1e6,
                 "task_cpu_ms": fmean(answer["cpu_microseconds"] for answer in answers) / 1000,
             }
-            if usages := [usage["counters"] for usage in all_usages if usage["query"] == query.name]:
+            if usages := [answer["usage"] for answer in answers if "usage" in answer]:
                 costs[query] |= {name: fmean(usage[name] for usage in usages) for name in usages[0]}
     return costs
 
@@ -54,17 +54,20 @@ def print_costs(costs: Costs, smaller_slice_costs: Costs) -> None:
 
 
 def main() -> None:
-    parser = create_argument_parser(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("hosts", type=Path, help="the hosts file of a run of bench.scale")
     parser.add_argument("record_directory", type=Path, help="holds the output directories of all hosts")
-    parser.add_argument("phase_index", type=int)
-    parser.add_argument("--smaller-slice", nargs=3, metavar=("N", "DIRECTORY", "PHASE"), help="gives the fixed cost")
+    parser.add_argument(
+        "--smaller-slice", nargs=2, type=Path, metavar=("HOSTS", "DIRECTORY"), help="gives the fixed cost"
+    )
     options = parser.parse_args()
 
-    def read_slice_costs(divisor: str, directory: str, phase_index: str) -> Costs:
-        dataset = DenseDataset(options.data_directory / "dense", int(divisor), options.seed)
-        return read_costs(dataset, Path(directory), int(phase_index))
+    def read_slice_costs(hosts_path: Path, record_directory: Path) -> Costs:
+        dataset = HostsFile(hosts_path).dataset.create_dataset(BUILD_DIRECTORY / "data")
+        assert isinstance(dataset, DenseDataset), f"{hosts_path} has no slice"
+        return read_costs(dataset, read_records(record_directory, f"*-costs*{REQUESTS_FILE_SUFFIX}"))
 
-    costs = read_slice_costs(options.slice, options.record_directory, options.phase_index)
+    costs = read_slice_costs(options.hosts, options.record_directory)
     print_costs(costs, read_slice_costs(*options.smaller_slice) if options.smaller_slice else {})
 
 

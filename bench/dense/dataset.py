@@ -19,6 +19,8 @@ FULL_ROW_COUNT = FULL_DAY_ROW_COUNT * TABLE_DAY_COUNT
 ROUTE_COUNT = 1_000_000
 MEAN_SLOTS_PER_ROUTE = 64
 MIN_SLOT_COUNT = 1 << 16
+# The days of the daily plan that q08 can read.
+MIN_PLAN_DAY_COUNT = 122
 SORTED_RUN_LAYOUT = TableLayout("date_trunc('day', shipped_at)", "route_id")
 # The arrival times, in days before the end of the table, at which one sorted run ends and the next begins. They give
 # each partition the number of runs that compaction leaves beside the full-rate writer.

@@ -1,16 +1,16 @@
 """Measures `load --merge-on` with keys that are scattered over a dense slice, and its effect on a scan."""
 
+import argparse
 import json
 import os
-import subprocess
 import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from bench.dense.run import get_module_command
-from bench.scale.options import create_argument_parser
+from bench.dense.dataset import DenseDataset
+from bench.scale.load import list_loads, run_load
 from bench.testbed import get_cpu_seconds
 from harness.cluster import LocalCluster, quote_literal, run_cluster
 
@@ -35,7 +35,8 @@ def print_costs(cluster: LocalCluster, name: str, run_operation: Callable[[], ob
 
 
 def main() -> None:
-    parser = create_argument_parser(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--slice", type=int, required=True, metavar="N", help="the slice 1/N of the dense data set")
     parser.add_argument("--key-count", type=int, default=10_000)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
@@ -45,8 +46,8 @@ def main() -> None:
         arguments = ("--workers=2", "--worker-threads=1", f"--settings={settings_path}")
         with run_cluster(Path(directory, "cluster"), *arguments) as cluster, cluster.connect_client() as client:
             os.environ.update(cluster.get_environment())
-            dataset_arguments = (f"--slice={options.slice}", f"--data-directory={options.data_directory}")
-            subprocess.run(get_module_command("load", *dataset_arguments, "--load-row-count=32000000"), check=True)
+            for load in list_loads(DenseDataset(Path(directory), options.slice, seed=1), load_row_count=32_000_000):
+                run_load(load)
             row_count = client.execute("SELECT count(*) FROM wh.shipments").fetchall()[0][0]
             segment_count = len(cluster.run_command("files", "shipments").stdout.split())
             print(json.dumps({"row_count": row_count, "segment_count": segment_count}), flush=True)

@@ -6,7 +6,7 @@ from datetime import date
 
 from bench.dense.dataset import FULL_DAY_ROW_COUNT, ROUTE_COUNT
 from bench.freight.workload import MAX_DATE_SHIFT_DAYS, list_queries
-from bench.scale.dataset import TABLE_DAY_COUNT
+from bench.scale.dataset import RECENT_DAY_COUNT, TABLE_DAY_COUNT
 from bench.scale.totals import END_DATE
 from bench.workload import Query
 
@@ -79,6 +79,18 @@ def compute_roofline(query: Query) -> dict[str, float]:
         "disk_core_seconds": byte_count / DISK_BYTES_PER_SECOND,
         "iops_core_seconds": read_count / DISK_READS_PER_SECOND,
     }
+
+
+def compute_mix_floors(weights: dict[str, int], slice_row_count: int) -> tuple[float, float]:
+    """Returns the least core-seconds of CPU time and of disk bandwidth per query, for these weights by query name."""
+    cpu_seconds = disk_seconds = 0.0
+    for query in list_queries():
+        day_count = count_days(query, MAX_DATE_SHIFT_DAYS / 2, RECENT_DAY_COUNT)
+        row_count = count_matching_rows(query, day_count, slice_row_count / RECENT_DAY_COUNT, MEAN_PLAN_SHARE)
+        row_count *= weights.get(query.name, 0) / sum(weights.values())
+        cpu_seconds += row_count * MODELS[query.name].nanoseconds_per_row / 1e9
+        disk_seconds += row_count * get_bytes_per_row(query) / DISK_BYTES_PER_SECOND
+    return cpu_seconds, disk_seconds
 
 
 def print_query_table(rows: dict[Query, dict[str, float]]) -> None:

@@ -8,8 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from bench.dense.dataset import SORTED_RUN_LAYOUT, DenseDataset
-from bench.dense.run import MIN_PLAN_DAY_COUNT
+from bench.dense.dataset import MIN_PLAN_DAY_COUNT, SORTED_RUN_LAYOUT, DenseDataset
 from bench.peer.duckdb_peer import PeerConnection, create_peer_database, run_peer
 from bench.peer.summary_tables import REWRITES, SummaryRequest, SummaryTable
 from bench.reference import ReferenceDatabase

@@ -1,27 +1,29 @@
-"""Runs one phase of closed-loop freight traffic against SPLITPLAN_ENDPOINT. Run it on all client hosts at once."""
+"""One client host's sessions and local files."""
 
-import argparse
-import dataclasses
 import functools
 import hashlib
 import itertools
+import multiprocessing
 import os
-import time
-from collections import Counter
+import random
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
-from bench.five_minute_queries import list_five_minute_queries
-from bench.freight.workload import MAX_DATE_SHIFT_DAYS, Request, list_queries
-from bench.load_generator import Arrival, LoadGenerator
+from bench.load_generator import Arrival, LoadGenerator, Response
 from bench.scale.commands import run_splitplan
-from bench.scale.dataset import ScaleDataset
-from bench.scale.options import add_host_arguments, create_argument_parser, create_dataset
-from bench.scale.session import RecordingSession
-from bench.traffic_mix import MAX_STREAM_PLAN_COUNT, TrafficMix, list_session_weights
+from bench.scale.hosts import Host
+from bench.scale.records import Record
+from bench.scale.session import RecordingSession, SessionArrival, get_analyst
+from bench.scale.window import POLL_SECONDS, Load, WindowRunner, WindowTimes
+from bench.traffic_mix import list_session_weights
+from bench.workload import Request
 
-SAMPLED_ANALYST = 0
-SESSION_START_SECONDS = 4
+PREFETCHED_BATCH_COUNT = 3
+TOKEN_CONCURRENCY = 4
 
 
 def get_token(directory: Path, session_index: int) -> str:
@@ -34,97 +36,98 @@ def get_token(directory: Path, session_index: int) -> str:
     return path.read_text()
 
 
-def draw_arrivals(dataset: ScaleDataset, sessions: range, options: argparse.Namespace) -> list[Arrival]:
-    queries = list_queries()
-    stream_index = options.phase_index * options.host_count + options.host_index
-    if options.mode == "mix":
-        return TrafficMix(dataset, options.session_count, sessions, stream_index).draw_arrivals(options.request_count)
-    if options.mode == "each-query":
-        requests = [(sessions[0], query, sessions[0]) for query in queries]
-    elif options.mode == "five-minute":
-        queries = [item.query for item in list_five_minute_queries(options.scenario_count)]
-        requests = list(zip(reversed(sessions), queries, itertools.repeat(SAMPLED_ANALYST)))
-    else:
-        first_analyst = options.session_count + stream_index * MAX_STREAM_PLAN_COUNT
-        analysts = range(first_analyst, first_analyst + options.request_count)
-        requests = list(zip(itertools.cycle(sessions), itertools.repeat(queries[0]), analysts))
-    plan_paths = dataset.generate_route_plans(analyst for _, _, analyst in requests)
-    return [
-        Arrival(session_index, Request(query, plan_path, dataset.generate_daily_plan(), MAX_DATE_SHIFT_DAYS))
-        for (session_index, query, _), plan_path in zip(requests, plan_paths, strict=True)
-    ]
+class Client:
+    """Has every nth of `session_count` sessions, where n is the number of client hosts."""
 
+    def __init__(self, host: Host, session_count: int, process_count: int, uses_views: bool) -> None:
+        clients = host.hosts_file.list_hosts("client")
+        if session_count < len(clients):
+            raise ValueError(f"session_count={session_count} is less than the {len(clients)} client hosts")
+        self.index = clients.index(host.name)
+        host_sessions = [range(index, session_count, len(clients)) for index in range(len(clients))]
+        self.sessions = host_sessions[self.index]
+        weights = [0, *itertools.accumulate(sum(list_session_weights(sessions)) for sessions in host_sessions)]
+        self._share_bounds = [weight / weights[-1] for weight in weights[self.index : self.index + 2]]
+        self._session_count = session_count
+        self._cancel_event = multiprocessing.get_context("spawn").Event()
 
-def mark_samples(arrivals: list[Arrival], sampled_plan_path: Path, sample_count: int) -> None:
-    """Keeps the results of each query's first `sample_count` requests that read `sampled_plan_path`."""
-    counts: Counter[str] = Counter()
-    for index, arrival in enumerate(arrivals):
-        if (
-            sampled_plan_path in arrival.request.get_local_paths().values()
-            and counts[arrival.request.query.name] < sample_count
-        ):
-            counts[arrival.request.query.name] += 1
-            arrivals[index] = dataclasses.replace(arrival, keeps_result=True)
+        dataset = host.create_dataset()
+        dataset.generate_route_plans(self.sessions)
+        self._daily_plan_path = dataset.generate_daily_plan()
+        with ThreadPoolExecutor(TOKEN_CONCURRENCY) as executor:
+            tokens = list(executor.map(functools.partial(get_token, host.data_directory), self.sessions))
+        endpoint = os.environ["SPLITPLAN_ENDPOINT"]
+        factories = [
+            functools.partial(RecordingSession, endpoint, token, uses_views, self._cancel_event) for token in tokens
+        ]
+        self.generator = LoadGenerator(factories, min(process_count, len(factories)))
 
+    @contextmanager
+    def prefetch_arrivals(self, draw_batch: Callable[[], list[SessionArrival]]) -> Iterator[Iterator[SessionArrival]]:
+        """Yields the arrivals of successive batches, whose local files another thread generates in advance."""
+        ready_arrivals: deque[SessionArrival] = deque()
+        with ThreadPoolExecutor(1) as executor:
+            batches = deque(executor.submit(draw_batch) for _ in range(PREFETCHED_BATCH_COUNT))
 
-def parse_options() -> argparse.Namespace:
-    parser = create_argument_parser(__doc__)
-    add_host_arguments(parser)
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("phase_index", type=int, help="a number that no earlier phase has used")
-    parser.add_argument(
-        "--mode",
-        choices=["mix", "each-query", "five-minute", "new-plans"],
-        default="mix",
-        help="the traffic mix, each query once, the three five-minute queries, or q01 with a new plan each time",
-    )
-    parser.add_argument("--queries", default="", metavar="REGEX", help="the mix has only the queries that match")
-    parser.add_argument("--no-views", action="store_true", help="ignore materialized views")
-    parser.add_argument("--session-count", type=int, default=400, help="sessions of all hosts")
-    parser.add_argument("--concurrency", type=int, default=150, help="queries in flight from all hosts")
-    parser.add_argument("--request-count", type=int, default=2000, help="upper limit for this host")
-    parser.add_argument("--cycle-requests", action="store_true", help="repeat them, so that no plan stays new")
-    parser.add_argument("--start-time", type=float, default=0, help="Unix time of the first request")
-    parser.add_argument("--duration", type=float, default=60, help="seconds after which no request starts")
-    parser.add_argument("--sample-count", type=int, default=1, help="whole results to keep of each query")
-    return parser.parse_args()
+            def take_arrivals() -> Iterator[SessionArrival]:
+                while True:
+                    if not ready_arrivals:
+                        batches.append(executor.submit(draw_batch))
+                        ready_arrivals.extend(batches.popleft().result())
+                    yield ready_arrivals.popleft()
 
+            batches[-1].result()
+            yield take_arrivals()
+        for arrival in itertools.chain(ready_arrivals, *(batch.result() for batch in batches)):
+            self._delete_new_files(arrival.request)
 
-def main() -> None:
-    options = parse_options()
-    dataset = create_dataset(options)
-    dataset.query_name_pattern = options.queries
-    host_sessions = [range(index, options.session_count, options.host_count) for index in range(options.host_count)]
-    sessions = host_sessions[options.host_index]
-    weights = [0, *itertools.accumulate(sum(list_session_weights(indexes)) for indexes in host_sessions)]
-    slot_bounds = [round(options.concurrency * weight / weights[-1]) for weight in weights]
-    concurrency = slot_bounds[options.host_index + 1] - slot_bounds[options.host_index]
+    def run_load(
+        self,
+        total_load: Load,
+        times: WindowTimes,
+        arrivals: Iterator[Arrival],
+        extra_arrivals: Sequence[Arrival],
+        gap_generator: random.Random,
+        wait_for_hosts: Callable[[], object],
+        write_record: Callable[[Record], None],
+    ) -> float:
+        """Runs this host's share of `total_load`, and returns WindowRunner.max_send_delay_seconds."""
 
-    dataset.generate_route_plans(sessions)
-    arrivals = draw_arrivals(dataset, sessions, options)
-    mark_samples(arrivals, dataset.generate_route_plan(SAMPLED_ANALYST), options.sample_count)
-    with ThreadPoolExecutor() as executor:
-        tokens = list(executor.map(functools.partial(get_token, dataset.directory), sessions))
-    record_path = options.output_directory / f"{options.phase_index}.requests.jsonl"
-    factories = [
-        functools.partial(
-            RecordingSession, index, os.environ["SPLITPLAN_ENDPOINT"], token, record_path, not options.no_views
-        )
-        for index, token in zip(sessions, tokens, strict=True)
-    ]
-    with LoadGenerator(factories, len(os.sched_getaffinity(0))) as generator:
-        time.sleep(max(SESSION_START_SECONDS, options.start_time - time.time()))
-        end_time = (options.start_time or time.time()) + options.duration
-        local_arrivals = (
-            dataclasses.replace(arrival, session_index=sessions.index(arrival.session_index))
-            for arrival in (itertools.cycle(arrivals) if options.cycle_requests else arrivals)
-        )
-        timed_arrivals = itertools.takewhile(lambda _: time.time() < end_time, local_arrivals)
-        responses = generator.run_closed_loop(timed_arrivals, concurrency)
-    # RecordingSession records query errors, so Response.error is a failure of the benchmark, such as a proxy's exit.
-    if errors := [response.error for response in responses if response.error is not None]:
-        raise RuntimeError(f"{len(errors)} requests have no record in {record_path}; the first error was {errors[0]!r}")
+        def handle_response(response: Response) -> None:
+            if record := self._finish_request(response):
+                write_record(record)
 
+        low_share, high_share = self._share_bounds
+        concurrency = round(total_load.concurrency * high_share) - round(total_load.concurrency * low_share)
+        load = Load(concurrency, total_load.arrival_rate * (high_share - low_share))
+        runner = WindowRunner(self.generator, times, handle_response)
+        extra_arrivals = list(map(self._address_arrival, extra_arrivals))
+        runner.run_load(load, map(self._address_arrival, arrivals), gap_generator, wait_for_hosts, extra_arrivals)
+        self._cancel_event.set()
+        runner.drain_requests()
+        self._cancel_event.clear()
+        return runner.max_send_delay_seconds
 
-if __name__ == "__main__":
-    main()
+    def run_request(self, arrival: Arrival, start_time: float) -> Record:
+        self.generator.send_request(self._address_arrival(arrival), start_time)
+        while not (response := self.generator.poll_response(POLL_SECONDS)):
+            pass
+        record = self._finish_request(response)
+        assert record
+        return record
+
+    def _address_arrival(self, arrival: Arrival) -> Arrival:
+        """The generator numbers this host's sessions from 0."""
+        return replace(arrival, session_index=self.sessions.index(arrival.session_index))
+
+    def _finish_request(self, response: Response) -> Record | None:
+        # RecordingSession records query errors, so this is a failure of the benchmark, such as a proxy's exit.
+        if response.error is not None:
+            raise RuntimeError(f"a request has no record, because its session raised {response.error!r}")
+        self._delete_new_files(response.arrival.request)
+        return response.record
+
+    def _delete_new_files(self, request: Request) -> None:
+        if get_analyst(request) >= self._session_count:
+            for path in set(request.get_local_paths().values()) - {self._daily_plan_path}:
+                path.unlink(missing_ok=True)

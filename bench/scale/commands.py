@@ -3,18 +3,32 @@
 import json
 import os
 import subprocess
+import time
+from collections.abc import Sequence
 from typing import Any
 
 from harness.cluster import BINARY_PATH
 
 MAX_ATTEMPT_COUNT = 10
+RETRY_DELAY_SECONDS = 1
 
 
-def run_splitplan(*arguments: object) -> dict[str, Any]:
-    """Repeats the command after a retryable error, and returns its JSON output."""
-    for _ in range(MAX_ATTEMPT_COUNT):
-        result = subprocess.run([BINARY_PATH, *map(str, arguments)], stdout=subprocess.PIPE, check=False)
-        if result.returncode != os.EX_TEMPFAIL:
+def run_splitplan(*arguments: object, endpoints: Sequence[str] = ()) -> dict[str, Any]:
+    """Returns the command's JSON output, with its `attempt_count`.
+
+    Repeats the command after a retryable error or a fatal signal. Each attempt uses the next of `endpoints`, if any.
+    """
+    for attempt_index in range(MAX_ATTEMPT_COUNT):
+        time.sleep(RETRY_DELAY_SECONDS * bool(attempt_index))
+        endpoint = {"SPLITPLAN_ENDPOINT": endpoints[attempt_index % len(endpoints)]} if endpoints else {}
+        command = list(map(str, (BINARY_PATH, *arguments)))
+        result = subprocess.run(command, stdout=subprocess.PIPE, env=os.environ | endpoint, check=False)
+        if result.returncode != os.EX_TEMPFAIL and result.returncode >= 0:
             break
     result.check_returncode()
-    return dict(json.loads(result.stdout))
+    return dict(json.loads(result.stdout), attempt_count=attempt_index + 1)
+
+
+def run_unparsed(*arguments: object) -> str:
+    """Runs the command once, and returns its output."""
+    return subprocess.run([BINARY_PATH, *map(str, arguments)], stdout=subprocess.PIPE, text=True, check=True).stdout

@@ -19,13 +19,17 @@ class SessionProxy:
         self._proxy = CountingProxy(
             target_endpoints, upload_bits_per_second=UPLINK_BITS_PER_SECOND, uses_all_targets=True
         ).__enter__()
+        self._byte_counts = (0, 0)
+        self._lock = threading.Lock()
 
     def get_endpoint(self) -> str:
         return self._proxy.endpoint
 
-    def get_byte_counts(self) -> list[int]:
-        """Returns the uploaded and the downloaded bytes."""
-        return [self._proxy.bytes_uploaded, self._proxy.bytes_downloaded]
+    def take_byte_counts(self) -> list[int]:
+        """Returns the bytes that were uploaded and downloaded since the previous call."""
+        with self._lock:
+            previous, self._byte_counts = self._byte_counts, (self._proxy.bytes_uploaded, self._proxy.bytes_downloaded)
+            return [self._byte_counts[0] - previous[0], self._byte_counts[1] - previous[1]]
 
 
 class ProxyManager(BaseManager):

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from bench.scale.records import append_record, read_records
+from bench.scale.records import REQUESTS_FILE_SUFFIX, append_record, read_records
 from fault.checker import OPERATION_TIMEOUT_SECONDS, parse_error_code, print_report
 from fault.clients import RecordingOptions, is_retryable
 from fault.injector import Fault
@@ -26,8 +26,8 @@ from harness.deployment import is_member_leader
 
 FAULT_INTERVAL_SECONDS = 25
 SESSION_COUNT = 100
-WARMUP_OPTIONS = ("--session-count", 1, "--concurrency", 1)
-TRAFFIC_FILE_NAME = "1.requests.jsonl"
+TRAFFIC_WINDOW_PATTERN = "*-peak"
+TRAFFIC_FILE_PATTERN = f"{TRAFFIC_WINDOW_PATTERN}{REQUESTS_FILE_SUFFIX}"
 TRAFFIC_START_TIMEOUT_SECONDS = 900
 # Each entry has a fault's name, its role, the number of hosts that it affects at once, and its duration in seconds.
 SCHEDULE = (
@@ -88,7 +88,7 @@ def inject_faults(options: RecordingOptions, hosts: list[IsolatedHost], schedule
 
 def print_traffic_report(record_directory: Path) -> int:
     """Returns the exit status, which is 1 if an error is not retryable or a request exceeded the timeout."""
-    requests = read_records(record_directory, TRAFFIC_FILE_NAME)
+    requests = read_records(record_directory, TRAFFIC_FILE_PATTERN)
     errors = [request["error"] for request in requests if "error" in request]
     max_seconds = round(max(request["end_time"] - request["start_time"] for request in requests), 1)
     summary = {"count": len(requests), "errors": Counter(map(parse_error_code, errors)), "max_seconds": max_seconds}
@@ -115,34 +115,37 @@ def main() -> int:
     ]
     role_lists = FRONT_ROLE_LISTS + [["worker", "object_store"]] * arguments.worker_count
 
-    def make_command(module_name: str, *module_arguments: object) -> list[str]:
-        dataset = ("--row-count", arguments.row_count, "--seed", arguments.seed, "--data-directory", data_directory)
-        return [sys.executable, "-m", f"bench.scale.{module_name}", *map(str, dataset + module_arguments)]
+    def make_command(step: str, *step_arguments: object) -> list[str]:
+        host = (directory,) if step == "check" else ("--host", "127.0.0.1", "--output-directory", directory)
+        paths = ("--hosts", directory / "hosts.json", "--data-directory", data_directory)
+        return [sys.executable, "-m", "bench.scale", step, *map(str, host + paths + step_arguments)]
 
     hosts = start_testbed(
         directory / "logs", arguments.worker_count, DEFAULT_SETTINGS, role_lists if arguments.whole_hosts else None
     )
+    hosts_file = {
+        "dataset": {"row_count": arguments.row_count, "seed": arguments.seed},
+        "hosts": [{"name": "127.0.0.1", "roles": ["loader", "client", "writer"]}],
+    }
+    (directory / "hosts.json").write_text(json.dumps(hosts_file))
     os.environ["XDG_CACHE_HOME"] = str(data_directory / "cache")
     for path in data_directory.rglob("*.token"):
         path.unlink()
     subprocess.run(make_command("load"), check=True)
     # Fills the file cache. Otherwise every concurrent q08 would parse the 2 GB CSV file.
-    subprocess.run(make_command("client", directory, 0, "--mode", "each-query", *WARMUP_OPTIONS), check=True)
+    subprocess.run(make_command("run", "--session-count", 1, "--phases", "each-query"), check=True)
     options = RecordingOptions(directory / "history.jsonl", "fault", arguments.seed)
     duration_seconds = (len(schedule) + 1) * FAULT_INTERVAL_SECONDS
     duration_seconds += ALL_HOST_FAULT_SECONDS * sum(name in ALL_HOST_FAULT_NAMES for name, *_ in schedule)
-    traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--cycle-requests")
+    traffic = ("--session-count", SESSION_COUNT, "--duration", duration_seconds, "--ramp-up", 0, "--phases", "peak")
     with record_history(options):
-        writer = subprocess.Popen(make_command("write", directory))
-        clients = subprocess.Popen(make_command("client", directory, 1, *traffic))
-        wait_until((directory / TRAFFIC_FILE_NAME).exists, TRAFFIC_START_TIMEOUT_SECONDS)
+        clients = subprocess.Popen(make_command("run", *traffic))
+        wait_until(lambda: read_records(directory, TRAFFIC_FILE_PATTERN), TRAFFIC_START_TIMEOUT_SECONDS)
         inject_faults(options, hosts, schedule)
         exit_statuses = [clients.wait()]  # The load generator has its own timeout.
-        writer.terminate()
-        exit_statuses.append(writer.wait(OPERATION_TIMEOUT_SECONDS))
-    print_stall_report(directory, 1)
+    print_stall_report(directory, TRAFFIC_WINDOW_PATTERN)
     exit_statuses += [print_traffic_report(directory), print_report(options.history_path)]
-    exit_statuses.append(subprocess.call(make_command("check", directory)))
+    exit_statuses.append(subprocess.call(make_command("check")))
     return int(any(exit_statuses))
 
 

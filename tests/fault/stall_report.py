@@ -1,11 +1,10 @@
-"""Prints the short p99 before and after each fault of a run of bench.scale.client."""
+"""Prints the short p99 before and after each fault of a window of bench.scale."""
 
 import argparse
 import math
 from pathlib import Path
 
-from bench.scale.records import Record, read_records
-from bench.scale.write import COMMITS_FILE_NAME
+from bench.scale.records import COMMITS_FILE_NAME, REQUESTS_FILE_SUFFIX, Record, read_records
 
 FAULTS_FILE_NAME = "faults.jsonl"  # Each record has a fault's `name` and Unix `time`, and optionally its `end_time`.
 WINDOW_SECONDS = 15
@@ -26,8 +25,8 @@ def get_p99(sorted_values: list[float]) -> float:
     return sorted_values[math.ceil(0.99 * len(sorted_values)) - 1]
 
 
-def print_stall_report(record_directory: Path, phase_index: int) -> None:
-    requests = read_records(record_directory, f"{phase_index}.requests.jsonl")
+def print_stall_report(record_directory: Path, window_id: str) -> None:
+    requests = read_records(record_directory, f"{window_id}{REQUESTS_FILE_SUFFIX}")
     short_requests = [request for request in requests if request["query"] <= LAST_SHORT_QUERY]
     commits = read_records(record_directory, COMMITS_FILE_NAME)
     print("p99_before p99_after ratio max_after qps_before qps_after errors max_commit fault")
@@ -48,5 +47,5 @@ def print_stall_report(record_directory: Path, phase_index: int) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record_directory", type=Path, help=f"holds {FAULTS_FILE_NAME} and the records of all hosts")
-    parser.add_argument("phase_index", type=int)
+    parser.add_argument("window_id", help="such as 03-peak")
     print_stall_report(**vars(parser.parse_args()))

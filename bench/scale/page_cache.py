@@ -19,12 +19,13 @@ def evict_files(directories: list[Path]) -> None:
 
 
 @contextmanager
-def evict_files_repeatedly(directories: list[Path]) -> Iterator[None]:
+def evict_files_repeatedly(parent_directory: Path, pattern: str) -> Iterator[None]:
+    """Evicts the files under the directories that match `pattern`, also under those that are created later."""
     stop_event = threading.Event()
 
     def evict_until_stopped() -> None:
         while not stop_event.wait(EVICTION_INTERVAL_SECONDS):
-            evict_files(directories)
+            evict_files(list(parent_directory.glob(pattern)))
 
     threading.Thread(target=evict_until_stopped).start()
     try:
