@@ -4,6 +4,7 @@ import json
 import statistics
 from collections import defaultdict
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any
 
 from bench.testbed import Testbed, create_testbed, raise_on_sigterm, report_duration, wait_for_idle_cluster
@@ -16,6 +17,8 @@ from harness.results import fetch_result
 
 WARM_UP_STREAM, SERIAL_STREAM = 1, 2
 SERIAL_REQUEST_COUNT = 200
+# Cluster settings under which only the benchmark creates and drops views.
+MANUAL_VIEW_SETTINGS_PATH = Path(__file__).with_name("manual_views.json")
 
 
 def draw_requests(workload: Workload, stream_index: int) -> list[Request]:
@@ -60,7 +63,7 @@ def compare_queries(testbed: Testbed) -> None:
 def main() -> None:
     raise_on_sigterm()
     parser = create_traffic_parser(__doc__)
-    parser.set_defaults(skip_peer=True)
+    parser.set_defaults(skip_peer=True, **{"--settings": MANUAL_VIEW_SETTINGS_PATH})
     options = parser.parse_args()
     with create_testbed(options, includes_peer=False) as testbed, ExitStack() as stack:
         views = create_suggested_views(testbed.cluster, testbed.workload)

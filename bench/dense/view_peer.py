@@ -15,7 +15,7 @@ from bench.reference import ReferenceDatabase
 from bench.testbed import Testbed, raise_on_sigterm, report_duration, restrict_cores, wait_for_idle_cluster
 from bench.traffic import TrafficBenchmark, create_traffic_parser
 from bench.traffic_summary import print_table
-from bench.views import create_suggested_views
+from bench.views import MANUAL_VIEW_SETTINGS_PATH, create_suggested_views
 from bench.workload import Query, Request, TableLayout
 from harness.cluster import LocalCluster, connect_plain_duckdb, quote_literal, run_cluster
 from harness.results import QueryResult, assert_results_equal, fetch_result
@@ -105,7 +105,8 @@ def main() -> None:
         dataset = SummaryDataset(directory, options.slice, options.seed)
         dataset.query_name_pattern = options.queries
         with restrict_cores(server_cores):
-            cluster = stack.enter_context(run_cluster(directory / "cluster", "--workers", options.workers))
+            arguments = ("--workers", options.workers, "--settings", MANUAL_VIEW_SETTINGS_PATH)
+            cluster = stack.enter_context(run_cluster(directory / "cluster", *arguments))
         peer_path = directory / "peer.duckdb"
         dataset.load_tables(cluster)
         create_peer_database(dataset, peer_path)

@@ -16,7 +16,7 @@ namespace splitplan {
 inline constexpr uint32_t kExchangeVersion = 4;
 
 /// The latest storage format that this release reads and writes. It also reads all earlier ones.
-inline constexpr uint32_t kStorageFormatVersion = 3;
+inline constexpr uint32_t kStorageFormatVersion = 4;
 
 /// Returns the latest storage format that all registered nodes support.
 uint32_t ReadSupportedFormatVersion(EtcdClient& client);

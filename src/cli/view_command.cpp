@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <nlohmann/json.hpp>
 
 #include <thread>
@@ -30,6 +31,7 @@ nlohmann::ordered_json FormatView(const proto::ViewDescription& view) {
     return {{"name", view.name()},
             {"table_name", view.table_name()},
             {"query", view.query()},
+            {"origin", view.is_automatic() ? "automatic" : "manual"},
             {"snapshot_id", view.snapshot_id()},
             {"row_count", view.row_count()},
             {"byte_count", view.byte_count()},
@@ -43,6 +45,14 @@ nlohmann::ordered_json FormatViews(const proto::ListViewsResponse& response) {
     auto views = nlohmann::ordered_json::array();
     for (const auto& view : response.views()) {
         views.emplace_back(FormatView(view))["table_byte_count"] = view.table_byte_count();
+        views.back()["query_count"] = view.query_count();
+        views.back()["last_used_at"] = nullptr;
+        if (view.query_count() > 0) {
+            views.back()["last_used_at"] = absl::FormatTime(
+                "%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(view.last_use_time_microseconds()), absl::UTCTimeZone());
+        }
+        views.back()["upkeep_read_row_count"] = view.upkeep_read_row_count();
+        views.back()["upkeep_written_byte_count"] = view.upkeep_written_byte_count();
         views.back()["object_keys"] = view.object_keys();
         if (view.has_unusable_reason()) {
             views.back()["unusable_reason"] = view.unusable_reason();
@@ -154,7 +164,7 @@ void AddViewCommand(CLI::App& app) {
         std::cout << FormatView(CreateView(connection, arguments->name, arguments->query)) << '\n';
     });
     drop.callback([arguments] { RunDrop(*arguments); });
-    auto& suggest = *view.add_subcommand("suggest", "Propose views for the queries in the history");
+    auto& suggest = *view.add_subcommand("suggest", "Propose views for the recurring queries");
     AddClientFlags(suggest, arguments->client);
     suggest.add_flag("--apply", arguments->applies_proposals, "Create the proposed views");
     suggest
@@ -162,8 +172,9 @@ void AddViewCommand(CLI::App& app) {
                     "The size of all views of a table, relative to the table")
         ->capture_default_str();
     suggest.callback([arguments] { RunSuggest(*arguments); });
-    const auto [list, listing] = AddRequestCommand(view, "list", "List the views with their sizes and coverage",
-                                                   &ViewStub::ListViews, FormatViews);
+    const auto [list, listing] =
+        AddRequestCommand(view, "list", "List the views with their origin, size, coverage, use and upkeep",
+                          &ViewStub::ListViews, FormatViews);
     list->add_flag_callback(
         "--files", [listing] { listing->set_includes_object_keys(true); },
         "Fill object_keys with the keys of each view's segments");

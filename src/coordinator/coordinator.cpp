@@ -115,7 +115,7 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));
-    ViewService view_service(config.maintenance(), tokens, committer, workers);
+    ViewService view_service(config.maintenance(), tokens, committer, workers, history_service);
     ViewAdviceService advice_service(tokens, history_service, database, workers);
 
     PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);

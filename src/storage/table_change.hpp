@@ -36,12 +36,16 @@ struct ViewEdit {
         kBuild,    ///< `outputs` become a part that covers the base segments `inputs`.
         kMerge,    ///< `outputs` replace the view segments `inputs`.
         kDiscard,  ///< The parts that hold the view segments `inputs` are removed.
+        /// Like kMerge, but `outputs` lack the rows that the commit deletes from `corrected_segments`.
+        kCorrect,
     };
 
     Kind kind = Kind::kBuild;
     uint64_t view_id = 0;
     std::vector<proto::Segment> inputs;
     std::vector<proto::Segment> outputs;
+    std::vector<proto::Segment> corrected_segments;  ///< Base segments of one part, as in the parent snapshot.
+    uint64_t read_row_count = 0;                     ///< The rows from which `outputs` were computed.
 };
 
 struct TableChange {

@@ -12,8 +12,6 @@
 namespace splitplan {
 namespace {
 
-/// Every commit to a table updates each of its views.
-constexpr int kMaxViewCountPerTable = 32;
 /// A view counts as built although the latest commits are uncovered.
 constexpr uint64_t kUncoveredShareDivisor = 100;
 
@@ -30,9 +28,11 @@ void CreateView(const PinnedSnapshot& parent, proto::ViewState view, proto::Tabl
     if (FindView(parent, view.name())) {
         throw Error(ErrorCode::kCommitConflict, "a concurrent commit created materialized view \"{}\"", view.name());
     }
-    if (table.views_size() >= kMaxViewCountPerTable) {
+    if (!view.is_automatic() &&
+        std::cmp_greater_equal(std::ranges::count(table.views(), false, &proto::ViewState::is_automatic),
+                               kMaxManualViewCount)) {
         throw Error(ErrorCode::kLimitExceeded, "table \"{}\" has reached its limit of {} materialized views; drop one",
-                    table.schema().name(), kMaxViewCountPerTable);
+                    table.schema().name(), kMaxManualViewCount);
     }
     view.mutable_schema()->set_table_id(parent.GetId() + 1);
     view.mutable_schema()->set_name(table.schema().name());
@@ -93,6 +93,8 @@ bool TryApplyEdit(const ViewEdit& edit, std::span<const proto::Segment> new_segm
             return editor.TryAddPart(AssignIds(edit.inputs, new_segments), edit.outputs);
         case ViewEdit::Kind::kMerge:
             return editor.TryMergeSegments(edit.inputs, edit.outputs);
+        case ViewEdit::Kind::kCorrect:
+            return false;
         case ViewEdit::Kind::kDiscard:
             std::ranges::for_each(edit.inputs, std::bind_front(&ViewEditor::DiscardSegment, &editor));
     }
@@ -126,7 +128,7 @@ void RemoveBaseSegments(const TableChange& change, std::span<const proto::Segmen
     }
 }
 
-void EditView(const TableChange& change, std::span<const proto::Segment> new_segments, const proto::ViewState& view,
+void EditView(const TableChange& change, std::span<const proto::Segment> new_segments, proto::ViewState& view,
               ViewEditor& editor) {
     std::ranges::for_each(new_segments, std::bind_front(&ViewEditor::AddBaseSegment, &editor));
     for (const ViewEdit& edit : change.view_edits) {
@@ -134,6 +136,10 @@ void EditView(const TableChange& change, std::span<const proto::Segment> new_seg
             continue;
         }
         ValidateSegments(view.schema(), edit.outputs);
+        view.set_upkeep_read_row_count(view.upkeep_read_row_count() + edit.read_row_count);
+        for (const proto::Segment& output : edit.outputs) {
+            view.set_upkeep_written_byte_count(view.upkeep_written_byte_count() + output.byte_count());
+        }
         // With an uncovered input, a compaction would discard the parts of its other inputs.
         if (!TryApplyEdit(edit, new_segments, editor) && change.operation == TableOperation::kCompact &&
             !std::ranges::all_of(edit.inputs, std::bind_front(&ViewEditor::IsCovered, &editor))) {

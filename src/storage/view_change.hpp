@@ -5,6 +5,9 @@
 
 namespace splitplan {
 
+/// Every commit to a table updates each of its views. The automatic ones have a limit of their own.
+inline constexpr size_t kMaxManualViewCount = 32;
+
 struct ViewLocation {
     const proto::TableState* table = nullptr;
     const proto::ViewState* view = nullptr;

@@ -8,7 +8,10 @@ namespace splitplan::views {
 void RunViewPasses(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan) {
     const PassRunner runner(builder.GetContext());
     runner.RunPass("record_scan_shapes", plan, [&] { RecordScanShapes(options, builder, plan); });
-    runner.RunPass("use_materialized_views", plan, [&] { UseMaterializedViews(options, builder, plan); });
+    runner.RunPass("use_materialized_views", plan, [&] {
+        UseMaterializedViews(options, builder, plan);
+        RecordViewUses(options, plan);
+    });
 }
 
 }  // namespace splitplan::views

@@ -1,7 +1,6 @@
 #include "views/view_service.hpp"
 
 #include "base/digest.hpp"
-#include "ingest/table_definition.hpp"
 #include "rpc/status.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
@@ -38,25 +37,13 @@ proto::ViewDescription DescribeView(ManifestStore& manifests, const PinnedSnapsh
     description.set_part_count(view->part_root().segment_count());
     description.set_table_row_count(table->root().row_count());
     description.set_covered_row_count(table->root().row_count() - view->uncovered_root().row_count());
+    description.set_is_automatic(view->is_automatic());
+    description.set_upkeep_read_row_count(view->upkeep_read_row_count());
+    description.set_upkeep_written_byte_count(view->upkeep_written_byte_count());
     if (const views::AvailableView resolved = ResolveView(*view, table->schema()); !resolved.definition) {
         description.set_unusable_reason(resolved.unusable_reason);
     }
     return description;
-}
-
-proto::ViewState DefineBuildableView(const proto::CreateViewRequest& request, const proto::TableState& table,
-                                     const RewriteClient& rewrites) {
-    proto::ViewState view = DefineView(request.query(), table.schema());
-    view.set_name(request.name());
-    IngestSession session({});
-    for (const auto& column : view.schema().columns()) {
-        RequireStorableType(column.name(), ParseTypeName(session, column.type()));
-    }
-    ViewTasks tasks(table);
-    tasks.AddBuild(view, /*base_segments=*/{}, /*is_background=*/false);
-    tasks.AddMerge(view, /*view_segments=*/{});
-    tasks.CheckPlans(rewrites);
-    return view;
 }
 
 /// The error does not name the table, which is invisible without a grant.
@@ -70,15 +57,18 @@ void RequireViewGrant(const Principal& principal, const std::string& view_name, 
 }  // namespace
 
 ViewService::ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
-                         const WorkerAccess& workers)
+                         const WorkerAccess& workers, HistoryService& history)
     : tokens_(tokens),
+      history_(history),
       committer_(committer),
       database_(committer.GetDatabase()),
       workers_(workers),
       discard_task_("discarding damaged view parts", kCoverageCheckInterval,
                     [this] { DiscardDamagedParts(committer_); }) {
     if (!config.is_disabled()) {
-        maintenance_.emplace(GetCompactionInterval(config), committer, workers);
+        JobElection& election = election_.emplace(database_, workers.directory, workers.queries.channels, "views");
+        maintenance_.emplace(GetCompactionInterval(config), committer, workers, election);
+        automatic_views_.emplace(config, history, committer, workers, election);
     }
 }
 
@@ -100,9 +90,10 @@ grpc::Status ViewService::CreateView(grpc::ServerContext* context, const proto::
         const SnapshotPointer head = database_.PinHead();
         if (const auto existing = FindView(*head, name); !existing) {
             const proto::TableState& table = head->GetTable(table_name);
-            const TableChange change{.operation = TableOperation::kCreateView,
-                                     .table = table.schema(),
-                                     .view = DefineBuildableView(*request, table, RewriteClient(workers_, context))};
+            const TableChange change{
+                .operation = TableOperation::kCreateView,
+                .table = table.schema(),
+                .view = DefineBuildableView(name, request->query(), table, RewriteClient(workers_, context))};
             CheckLeaseOwner(database_.GetCatalog(), request->lease_id(), principal);
             ReachFaultPoint("view.before_definition");
             committer_.CommitChange({.lease_id = request->lease_id(), .batch_id = "view-" + GenerateRandomId()},
@@ -163,6 +154,7 @@ grpc::Status ViewService::ListViews(grpc::ServerContext* context, const proto::L
     return HandleCall([&] {
         const Principal principal = tokens_.AuthenticateUser(*context);
         const SnapshotPointer head = database_.PinHead();
+        const proto::WorkloadTotals totals = history_.CollectTotals();
         for (const proto::TableState& table : head->GetManifest().tables()) {
             if (table.views().empty() || !principal.HasTableGrant(table.schema().name())) {
                 continue;
@@ -171,6 +163,11 @@ grpc::Status ViewService::ListViews(grpc::ServerContext* context, const proto::L
             for (const proto::ViewState& view : table.views()) {
                 auto& description = *response->add_views() = DescribeView(database_.GetManifests(), *head, view.name());
                 description.set_table_byte_count(table_byte_count);
+                if (const auto usage = totals.usage_by_view_id().find(view.schema().table_id());
+                    usage != totals.usage_by_view_id().end() && usage->second.query_count() > 0) {
+                    description.set_query_count(usage->second.query_count());
+                    description.set_last_use_time_microseconds(usage->second.last_time_microseconds());
+                }
                 if (request->includes_object_keys()) {
                     for (const proto::Segment& segment :
                          SearchTree(database_.GetManifests(), view.segment_root(), {})) {

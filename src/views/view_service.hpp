@@ -5,15 +5,16 @@
 
 #include "proto/view.grpc.pb.h"
 #include "query/token_registry.hpp"
+#include "views/advice/automatic_views.hpp"
 #include "views/maintenance/view_maintenance.hpp"
 
 namespace splitplan {
 
-/// Also maintains the views for its lifetime. The arguments must outlive it. Thread-safe.
+/// Also chooses and maintains the views for its lifetime. The arguments must outlive it. Thread-safe.
 class ViewService final : public proto::ViewService::Service {
 public:
     ViewService(const proto::MaintenanceConfig& config, TokenRegistry& tokens, Committer& committer,
-                const WorkerAccess& workers);
+                const WorkerAccess& workers, HistoryService& history);
 
     grpc::Status CreateView(grpc::ServerContext* context, const proto::CreateViewRequest* request,
                             proto::ViewDescription* response) override;
@@ -28,11 +29,14 @@ private:
     Principal AuthorizeWriter(const grpc::ServerContext& context);
 
     TokenRegistry& tokens_;
+    HistoryService& history_;
     Committer& committer_;
     Database& database_;
     const WorkerAccess& workers_;
     PeriodicTask discard_task_;
+    std::optional<JobElection> election_;
     std::optional<ViewMaintenance> maintenance_;
+    std::optional<AutomaticViews> automatic_views_;
 };
 
 }  // namespace splitplan

@@ -374,7 +374,7 @@ private:
                 return MakeCommitResponse(*record);
             }
             principal.RequireSnapshotGrant(request.table_name(), request.snapshot_id());
-            if (database_.GetWritableFormatVersion() < kStorageFormatVersion) {
+            if (database_.GetWritableFormatVersion() < 3) {
                 throw Error(ErrorCode::kVersionMismatch,
                             "a node of an earlier release is registered, whose garbage collection would delete the "
                             "restored segments; upgrade every node");

@@ -9,6 +9,7 @@ import json
 import random
 import re
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -19,10 +20,18 @@ from fuzzer.fast_paths import count_fast_path_uses
 from fuzzer.runner import generate_cluster_arguments, run_seeds
 from fuzzer.view_queries import DIMENSION_SQL, ViewGenerator, render_fact_rows, render_local_rows
 from harness.cluster import connect_plain_duckdb, run_cluster
+from harness.configuration import write_settings
 from harness.results import assert_results_equal, fetch_result
 
 DAY_COUNT = 120
 MAX_VIEW_COUNT = 6
+# The cluster creates views of the small table within a second, and drops them soon.
+AUTOMATIC_VIEW_SETTINGS = {
+    "budget_percent": 1000,
+    "min_recurrence_seconds": 0,
+    "max_unused_seconds": 20,
+    "scan_overhead_value_count": 0,
+}
 LAST_QUERY_SQL = "SELECT max(query_id), max(materialized_views) FROM splitplan_last_query()"
 
 
@@ -57,6 +66,7 @@ class ViewFuzzer:
         self.generator = ViewGenerator(self.random)
         self.views, self.snapshots, self.next_id, self.change_count, self.has_added_column = {}, {}, 0, 0, False
         self.outcomes, self.failures, self.last_query_id = Counter(), [], None
+        self.dashboards = []  # Views that only the cluster can create, each with the queries that recur.
         self.reference = connect_plain_duckdb(threads=1).execute("CREATE SCHEMA wh")
         self.reference.execute(f"CREATE TABLE wh.stores AS {DIMENSION_SQL}")
         self.reference.execute(f"CREATE TABLE wh.facts AS {render_fact_rows(0, 'FROM range(0)', 0, 1)}")
@@ -65,7 +75,8 @@ class ViewFuzzer:
         layout += self.random.choice([[], ["--partition-by", "date_trunc('month', sold_at)"]])
         self.append_rows(4000, 0, DAY_COUNT, "--create", *layout)
         self.run_view_command("create", "sizes", "--query", "SELECT store, sum(fee) FROM stores GROUP BY ALL")
-        self.client = cluster.connect_client(uses_result_cache=self.random.random() < 0.5, threads=1)
+        self.uses_result_cache = self.random.random() < 0.5
+        self.client = cluster.connect_client(uses_result_cache=self.uses_result_cache, threads=1)
         self.execute_on_both(f"CREATE TABLE plan AS {render_local_rows(seed)}")
 
     def execute_on_both(self, sql):
@@ -132,9 +143,19 @@ class ViewFuzzer:
         for name, view in self.views.items():
             self.run_view_command("create", name, "--query", view.sql)
 
+    def open_dashboard(self):
+        view = self.generator.generate_view()
+        templates = [self.generator.generate_query(view) for _ in range(4)]
+        self.dashboards = [*self.dashboards[-2:], (view, templates)]
+        self.client.execute("SET splitplan_result_cache = false")
+        for template in templates * 20:
+            fetch_outcome(self.client, template.replace("{facts}", "wh.facts f"))
+        self.client.execute(f"SET splitplan_result_cache = {self.uses_result_cache}")
+        time.sleep(1.5)
+
     def apply_change(self):
         changes = [self.append_recent_rows, self.append_late_rows, self.merge_rows, self.replace_rows, self.add_column]
-        changes += [self.compact_table, self.collect_garbage, *[self.create_view] * 4]
+        changes += [self.compact_table, self.collect_garbage, *[self.create_view] * 4, *[self.open_dashboard] * 2]
         change = self.random.choice(changes) if len(self.views) > 1 else self.create_view
         self.change_count += 1
         change()
@@ -168,6 +189,9 @@ class ViewFuzzer:
             facts, reference_facts = f"wh.facts f AT (VERSION => {snapshot_id})", f"facts_{snapshot_id} f"
         view = self.random.choice(views)
         template = self.generator.generate_query(view)
+        if self.dashboards and self.random.random() < 0.35:
+            view, templates = self.random.choice(self.dashboards)
+            template = self.random.choice([self.random.choice(templates), self.generator.generate_query(view)])
         sql = template.replace("{facts}", facts)
         # Unlike the extension, DuckDB 1.4.3 ignores the collation of a DISTINCT argument.
         reference_sql = template.replace("DISTINCT f.status COLLATE NOCASE", "DISTINCT lower(f.status)")
@@ -181,6 +205,7 @@ class ViewFuzzer:
             return
         self.outcomes["error on both sides" if names is None else "equal"] += 1
         self.outcomes["used a view"] += bool(names)
+        self.outcomes["used an automatic view"] += any(name.startswith("auto_") for name in names or [])
         self.outcomes["used several views"] += len(names or []) > 1
         self.outcomes["used a view in a past snapshot"] += bool(names) and facts != reference_facts
 
@@ -189,6 +214,8 @@ def run_seed(seed, change_count, query_count):
     """Runs `query_count` queries after each change. Returns the count of each outcome, and the failures."""
     with tempfile.TemporaryDirectory(prefix="splitplan-fuzz-") as directory:
         arguments = generate_cluster_arguments(random.Random(seed), Path(directory))
+        maintenance = {"compaction_interval_seconds": 1, "automatic_views": AUTOMATIC_VIEW_SETTINGS}
+        write_settings(Path(directory), **json.loads(arguments[-1].read_text()), maintenance=maintenance)
         with run_cluster(Path(directory) / "cluster", *arguments) as cluster:
             fuzzer = ViewFuzzer(seed, cluster)
             for _ in range(change_count):

@@ -226,7 +226,7 @@ def test_opens_database_of_format_version_1(tmp_path, store_name):
         assert read_numbers(cluster, "AT (VERSION => 2)") == list(range(20))
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize("format_version", [2, 3, 4])
 def test_opens_database_of_format_version(tmp_path, store_name, format_version):
     """The fixture has sorted runs, a deletion vector, and a view that covers all but its last row."""
     with run_storage_cluster(tmp_path, store_name, maintenance={"is_disabled": True}) as cluster:

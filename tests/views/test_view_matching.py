@@ -160,17 +160,21 @@ def test_suggested_views_answer_the_history_with_other_literals(cluster, client,
         f"SELECT id, region FROM {source} AND status = 'lost'",
         f"SELECT id FROM {source} ORDER BY amount DESC, id LIMIT 7",
     ]
-    for template in templates:
-        assert check_query(client, reference, template.format(20)) == ""
-    client.execute("SELECT sum(quantity * 4711) FROM wh.orders WHERE status = 'private'").fetchall()
-    client.execute("SELECT store, count(DISTINCT code) FROM wh.orders GROUP BY ALL").fetchall()
+    for day in (18, 19, 20):
+        for template in templates:
+            assert check_query(client, reference, template.format(day)) == ""
+        client.execute("SELECT sum(quantity * 4711) FROM wh.orders WHERE status = 'private'").fetchall()
+        client.execute("SELECT store, count(DISTINCT code) FROM wh.orders GROUP BY ALL").fetchall()
+    client.execute("SELECT month(paid_at), count(*) FROM wh.orders GROUP BY ALL").fetchall()
 
     def select_views(*arguments):
         return [view for view in run_view_command(cluster, *arguments) if view["table_name"] == "orders"]
 
     assert select_views("suggest", "--budget-percent", 1e-6) == []
     proposals = select_views("suggest")
-    assert not any(text in proposal["query"] for proposal in proposals for text in ("private", "4711", "code"))
+    assert not any(
+        text in proposal["query"] for proposal in proposals for text in ("private", "4711", "code", "paid_at")
+    )
     assert select_views("list") == []
     assert {view["name"] for view in select_views("suggest", "--apply")} == {view["name"] for view in proposals}
     assert sum(view["byte_count"] for view in select_views("list")) <= 0.05 * proposals[0]["table_byte_count"]

@@ -9,6 +9,8 @@ namespace splitplan {
 namespace {
 
 constexpr std::chrono::seconds kPeerTimeout{2};
+/// Only a process that has ended needs its checkpoint, and the totals that it last returned remain until the next read.
+constexpr std::chrono::minutes kTotalsReadInterval{10};
 
 }  // namespace
 
@@ -54,6 +56,45 @@ proto::QueryRecordList HistoryService::CollectRecords() {
     }
     records.MergeFrom(history_.ReadStoredRecords());
     return records;
+}
+
+proto::WorkloadTotals HistoryService::CollectTotals() {
+    const std::scoped_lock lock(totals_mutex_);
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_totals_read_time_) {
+        totals_by_writer_id_ = totals_store_.ReadTotals();
+        next_totals_read_time_ = now + kTotalsReadInterval;
+    }
+    const auto replace_totals = [&](proto::WorkloadTotals totals) {
+        const std::string writer_id = totals.writer_id();
+        totals_by_writer_id_[writer_id] = std::move(totals);
+    };
+    replace_totals(history_.GetTotals());
+    const auto coordinators = coordinators_.ListNodes();
+    for (const NodeDescription& peer : *coordinators) {
+        try {
+            if (peer.name != config_.name()) {
+                replace_totals(CallUnaryMethod(channels_.GetChannel(peer.address), peer.name,
+                                               &proto::QueryHistoryPeerService::Stub::GetWorkloadTotals, {},
+                                               kPeerTimeout));
+            }
+        } catch (const Error& error) {
+            spdlog::debug("using earlier workload totals of coordinator={}: {}", peer.name, error.GetCodeName());
+        }
+    }
+    WorkloadAccumulator sum;
+    for (const auto& [writer_id, totals] : totals_by_writer_id_) {
+        sum.AddTotals(totals);
+    }
+    return sum.BuildTotals();
+}
+
+grpc::Status HistoryPeerService::GetWorkloadTotals(grpc::ServerContext* context,
+                                                   const proto::ListHistoryRequest* /*request*/,
+                                                   proto::WorkloadTotals* response) {
+    return HandleCall([&] {
+        AuthenticateNode(*context, security_);
+        *response = history_.GetTotals();
+    });
 }
 
 grpc::Status HistoryPeerService::ListRecentRecords(grpc::ServerContext* context,

@@ -3,10 +3,13 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/digest.hpp"
+
 namespace splitplan {
 namespace {
 
 constexpr std::chrono::seconds kFlushInterval{5};
+constexpr std::chrono::minutes kCheckpointInterval{1};
 /// More than a coordinator finishes between flushes, unless the object store is unavailable.
 constexpr size_t kMaxPendingCount = 10'000;
 constexpr size_t kMaxProfileBytes = 16 << 10;
@@ -40,10 +43,17 @@ QueryHistory::QueryHistory(Database& database, uint64_t capacity_bytes)
     : database_(database),
       category_values_(database),
       store_(database.GetObjectStore(), capacity_bytes),
+      totals_store_(database.GetObjectStore()),
+      writer_id_(GenerateRandomId(8)),
+      next_checkpoint_time_(std::chrono::steady_clock::now() + kCheckpointInterval),
       flush_task_("query history flush", kFlushInterval, [this] { FlushRecords(); }) {}
 
 QueryHistory::~QueryHistory() {
     try {
+        {
+            const std::scoped_lock lock(store_mutex_);
+            next_checkpoint_time_ = {};
+        }
         FlushRecords();
     } catch (const std::exception& exception) {
         spdlog::warn("the last records of the query history are lost: {}", exception.what());
@@ -73,6 +83,24 @@ proto::QueryRecordList QueryHistory::ListRecentRecords() {
     return store_.GetOpenPage();
 }
 
+proto::WorkloadTotals QueryHistory::GetTotals() {
+    const std::scoped_lock lock(store_mutex_);
+    MovePendingRecords();
+    return BuildTotals();
+}
+
+void QueryHistory::StartViewUsage(uint64_t view_id) {
+    const std::scoped_lock lock(store_mutex_);
+    totals_.AddUsage(view_id, /*query_count=*/0, absl::ToUnixMicros(absl::Now()));
+    has_unstored_totals_ = true;
+}
+
+proto::WorkloadTotals QueryHistory::BuildTotals() const {
+    proto::WorkloadTotals totals = totals_.BuildTotals();
+    totals.set_writer_id(writer_id_);
+    return totals;
+}
+
 void QueryHistory::MovePendingRecords() {
     std::deque<PendingRecord> records;
     {
@@ -92,15 +120,24 @@ void QueryHistory::MovePendingRecords() {
             }
             *pending.record.add_scan_shapes() = std::move(shape);
         }
+        totals_.AddRecord(pending.record);
+        has_unstored_totals_ |= !pending.record.scan_shapes().empty();
         store_.AppendRecord(std::move(pending.record));
     }
+    totals_.RemoveExcessEntries(absl::ToUnixMicros(absl::Now()));
 }
 
 void QueryHistory::FlushRecords() {
     const std::scoped_lock lock(store_mutex_);
     MovePendingRecords();
-    if (database_.IsBucketVerified()) {
-        store_.FlushRecords();
+    if (!database_.IsBucketVerified()) {
+        return;
+    }
+    store_.FlushRecords();
+    if (const auto now = std::chrono::steady_clock::now(); has_unstored_totals_ && now >= next_checkpoint_time_) {
+        totals_store_.WriteTotals(BuildTotals());
+        has_unstored_totals_ = false;
+        next_checkpoint_time_ = now + kCheckpointInterval;
     }
 }
 

@@ -6,6 +6,8 @@
 #include "base/periodic_task.hpp"
 #include "query/history/category_values.hpp"
 #include "query/history/history_store.hpp"
+#include "query/history/totals_store.hpp"
+#include "query/history/workload_totals.hpp"
 #include "rpc/authentication.hpp"
 
 namespace splitplan {
@@ -29,6 +31,12 @@ public:
     proto::QueryRecordList ListRecentRecords();
     [[nodiscard]] proto::QueryRecordList ReadStoredRecords() const { return store_.ReadRecords(); }
 
+    /// Returns the totals of this process's queries. A crash loses those of the last minute.
+    proto::WorkloadTotals GetTotals();
+    /// Starts the idle time of a view that has no usage yet.
+    void StartViewUsage(uint64_t view_id);
+    [[nodiscard]] ObjectStore& GetObjectStore() const { return database_.GetObjectStore(); }
+
 private:
     struct PendingRecord {
         proto::QueryRecord record;
@@ -38,14 +46,21 @@ private:
 
     /// The caller holds `store_mutex_`.
     void MovePendingRecords();
+    /// The caller holds `store_mutex_`.
+    [[nodiscard]] proto::WorkloadTotals BuildTotals() const;
     void FlushRecords();
 
     Database& database_;
     std::mutex pending_mutex_;
     std::deque<PendingRecord> pending_records_;
-    std::mutex store_mutex_;  ///< Guards the next two members, and is held during I/O.
+    std::mutex store_mutex_;  ///< Guards the following members, and is held during I/O.
     CategoryValues category_values_;
     HistoryStore store_;
+    TotalsStore totals_store_;
+    std::string writer_id_;
+    WorkloadAccumulator totals_;
+    bool has_unstored_totals_ = false;
+    std::chrono::steady_clock::time_point next_checkpoint_time_;
     PeriodicTask flush_task_;
 };
 

@@ -264,6 +264,23 @@ private:
     std::vector<ColumnLiteral> literals_;
 };
 
+/// Only a restriction of the first cluster column saves reading.
+double EstimateIndexSelectivity(const staging::StageBuilder& builder, const ScanUse& use) {
+    LogicalRemoteScan& scan = *use.scan;
+    if (scan.table.cluster_column_ids().empty()) {
+        return 1;
+    }
+    const uint32_t column_id = scan.table.cluster_column_ids(0);
+    for (const auto& predicate : use.predicates) {
+        if (const auto* equality = MatchFixedColumn(*predicate);
+            equality != nullptr && GetColumnId(*equality->left) == column_id) {
+            return 1 / std::max(1.0, builder.GetColumnCounts(scan, column_id).distinct_count);
+        }
+    }
+    const bool has_key_filter = std::ranges::count(scan.key_filters, column_id, &proto::KeyFilter::column_id) > 0;
+    return has_key_filter ? builder.EstimateKeySelectivity(scan) : 1;
+}
+
 }  // namespace
 
 void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan) {
@@ -279,12 +296,22 @@ void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder
         const ScanUse use = reducing_use ? std::move(*reducing_use) : DescribeFilteredScan(path);
         proto::ScanShape& shape = shapes->emplace_back(ShapeBuilder(builder.GetContext(), use).BuildShape()).shape;
         shape.set_row_count(scan->estimated_cardinality);
-        shape.set_key_selectivity(static_cast<float>(builder.EstimateKeySelectivity(*scan)));
+        shape.set_key_selectivity(static_cast<float>(EstimateIndexSelectivity(builder, use)));
+    });
+}
+
+void RecordViewUses(const ViewOptions& options, OperatorPointer& plan) {
+    VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
+        const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
+        if (scan != nullptr && scan->view_id && options.shapes != nullptr && !options.shapes->empty()) {
+            options.shapes->front().shape.add_view_ids(*scan->view_id);
+        }
     });
 }
 
 std::optional<proto::ScanShape> FindViewShape(const ViewDefinition& view, const proto::TableSchema& table) {
     proto::ScanShape shape;
+    shape.set_table_name(table.name());
     for (const auto& predicate : view.predicates) {
         const auto* equality = MatchFixedColumn(*predicate);
         if (equality == nullptr) {

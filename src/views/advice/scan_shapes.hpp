@@ -10,6 +10,9 @@ namespace splitplan::views {
 /// Fills ViewOptions::shapes. Requires the ranges, row counts and key filters of the scans.
 void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder, OperatorPointer& plan);
 
+/// Adds the views that `plan` reads to the first of ViewOptions::shapes.
+void RecordViewUses(const ViewOptions& options, OperatorPointer& plan);
+
 /// Returns the shape whose smallest view is `view`, if there is one.
 std::optional<proto::ScanShape> FindViewShape(const ViewDefinition& view, const proto::TableSchema& table);
 

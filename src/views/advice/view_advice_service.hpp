@@ -1,4 +1,4 @@
-// Proposes materialized views for the queries in the history.
+// Proposes materialized views for the recorded scans, for an operator who creates them.
 #pragma once
 
 #include "proto/view_advice.grpc.pb.h"

@@ -23,11 +23,12 @@ constexpr std::chrono::seconds kRecentUpdateAge(2);
 
 }  // namespace
 
-ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers)
+ViewMaintenance::ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers,
+                                 JobElection& election)
     : interval_(interval),
       committer_(committer),
       rewrites_(workers, nullptr, stop_source_.get_token()),
-      election_(committer.GetDatabase(), workers.directory, workers.queries.channels, "views"),
+      election_(election),
       task_("view maintenance", kPollInterval, [this] { RunPass(); }) {}
 
 void ViewMaintenance::RunPass() {

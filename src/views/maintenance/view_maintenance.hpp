@@ -17,7 +17,8 @@ namespace splitplan {
 /// concurrently. The views of one table share an update and its commit, unless that fails or is slow.
 class ViewMaintenance {
 public:
-    ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers);
+    ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers,
+                    JobElection& election);
     ~ViewMaintenance() { stop_source_.request_stop(); }
 
 private:
@@ -55,7 +56,7 @@ private:
     Committer& committer_;
     std::stop_source stop_source_;
     RewriteClient rewrites_;
-    JobElection election_;
+    JobElection& election_;
     std::map<uint64_t, ViewProgress> progress_by_view_id_;
     Clock::time_point next_pass_time_;
     std::list<Update> updates_;  ///< Its destructor waits for them.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/table_definition.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/segment_tree.hpp"
 #include "storage/view_planner.hpp"
@@ -50,6 +51,21 @@ proto::ViewState DefineView(const std::string& query, const proto::TableSchema& 
     *view.mutable_schema() = definition->part_schema;
     view.mutable_schema()->set_schema_version(kViewSchemaVersion);
     view.mutable_base_column_ids()->Assign(definition->base_column_ids.begin(), definition->base_column_ids.end());
+    return view;
+}
+
+proto::ViewState DefineBuildableView(const std::string& name, const std::string& query, const proto::TableState& table,
+                                     const RewriteClient& rewrites) {
+    proto::ViewState view = DefineView(query, table.schema());
+    view.set_name(name);
+    IngestSession session({});
+    for (const auto& column : view.schema().columns()) {
+        RequireStorableType(column.name(), ParseTypeName(session, column.type()));
+    }
+    ViewTasks tasks(table);
+    tasks.AddBuild(view, /*base_segments=*/{}, /*is_background=*/false);
+    tasks.AddMerge(view, /*view_segments=*/{});
+    tasks.CheckPlans(rewrites);
     return view;
 }
 
@@ -128,6 +144,7 @@ std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId le
         Task& task = tasks_[index];
         try {
             if (!task.query.input_segments.empty()) {
+                task.edit.read_row_count = SumRowCounts(task.query.input_segments);
                 task.edit.outputs = RunViewQuery(rewrites, task.query, lease_id, worker_index);
             }
         } catch (const Error& error) {

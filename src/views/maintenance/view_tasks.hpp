@@ -10,6 +10,10 @@ namespace splitplan {
 /// Returns a view of `table` without a name, an id and parts. Throws the errors of GetViewDefinition.
 proto::ViewState DefineView(const std::string& query, const proto::TableSchema& table);
 
+/// Like DefineView, but with a name, and also throws if the view's rows cannot be computed or stored.
+proto::ViewState DefineBuildableView(const std::string& name, const std::string& query, const proto::TableState& table,
+                                     const RewriteClient& rewrites);
+
 /// A batch of tasks for the views of one table, which must outlive it. Not thread-safe.
 class ViewTasks {
 public:

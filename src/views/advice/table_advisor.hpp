@@ -1,0 +1,59 @@
+// Supplies ViewAdvisor with the statistics of a table, and with the sizes of candidates from sample builds.
+#pragma once
+
+#include <set>
+
+#include "storage/database.hpp"
+#include "views/advice/view_advisor.hpp"
+#include "write/rewrite_client.hpp"
+
+namespace splitplan {
+
+/// Remembers the statistics and samples of one table, which a caller discards once the table has changed much. Not
+/// thread-safe.
+class TableAdvisor {
+public:
+    TableAdvisor(Database& database, const Snapshot& snapshot, const proto::TableState& table);
+
+    [[nodiscard]] const views::TableStatistics& GetStatistics() const { return statistics_; }
+    /// Returns the views of `table`, a later state of the same table, with their stored sizes. None is replaceable.
+    [[nodiscard]] std::vector<views::ViewCandidate> DescribeViews(const proto::TableState& table) const;
+
+    /// Builds samples of the promising candidates on the workers, and commits nothing. With `verifies_sizes`, each
+    /// selected view is measured again on a much larger sample.
+    views::ViewSelection SelectViews(const RewriteClient& rewrites, const proto::TableState& table,
+                                     const views::TableWorkload& workload, const views::ViewAdvisor& advisor,
+                                     bool verifies_sizes);
+    /// Keeps `view` from being selected again.
+    void RejectView(const views::ViewCandidate& view) { rejected_queries_.insert(view.query); }
+    /// Replaces the sampled size of views with the rows of `view` by its own.
+    void RecordSize(const views::ViewCandidate& view);
+
+private:
+    struct SampledSize {
+        double row_fraction = 0;
+        double value_bytes = 0;
+    };
+
+    void ApplySize(views::ViewCandidate& view, SampledSize size) const;
+    /// Returns the candidates that could pay if they are as small as their keys and filters allow, the best first.
+    [[nodiscard]] std::vector<views::ViewCandidate> ListPromisingViews(const proto::TableState& table,
+                                                                       const views::TableWorkload& workload,
+                                                                       const views::ViewAdvisor& advisor) const;
+    /// Records the size of each of `views` in `sample`, or rejects it.
+    void MeasureViews(const RewriteClient& rewrites, const proto::TableState& table,
+                      const std::vector<views::ViewCandidate>& views, const std::vector<proto::Segment>& sample);
+
+    Database& database_;
+    views::TableStatistics statistics_;
+    std::map<std::string, SampledSize> sizes_;  ///< By DescribeViewRows.
+    std::set<std::string> rejected_queries_;
+};
+
+/// Returns a name that depends only on the arguments.
+std::string MakeViewName(const std::string& prefix, const views::ViewCandidate& view);
+
+/// Returns the shapes of `totals` by table name.
+std::map<std::string, std::vector<proto::ShapeTotal>> GroupShapesByTable(const proto::WorkloadTotals& totals);
+
+}  // namespace splitplan
