@@ -8,12 +8,19 @@ DUCKDB_SOURCE := $(SPLITPLAN_ENVIRONMENT)/src/duckdb-$(DUCKDB_VERSION)
 ENVIRONMENT_STAMP := $(SPLITPLAN_ENVIRONMENT)/.created-$(firstword $(shell cksum environment.yml))
 PEER_VERSION := 2.0.1-r.2
 PEER_STAMP := build/peer/.installed-$(PEER_VERSION)
-# The earlier releases that the upgrade tests run. A clone without history has none, and skips those tests.
-RELEASE_COMMITS := $(shell git rev-list --ignore-missing --no-walk --abbrev-commit --abbrev=7 ad3ebeb c996b9a)
-RELEASE_STAMPS := $(RELEASE_COMMITS:%=build/releases/%/.built)
+# The releases that the upgrade tests run. A clone without history has none, and skips those tests.
+RELEASES ?= 6fb4b1f8
+RELEASE_STAMPS := $(foreach commit,$(RELEASES),\
+	$(if $(shell git rev-parse --quiet --verify '$(commit)^{commit}' 2>/dev/null),build/releases/$(commit)/.built))
 PREFIX ?= /usr/local
 INSTALL_ROOT := $(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))
 JOB_COUNT ?= $(shell nproc)
+# Cluster tests spend much of their time waiting.
+TEST_PROCESS_COUNT ?= $(shell echo $$(((5 * $(JOB_COUNT) + 3) / 8)))
+# After this timeout, pytest lists its unfinished tests and fails.
+TEST_TIMEOUT_MINUTES ?= $(shell echo $$(($(JOB_COUNT) < 32 ? 1760 / $(JOB_COUNT) : 55)))
+PYTEST = timeout --foreground --signal=INT --kill-after=2m $(TEST_TIMEOUT_MINUTES)m \
+	pytest -q --print-modules --dist loadgroup -n $(TEST_PROCESS_COUNT)
 
 export PATH := $(SPLITPLAN_ENVIRONMENT)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
@@ -25,21 +32,28 @@ CONFIGURE := cmake -S . -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(SPLIT
 	-DCMAKE_C_COMPILER=$(SPLITPLAN_ENVIRONMENT)/bin/x86_64-conda-linux-gnu-gcc \
 	-DDUCKDB_VERSION=$(DUCKDB_VERSION) -DDUCKDB_SOURCE=$(DUCKDB_SOURCE)
 
-.PHONY: build test test-sanitizers lint demo bench wheel package install environment
+.PHONY: build check test test-tools releases test-sanitizers lint demo bench wheel package install environment
 
 build: build/build.ninja
 	env ninja -C build -j $(JOB_COUNT) $(TARGETS)
 
-test: build $(PEER_STAMP) $(RELEASE_STAMPS)
+check: build $(PEER_STAMP)
+	env $(PYTEST) tests/unit tests/sql $(PYTEST_ARGUMENTS)
+
+test: build test-tools releases
+	env $(PYTEST) $(PYTEST_ARGUMENTS)
+
+test-tools: $(PEER_STAMP)
 	(command -v haproxy && command -v ip && command -v curl && command -v strace) >/dev/null \
 		|| (apt-get update -qq && apt-get install -qq -y haproxy iproute2 curl strace)
-	env pytest -n $$(((${JOB_COUNT} + 2) / 3)) --dist loadgroup --no-loadscope-reorder $(PYTEST_ARGUMENTS)
+
+releases: $(RELEASE_STAMPS)
 
 test-sanitizers: build build-sanitizer-address build-sanitizer-thread
-	env SPLITPLAN_SANITIZERS="address thread" pytest -n $$(((${JOB_COUNT} + 1) / 2)) tests/unit
-	env ninja -C build/address -j $(JOB_COUNT) lib/splitplan.duckdb_extension
-	env SPLITPLAN_CLIENT_SANITIZER=address pytest tests/client/test_client_lifecycle.py
+	env SPLITPLAN_SANITIZERS="address thread" SPLITPLAN_CLIENT_SANITIZER=address \
+		$(PYTEST) tests/unit tests/client/test_client_lifecycle.py
 
+build-sanitizer-address: TARGETS ?= unit_tests lib/splitplan.duckdb_extension
 build-sanitizer-%: $(ENVIRONMENT_STAMP)
 	env $(CONFIGURE) -B build/$* -DSANITIZER=$*
 	env ninja -C build/$* -j $(JOB_COUNT) $(or $(TARGETS),unit_tests)
@@ -75,10 +89,12 @@ environment: $(ENVIRONMENT_STAMP)
 build/build.ninja: $(ENVIRONMENT_STAMP)
 	env $(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release
 
+# A release gets its own environment, because it would replace one whose environment.yml differs.
 build/releases/%/.built:
 	mkdir -p $(@D)
 	git archive $* | tar -x -C $(@D)
-	$(MAKE) -C $(@D) build TARGETS="splitplan lib/splitplan.duckdb_extension"
+	$(MAKE) -C $(@D) build TARGETS="splitplan lib/splitplan.duckdb_extension" \
+		SPLITPLAN_ENVIRONMENT=$(CURDIR)/$(@D)/build/env
 	touch $@
 
 # The newer DuckDB is the benchmark's peer and the fuzzer's second oracle.

@@ -4,10 +4,9 @@ from contextlib import chdir, contextmanager
 
 import pytest
 
-from harness.cluster import connect_plain_duckdb, create_cluster, manage_clusters
+from harness.cluster import connect_plain_duckdb, manage_clusters
 from harness.cluster_pool import ClusterPool
-from harness.configuration import ONE_WORKER_OPTIONS, TWO_WORKER_OPTIONS
-from harness.old_release import start_old_cluster
+from harness.configuration import TWO_WORKER_OPTIONS
 from harness.retail import create_data_set
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
@@ -79,17 +78,6 @@ def small_cluster(request):
 @pytest.fixture(scope="module")
 def three_worker_cluster(request):
     yield from provide_module_cluster(request, "--workers", 3, "--worker-threads", 1, "--worker-memory", "1GiB")
-
-
-@pytest.fixture
-def old_cluster(tmp_path):
-    """A cluster of the release ad3ebeb."""
-    cluster = create_cluster(tmp_path)
-    try:
-        start_old_cluster(cluster, *ONE_WORKER_OPTIONS)
-        yield cluster
-    finally:
-        cluster.stop_processes()
 
 
 @pytest.fixture(scope="module")

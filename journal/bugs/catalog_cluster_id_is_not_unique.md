@@ -15,4 +15,4 @@ without a database id matches only if its history has that commit.
 **Cost.** A disk of release 0.1.0 is refused if it predates that commit, or if the bucket has only the earlier marker.
 The operator then empties the catalog's disks before the restore, as the error says.
 
-**Test.** `tests/catalog/test_cluster_id_is_unique.py`
+**Test.** `tests/upgrade/test_stored_catalog.py`

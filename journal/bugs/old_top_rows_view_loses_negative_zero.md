@@ -10,4 +10,4 @@
 
 **Cost.** Such a view must be created again after the upgrade, even if it holds no -0.0.
 
-**Test.** `tests/upgrade/test_old_top_rows_view_keeps_negative_zero.py`
+**Test.** `tests/upgrade/test_stored_views.py`

@@ -11,4 +11,4 @@ after the upgrade and gave wrong rows.
 
 **Cost.** More old views must be created again.
 
-**Test.** `tests/upgrade/test_old_view_expressions.py`
+**Test.** `tests/upgrade/test_stored_views.py`

@@ -11,4 +11,4 @@ if the target is an exact number and the text has a negative exponent, so `rate 
 
 **Cost.** Such a view must be created again.
 
-**Test.** `tests/upgrade/test_old_view_with_string_literal.py`
+**Test.** `tests/upgrade/test_stored_views.py`

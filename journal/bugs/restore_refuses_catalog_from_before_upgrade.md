@@ -16,4 +16,4 @@ without a database id matches if the bucket names its cluster and its head is be
 **Cost.** One empty object. etcd derives the cluster id from the peer addresses, so another database's catalog also
 matches if it has the same addresses, no database id and such a head.
 
-**Test.** `tests/upgrade/test_restore_accepts_catalog_from_before_upgrade.py`.
+**Test.** `tests/upgrade/test_stored_catalog.py`.

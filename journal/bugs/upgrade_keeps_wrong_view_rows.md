@@ -15,4 +15,4 @@ that has a view just after the upgrade. It was not implemented.
 
 **Cost.** Old views with `OR`, `CASE`, or most casts and functions must be created again.
 
-**Test.** `tests/upgrade/test_upgrade_discards_wrong_view_rows.py`
+**Test.** `tests/upgrade/test_stored_views.py`

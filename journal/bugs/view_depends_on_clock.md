@@ -12,4 +12,4 @@ A stored view with such a call is skipped and reported.
 
 **Cost.** None measured. Such views and predicates are refused.
 
-**Test.** `tests/views/test_view_is_independent_of_clock.py`, `tests/upgrade/test_unusable_views.py`
+**Test.** `tests/views/test_view_is_independent_of_clock.py`, `tests/upgrade/test_stored_unusable_views.py`

@@ -20,4 +20,4 @@ constant are therefore compared node by node.
 order. A part that an earlier release rolled up from a view with the other interval cannot be detected; the changelog
 says to create such views again.
 
-**Test.** `tests/views/test_view_interval_constants.py`, `tests/upgrade/test_unusable_views.py`
+**Test.** `tests/views/test_view_interval_constants.py`, `tests/upgrade/test_stored_unusable_views.py`

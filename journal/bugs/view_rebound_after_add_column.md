@@ -17,4 +17,4 @@ rollback reuses column ids.
 **Cost.** Parts that an earlier release built after such an `add-column` cannot be told from correct ones; the changelog
 says to create those views again.
 
-**Test.** `tests/views/test_view_after_add_column.py`, `tests/upgrade/test_unusable_views.py`
+**Test.** `tests/views/test_view_after_add_column.py`, `tests/upgrade/test_stored_unusable_views.py`

@@ -12,4 +12,4 @@ a stored view that does not bind is skipped.
 
 **Cost.** `create` plans two more queries. A stored view with a folded column is unusable until it is created again.
 
-**Test.** `tests/views/test_view_with_folded_column.py`, `tests/upgrade/test_unusable_views.py`
+**Test.** `tests/views/test_view_with_folded_column.py`, `tests/upgrade/test_stored_unusable_views.py`

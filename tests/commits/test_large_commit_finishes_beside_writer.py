@@ -40,7 +40,7 @@ def run_coordinator_with_store_latency(cluster, name):
     config["object_store"]["endpoints"] = [f"http://127.0.0.1:{proxy.server_port}"]
     config_path = cluster.directory / "config.json"
     config_path.write_text(json.dumps(config))
-    process = subprocess.Popen([BINARY_PATH, "coordinator", "--config", config_path], stderr=subprocess.DEVNULL)
+    process = subprocess.Popen([BINARY_PATH, "coordinator", "--config", config_path])
     endpoint = config["coordinator"]["client_address"]
     try:
         wait_until(lambda: cluster.run_command("pins", "--endpoint", endpoint, check=False).returncode == 0)

@@ -7,11 +7,11 @@ import subprocess
 import psutil
 import pytest
 
-from harness.cluster import REPOSITORY_ROOT, create_cluster
+from harness.cluster import REPOSITORY_ROOT
+from harness.commands import fetch_shell_rows
 from harness.configuration import ONE_WORKER_OPTIONS
 from harness.hosts import RevertibleDeployment
-from harness.old_release import start_old_cluster
-from harness.processes import kill_process_groups
+from harness.stored_databases import run_stored_cluster
 from harness.tables import load_batch, make_expected_batches, read_batches
 
 NOBODY_ID = 65534
@@ -67,21 +67,11 @@ def test_catalog_of_local_cluster_has_only_private_sockets(start_cluster):
 def test_directory_of_previous_release_gets_private_sockets(tmp_path):
     directory = tmp_path / ("longer than a socket address % " * 4).strip()
     directory.mkdir()
-    cluster = create_cluster(directory)
-    try:
-        start_old_cluster(cluster, *ONE_WORKER_OPTIONS)
-        kill_process_groups(
-            *cluster.list_pids("coordinator"), *cluster.list_pids("worker"), cluster.list_pids("catalog")[0]
-        )
-        result = cluster.run_command("cluster", "up", "--data-dir", cluster.data_directory)
-        assert "accepts any local user" in result.stderr
-        load_batch(cluster, 1)
-        cluster.stop_processes()
-        cluster.start_processes()
+    with run_stored_cluster("ad3ebeb_batches", directory) as cluster:
         check_sockets(cluster)
+        load_batch(cluster, 1)
         assert read_batches(cluster) == make_expected_batches(1)
-    finally:
-        cluster.stop_processes()
+        assert fetch_shell_rows(cluster, "SELECT count(*) FROM wh.plain") == [(72,)]
 
 
 @CALLS

@@ -1,13 +1,30 @@
 """A correction through a new coordinator is refused or exact while a worker of the previous release runs."""
 
+import pytest
+
+from harness.cluster import create_cluster
 from harness.cluster_faults import kill_role
 from harness.commands import fetch_shell_rows
-from harness.old_release import run_old_command, write_rows
+from harness.configuration import ONE_WORKER_OPTIONS
+from harness.releases import run_old_command, start_old_cluster
+from harness.stored_databases import HOURLY_ROWS
+from harness.tables import write_parquet
+
+
+@pytest.fixture
+def old_cluster(tmp_path):
+    cluster = create_cluster(tmp_path)
+    try:
+        start_old_cluster(cluster, *ONE_WORKER_OPTIONS)
+        yield cluster
+    finally:
+        cluster.stop_processes()
 
 
 def delete_rows_during_upgrade(cluster, upgrades_worker):
     """The predicate matches the 48 rows of the first two days."""
-    run_old_command(cluster, "load", "shipments", write_rows(cluster.directory), "--create")
+    path = write_parquet(cluster.directory / "rows.parquet", HOURLY_ROWS)
+    run_old_command(cluster, "load", "shipments", path, "--create")
     for role in ("coordinator", "worker") if upgrades_worker else ("coordinator",):
         kill_role(cluster, role)
     cluster.start_processes()

@@ -1,26 +1,17 @@
-"""A batch that the previous release committed is recognized when it is repeated after the upgrade."""
+"""A batch that an earlier release committed is recognized when it is repeated after the upgrade."""
 
-from harness.old_release import run_old_command, write_rows
+import pytest
 
-
-def repeat_load_after_upgrade(cluster, directory_name):
-    arguments = (
-        "load",
-        "shipments",
-        write_rows(cluster.directory / directory_name),
-        "--create",
-        "--batch-id",
-        "batch-1",
-    )
-    first_result = run_old_command(cluster, *arguments)
-    cluster.stop_processes()
-    cluster.start_processes()
-    assert cluster.run_command(*arguments).stdout == first_result
+from harness.stored_databases import BATCH_DIRECTORY_NAMES, make_batch_arguments, run_stored_cluster
 
 
-def test_batch_of_parquet_file_in_hive_directory_is_recognized(old_cluster):
-    repeat_load_after_upgrade(old_cluster, "region=north")
+@pytest.fixture(scope="module", params=["ad3ebeb", "c996b9a"])
+def upgraded_cluster(request, tmp_path_factory):
+    with run_stored_cluster(f"{request.param}_batches", tmp_path_factory.mktemp("stored")) as cluster:
+        yield cluster
 
 
-def test_batch_of_parquet_file_is_recognized_control(old_cluster):
-    repeat_load_after_upgrade(old_cluster, "north")
+@pytest.mark.parametrize("table_name", BATCH_DIRECTORY_NAMES)
+def test_batch_of_parquet_file_is_recognized(upgraded_cluster, table_name):
+    first_output = (upgraded_cluster.directory / f"{table_name}.json").read_text()
+    assert upgraded_cluster.run_command(*make_batch_arguments(upgraded_cluster, table_name)).stdout == first_output

@@ -8,8 +8,8 @@ import pytest
 from harness.cluster import create_cluster
 from harness.cluster_faults import get_process
 from harness.configuration import ONE_WORKER_OPTIONS, write_json
-from harness.old_release import start_old_cluster
 from harness.processes import kill_process_groups
+from harness.releases import start_old_cluster
 from harness.tables import load_batch, make_expected_batches, read_batches
 
 RETENTION_SECONDS = 12

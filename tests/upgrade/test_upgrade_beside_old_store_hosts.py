@@ -2,7 +2,7 @@
 
 from harness.cluster import BINARY_PATH
 from harness.hosts import RevertibleDeployment
-from harness.releases import get_old_binary_path
+from harness.releases import LAST_RELEASE, get_old_binary_path
 
 
 def upgrade_store_hosts(directory, commit):
@@ -26,8 +26,9 @@ def upgrade_store_hosts(directory, commit):
 
 
 def test_store_host_of_ad3ebeb_is_ready_after_its_upgrade(tmp_path):
+    """Needs `make releases RELEASES=ad3ebeb`."""
     upgrade_store_hosts(tmp_path, "ad3ebeb")
 
 
-def test_store_host_of_c996b9a_is_ready_after_its_upgrade_control(tmp_path):
-    upgrade_store_hosts(tmp_path, "c996b9a")
+def test_store_host_of_last_release_is_ready_after_its_upgrade(tmp_path):
+    upgrade_store_hosts(tmp_path, LAST_RELEASE)
