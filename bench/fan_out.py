@@ -21,7 +21,7 @@ from harness.results import assert_results_equal, fetch_result
 
 SEGMENTS_PER_WORKER = 3
 SEGMENT_ROW_COUNT = 50_000
-METHOD_NAMES = ("RunTasks", "RelayTasks", "FetchBatches", "ReleaseQueries")
+METHOD_NAMES = ("RunTasks", "RelayTasks", "FetchBatches", "ReleaseQueries", "Probe")
 
 
 def load_tables(cluster: LocalCluster, dataset: FreightDataset) -> None:

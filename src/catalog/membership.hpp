@@ -13,7 +13,7 @@
 namespace splitplan {
 
 /// The version of the tasks and batches that nodes exchange. Clients do not depend on it.
-inline constexpr uint32_t kExchangeVersion = 4;
+inline constexpr uint32_t kExchangeVersion = 5;
 
 /// The latest storage format that this release reads and writes. It also reads all earlier ones.
 inline constexpr uint32_t kStorageFormatVersion = 4;

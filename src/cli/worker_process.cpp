@@ -54,6 +54,7 @@ void RunWorker(const proto::NodeConfig& config, bool is_crash_restart) {
         WaitForShutdownSignal();
     }
     spdlog::info("worker is draining");
+    worker_service.DrainStreams();
     server->Shutdown(std::chrono::system_clock::now() + kDrainTimeout);
 }
 

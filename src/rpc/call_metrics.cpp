@@ -1,11 +1,7 @@
 #include "rpc/call_metrics.hpp"
 
-#include <grpcpp/support/status.h>
 #include <prometheus/counter.h>
-#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
-
-#include <chrono>
 
 #include "base/error.hpp"
 #include "base/metrics.hpp"
@@ -13,7 +9,7 @@
 namespace splitplan {
 namespace {
 
-struct CallMetrics {
+struct CallMetricFamilies {
     prometheus::Family<prometheus::Counter>& results = prometheus::BuildCounter()
                                                            .Name("splitplan_calls_total")
                                                            .Help("Finished calls by error code")
@@ -30,54 +26,55 @@ struct CallMetrics {
                                                              1,     3,     10,   30,   100, 300};
 };
 
+const CallMetricFamilies& GetCallMetricFamilies() {
+    static const auto& families = *new CallMetricFamilies;  // A call can end during exit.
+    return families;
+}
+
 /// Its lifetime is that of one call.
 class MetricsInterceptor final : public grpc::experimental::Interceptor {
 public:
-    MetricsInterceptor(const CallMetrics& metrics, std::string_view method_path)
-        : metrics_(metrics),
-          labels_{{"method", std::string(method_path.substr(method_path.rfind('/') + 1))}},
-          active_calls_(metrics.active_calls.Add(labels_)) {
-        active_calls_.Increment();
-    }
-
-    ~MetricsInterceptor() override { active_calls_.Decrement(); }
+    explicit MetricsInterceptor(std::string_view method_path)
+        : metrics_(method_path.substr(method_path.rfind('/') + 1)) {}
 
     void Intercept(grpc::experimental::InterceptorBatchMethods* methods) override {
         if (methods->QueryInterceptionHookPoint(grpc::experimental::InterceptionHookPoints::PRE_SEND_STATUS)) {
-            RecordResult(methods->GetSendStatus());
+            metrics_.RecordResult(methods->GetSendStatus());
         }
         methods->Proceed();
-    }
-
-private:
-    void RecordResult(const grpc::Status& status) {
-        const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time_;
-        metrics_.durations.Add(labels_, metrics_.duration_buckets).Observe(duration.count());
-        if (const auto error = Error::Parse(status.error_message())) {
-            labels_["code"] = error->GetCodeName();
-        } else {
-            labels_["code"] = status.ok() ? "OK" : "TRANSPORT";
-        }
-        metrics_.results.Add(labels_).Increment();
-    }
-
-    const CallMetrics& metrics_;
-    prometheus::Labels labels_;
-    prometheus::Gauge& active_calls_;
-    std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
-};
-
-class MetricsInterceptorFactory final : public grpc::experimental::ServerInterceptorFactoryInterface {
-public:
-    grpc::experimental::Interceptor* CreateServerInterceptor(grpc::experimental::ServerRpcInfo* info) override {
-        return new MetricsInterceptor(metrics_, info->method());
     }
 
 private:
     CallMetrics metrics_;
 };
 
+class MetricsInterceptorFactory final : public grpc::experimental::ServerInterceptorFactoryInterface {
+public:
+    grpc::experimental::Interceptor* CreateServerInterceptor(grpc::experimental::ServerRpcInfo* info) override {
+        return new MetricsInterceptor(info->method());
+    }
+};
+
 }  // namespace
+
+CallMetrics::CallMetrics(std::string_view method)
+    : labels_{{"method", std::string(method)}}, active_calls_(GetCallMetricFamilies().active_calls.Add(labels_)) {
+    active_calls_.Increment();
+}
+
+CallMetrics::~CallMetrics() { active_calls_.Decrement(); }
+
+void CallMetrics::RecordResult(const grpc::Status& status) {
+    const CallMetricFamilies& families = GetCallMetricFamilies();
+    const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time_;
+    families.durations.Add(labels_, families.duration_buckets).Observe(duration.count());
+    if (const auto error = Error::Parse(status.error_message())) {
+        labels_["code"] = error->GetCodeName();
+    } else {
+        labels_["code"] = status.ok() ? "OK" : "TRANSPORT";
+    }
+    families.results.Add(labels_).Increment();
+}
 
 std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface> CreateMetricsInterceptorFactory() {
     return std::make_unique<MetricsInterceptorFactory>();

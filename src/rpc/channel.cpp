@@ -237,6 +237,16 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const std::string& addres
     return channel;
 }
 
+std::shared_ptr<grpc::Channel> ChannelPool::GetStreamChannel(const std::string& address) {
+    const std::scoped_lock lock(mutex_);
+    auto& channel = stream_channels_[address];
+    if (!channel) {
+        channel = CreateAuthenticatedChannel(address, GetCredentials(address),
+                                             {std::string(kClusterSecretHeader), cluster_secret_}, kNodePolicy);
+    }
+    return channel;
+}
+
 uint64_t ChannelPool::CountConnectionAttempts(const std::string& address) {
     const std::scoped_lock lock(mutex_);
     const auto entry = socket_counts_.find(address);

@@ -50,6 +50,8 @@ public:
     explicit ChannelPool(const proto::SecurityConfig& security);
 
     std::shared_ptr<grpc::Channel> GetChannel(const std::string& address);
+    /// Like GetChannel, but with another connection, for small messages that must not queue behind bulk data.
+    std::shared_ptr<grpc::Channel> GetStreamChannel(const std::string& address);
     /// Returns an unshared channel to a server that every node calls. Its timeouts and reconnect backoff are long,
     /// because replacing the connections of a slow server would add a TLS handshake per node to its load.
     std::shared_ptr<grpc::Channel> CreateBackgroundChannel(const std::string& address) const;
@@ -64,6 +66,7 @@ private:
     std::string cluster_secret_;
     std::mutex mutex_;
     std::unordered_map<std::string, std::shared_ptr<grpc::Channel>> channels_;
+    std::unordered_map<std::string, std::shared_ptr<grpc::Channel>> stream_channels_;
     std::unordered_map<std::string, std::shared_ptr<std::atomic<uint64_t>>> socket_counts_;
 };
 

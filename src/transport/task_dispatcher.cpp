@@ -21,7 +21,7 @@ TaskDispatcher::~TaskDispatcher() {
     }
     for (auto& [relay, request] : requests) {
         request.add_query_ids(query_id_);
-        relay->GetClient().ReleaseQueries(std::move(request));
+        relay->GetClient().ReleaseQueries(request);
     }
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <ranges>
 
-#include "rpc/status.hpp"
+#include "base/thread.hpp"
 #include "transport/task_calls.hpp"
 #include "transport/upload_tree.hpp"
 
@@ -27,31 +27,41 @@ bool HasInlineOutput(const proto::TaskResult& result) {
 
 class TaskRelay::Call {
 public:
-    Call(TaskRelay& relay, proto::RunTasksRequest request) : relay_(relay), request_(std::move(request)) {}
+    Call(TaskRelay& relay, uint64_t call_index, WorkerServer::CallPointer call, proto::RunTasksRequest request,
+         std::shared_ptr<const void> inputs)
+        : call_(std::move(call)),
+          inputs_(std::move(inputs)),
+          relay_(relay),
+          request_(std::move(request)),
+          calls_(SchedulerTime::max(), std::bind_front(&TaskRelay::WakeCall, &relay, call_index)),
+          on_cancelled_(call_->GetStopToken(), std::bind_front(&TaskRelay::WakeCall, &relay, call_index)) {}
 
-    void RelayTasks(const grpc::ServerContext& context, TaskResultWriter writer) {
-        ForwardTasks();
-        auto next_check_time = start_time_ + relay_.timeouts_->GetCheckInterval({});
-        while (calls_.HasUnfinishedAttempts()) {
-            for (TaskOutcome& outcome : calls_.WaitForOutcomes(next_check_time - SchedulerClock::now())) {
+    /// Handles the events since the last step. Returns false once the call has ended.
+    bool AdvanceCall(bool is_check_due) {
+        bool is_running = false;
+        call_->RunStep([&] {
+            if (call_->GetStopToken().stop_requested()) {
+                throw Error(ErrorCode::kCancelled, "the caller has cancelled the relayed tasks");
+            }
+            if (!std::exchange(has_started_, true)) {
+                ForwardTasks();
+            }
+            for (TaskOutcome& outcome : calls_.WaitForOutcomes({})) {
                 HandleResult(std::move(outcome.result));
             }
             const auto now = SchedulerClock::now();
-            const bool is_check_due = now >= next_check_time;
             if (is_check_due) {
-                if (context.IsCancelled()) {
-                    return;
-                }
-                next_check_time = now + relay_.timeouts_->GetCheckInterval(now - start_time_);
                 ReportStalledTasks(now);
             }
             if (!merge_inputs_.empty() && (awaited_tasks_.empty() || now >= merge_deadline_)) {
                 StartMerge();
             }
             if (is_check_due || !CanDelayResults()) {
-                writer.WriteResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts());
+                call_->SendResults(std::exchange(unsent_results_, {}), !calls_.HasUnfinishedAttempts());
             }
-        }
+            is_running = calls_.HasUnfinishedAttempts();
+        });
+        return is_running;
     }
 
 private:
@@ -188,11 +198,14 @@ private:
         std::ranges::move(std::views::values(results), std::back_inserter(unsent_results_));
     }
 
+    WorkerServer::CallPointer call_;
+    std::shared_ptr<const void> inputs_;
     TaskRelay& relay_;
     proto::RunTasksRequest request_;
     uint64_t max_inline_bytes_ = request_.max_inline_bytes();  ///< Per task, in results for the coordinator.
     SchedulerTime start_time_ = SchedulerClock::now();
     bool is_streamed_ = request_.is_client_output() || request_.stage().has_row_limit();
+    bool has_started_ = false;
     bool should_merge_ = false;
     std::map<uint32_t, AwaitedTask> awaited_tasks_;  ///< Neither finished nor stalled, by attempt_id.
     ResultMap merge_inputs_;
@@ -201,42 +214,97 @@ private:
     std::map<uint32_t, ResultMap> running_merges_;  ///< Their inputs, by attempt_id.
     std::vector<proto::TaskResult> unsent_results_;
     TaskCalls calls_;
+    std::stop_callback<std::function<void()>> on_cancelled_;
 };
 
 TaskRelay::TaskRelay(ChannelPool& channels, std::string local_address, std::chrono::milliseconds probe_timeout)
     : channels_(channels),
       local_address_(std::move(local_address)),
-      timeouts_(std::make_shared<ProbeTimeouts>(probe_timeout)) {}
+      timeouts_(std::make_shared<ProbeTimeouts>(probe_timeout)),
+      thread_(StartThread([this](const std::stop_token& stop_token) { DriveCalls(stop_token); })) {}
 
-void TaskRelay::RelayTasks(proto::RunTasksRequest request, const grpc::ServerContext& context,
-                           grpc::ServerWriter<proto::TaskResult>& writer) {
-    Call(*this, std::move(request)).RelayTasks(context, TaskResultWriter(writer));
+TaskRelay::~TaskRelay() = default;
+
+void TaskRelay::RelayTasks(WorkerServer::CallPointer call, proto::RunTasksRequest request,
+                           std::shared_ptr<const void> inputs) {
+    const uint64_t call_index = next_call_index_++;
+    auto new_call = std::make_unique<Call>(*this, call_index, std::move(call), std::move(request), std::move(inputs));
+    {
+        const std::scoped_lock lock(events_mutex_);
+        new_calls_.emplace(call_index, std::move(new_call));
+    }
+    WakeCall(call_index);
 }
 
-void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request, const grpc::ServerContext& context) {
+void TaskRelay::ForwardRelease(const proto::ReleaseQueriesRequest& request) {
     proto::ReleaseQueriesRequest forwarded_request;
     *forwarded_request.mutable_query_ids() = request.query_ids();
     for (const std::string& address : request.forward_addresses()) {
         GetPeer(address)->GetClient().ReleaseQueries(forwarded_request);
-    }
-    if (!request.probed_address().empty()) {
-        const auto peer = GetPeer(request.probed_address());
-        ProbeWorker(peer);  // Updates this relay's own estimate.
-        proto::ReleaseQueriesResponse response;
-        CheckStatus(peer->GetClient().GetStub().ReleaseQueries(grpc::ClientContext::FromServerContext(context).get(),
-                                                               {}, &response),
-                    request.probed_address());
     }
 }
 
 void TaskRelay::ForwardWarmCache(proto::WarmCacheRequest request) {
     const auto peer = GetPeer(request.forward_address());
     request.clear_forward_address();
-    peer->GetClient().WarmCache(std::move(request));
+    peer->GetClient().WarmCache(request);
+}
+
+void TaskRelay::ForwardProbe(WorkerServer::CallPointer call, const std::string& address) {
+    const auto peer = GetPeer(address);
+    ProbeWorker(peer);  // Updates this relay's own estimate.
+    // The handler owns `call`, which a paused peer must not keep from ending when this worker shuts down.
+    struct PendingProbe {
+        std::atomic<WorkerServer::CallPointer> call;
+        std::optional<std::stop_callback<std::function<void()>>> on_cancelled;
+    };
+    const auto probe = std::make_shared<PendingProbe>(call);
+    probe->on_cancelled.emplace(call->GetStopToken(), [&pending_call = probe->call] { pending_call = nullptr; });
+    peer->GetClient().StartCall(proto::WorkerCall::PROBE, proto::ProbeWorkerRequest(), [probe](const auto& reply) {
+        if (const auto pending_call = probe->call.exchange(nullptr)) {
+            pending_call->FinishCall(GetCallStatus(reply));
+        }
+    });
+}
+
+void TaskRelay::WakeCall(uint64_t call_index) {
+    const std::scoped_lock lock(events_mutex_);
+    woken_call_indexes_.push_back(call_index);
+    event_queued_.notify_one();
+}
+
+void TaskRelay::DriveCalls(const std::stop_token& stop_token) {
+    std::map<uint64_t, std::unique_ptr<Call>> calls;
+    SchedulerTime check_time;
+    while (!stop_token.stop_requested()) {
+        std::vector<uint64_t> call_indexes;
+        {
+            std::unique_lock lock(events_mutex_);
+            const auto has_events = [this] { return !woken_call_indexes_.empty(); };
+            if (calls.empty()) {
+                event_queued_.wait(lock, stop_token, has_events);
+                check_time = SchedulerClock::now() + timeouts_->GetCheckInterval({});
+            } else {
+                event_queued_.wait_until(lock, stop_token, check_time, has_events);
+            }
+            calls.merge(new_calls_);
+            call_indexes.swap(woken_call_indexes_);
+        }
+        for (const uint64_t call_index : call_indexes) {
+            const auto call = calls.find(call_index);
+            if (call != calls.end() && !call->second->AdvanceCall(/*is_check_due=*/false)) {
+                calls.erase(call);
+            }
+        }
+        if (SchedulerClock::now() >= check_time) {
+            std::erase_if(calls, [](const auto& entry) { return !entry.second->AdvanceCall(/*is_check_due=*/true); });
+            check_time = SchedulerClock::now() + timeouts_->GetCheckInterval({});
+        }
+    }
 }
 
 std::shared_ptr<WorkerStatus> TaskRelay::GetPeer(const std::string& address) {
-    const MutexLock lock(mutex_);
+    const MutexLock lock(peers_mutex_);
     auto& peer = peers_[address];
     if (!peer) {
         peer =

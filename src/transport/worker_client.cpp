@@ -1,53 +1,204 @@
 #include "transport/worker_client.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "proto/worker_stream.grpc.pb.h"
+#include "transport/message_queue.hpp"
+
 namespace splitplan {
-namespace {
 
-// Long, so that a paused worker becomes responsive as soon as it resumes and answers the pending probe.
-constexpr std::chrono::minutes kCallTimeout{5};
+/// Owns itself until gRPC has ended the stream.
+class WorkerClient::Stream final : public grpc::ClientBidiReactor<proto::WorkerCallBatch, proto::WorkerReplyBatch> {
+public:
+    explicit Stream(const std::shared_ptr<grpc::Channel>& channel) : stub_(channel) {}
 
-using CallbackStub = proto::WorkerService::StubInterface::async_interface;
+    /// `first_call` is registered before the stream can fail, so that it receives the stream's status.
+    static std::shared_ptr<Stream> OpenStream(const std::shared_ptr<grpc::Channel>& channel,
+                                              proto::WorkerCall& first_call, ReplyHandler& handle_reply) {
+        auto stream = std::make_shared<Stream>(channel);
+        stream->self_ = stream;
+        stream->stub_.async()->ServeCalls(&stream->context_, stream.get());
+        stream->AddHold();  // Other threads start writes until a read fails.
+        stream->TryAddCall(first_call, handle_reply);
+        stream->StartRead(&stream->replies_);
+        stream->StartCall();
+        return stream;
+    }
 
-/// Keeps `stub` alive until `on_done` returns.
-template <typename Request, typename Response>
-void StartCall(const std::shared_ptr<proto::WorkerService::Stub>& stub,
-               void (CallbackStub::*method)(grpc::ClientContext*, const Request*, Response*,
-                                            std::function<void(grpc::Status)>),
-               Request request, WorkerClient::CallHandler on_done) {
-    struct Call {
-        grpc::ClientContext context;
-        Request request;
-        Response response;
-    };
-    const auto call = std::make_shared<Call>();
-    call->request = std::move(request);
-    call->context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);
-    (stub->async()->*method)(&call->context, &call->request, &call->response,
-                             [call, stub, on_done = std::move(on_done)](const grpc::Status& status) {
-                                 on_done(status.ok(), call->context);
-                             });
-}
+    /// Moves from its arguments, unless it returns false because the stream has ended.
+    bool TryAddCall(proto::WorkerCall& call, ReplyHandler& handle_reply) {
+        const MutexLock lock(mutex_);
+        if (has_ended_) {
+            return false;
+        }
+        if (handle_reply) {
+            handlers_[call.call_id()] = std::make_shared<ReplyHandler>(std::move(handle_reply));
+        }
+        const bool is_probe = call.method() == proto::WorkerCall::PROBE;
+        queue_.AddMessage(std::move(call), is_probe);
+        WriteMessages();
+        return true;
+    }
 
-}  // namespace
+    void CancelCall(uint64_t call_id) {
+        HandlerMap::node_type handler;  // Can own the last reference to the client, whose destructor takes the lock.
+        const MutexLock lock(mutex_);
+        handler = handlers_.extract(call_id);
+        if (handler) {
+            proto::WorkerCall cancellation;
+            cancellation.set_call_id(call_id);
+            cancellation.set_method(proto::WorkerCall::CANCEL);
+            queue_.AddMessage(std::move(cancellation), /*is_urgent=*/false);
+            WriteMessages();
+        }
+    }
+
+    void CloseWhenIdle() {
+        const MutexLock lock(mutex_);
+        should_close_ = true;
+        WriteMessages();
+    }
+
+private:
+    using HandlerMap = absl::flat_hash_map<uint64_t, std::shared_ptr<ReplyHandler>>;
+
+    void WriteMessages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        if (!is_writable_) {
+            return;
+        }
+        if (const proto::WorkerCallBatch* batch = queue_.TryStartWrite()) {
+            StartWrite(batch);
+        } else if (should_close_ && queue_.IsIdle() && handlers_.empty()) {
+            is_writable_ = false;
+            StartWritesDone();
+        }
+    }
+
+    void OnWriteDone(bool is_ok) override {
+        const MutexLock lock(mutex_);
+        queue_.FinishWrite();
+        is_writable_ = is_writable_ && is_ok;
+        WriteMessages();
+    }
+
+    void OnReadDone(bool is_ok) override {
+        if (!is_ok) {
+            {
+                const MutexLock lock(mutex_);
+                has_ended_ = true;
+                is_writable_ = false;
+            }
+            RemoveHold();
+            return;
+        }
+        for (proto::WorkerReply& reply : *replies_.mutable_messages()) {
+            if (const auto handle_reply = FindHandler(reply)) {
+                (*handle_reply)(std::move(reply));
+            }
+        }
+        replies_ = proto::WorkerReplyBatch();
+        StartRead(&replies_);
+    }
+
+    void OnDone(const grpc::Status& status) override {
+        const std::shared_ptr<Stream> self = std::move(self_);
+        HandlerMap handlers;
+        {
+            const MutexLock lock(mutex_);
+            handlers.swap(handlers_);
+            queue_.DiscardMessages();
+        }
+        proto::WorkerReply reply;
+        reply.set_is_last(true);
+        // A worker ends the stream with OK only after the last reply of every call that it has started.
+        reply.set_is_refused(status.ok());
+        reply.set_status_code(status.ok() ? grpc::StatusCode::UNAVAILABLE : status.error_code());
+        reply.set_status_message(status.ok() ? "the worker has stopped" : status.error_message());
+        for (const auto& [call_id, handle_reply] : handlers) {
+            (*handle_reply)(reply);
+        }
+    }
+
+    /// Returns nullptr for a cancelled call. A last reply removes the handler.
+    std::shared_ptr<ReplyHandler> FindHandler(const proto::WorkerReply& reply) {
+        const MutexLock lock(mutex_);
+        const auto entry = handlers_.find(reply.call_id());
+        if (entry == handlers_.end()) {
+            return nullptr;
+        }
+        auto handler = entry->second;
+        if (reply.is_last()) {
+            handlers_.erase(entry);
+            WriteMessages();
+        }
+        return handler;
+    }
+
+    proto::WorkerService::Stub stub_;
+    grpc::ClientContext context_;
+    std::shared_ptr<Stream> self_;
+    proto::WorkerReplyBatch replies_;
+    Mutex mutex_;
+    MessageQueue<proto::WorkerCallBatch, proto::WorkerCall> queue_ ABSL_GUARDED_BY(mutex_);
+    HandlerMap handlers_ ABSL_GUARDED_BY(mutex_);  ///< By call_id.
+    bool is_writable_ ABSL_GUARDED_BY(mutex_) = true;
+    bool should_close_ ABSL_GUARDED_BY(mutex_) = false;
+    bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
+};
 
 WorkerClient::WorkerClient(ChannelPool& channels, const std::string& address)
-    : channel_(channels.GetChannel(address)), stub_(proto::WorkerService::NewStub(channel_)) {}
+    : channel_(channels.GetStreamChannel(address)) {}
+
+WorkerClient::~WorkerClient() {
+    if (stream_) {
+        stream_->CloseWhenIdle();
+    }
+}
 
 bool WorkerClient::IsConnected() const { return channel_->GetState(false) == GRPC_CHANNEL_READY; }
 
-void WorkerClient::ReleaseQueries(proto::ReleaseQueriesRequest request, CallHandler on_done) {
-    StartCall(stub_, &CallbackStub::ReleaseQueries, std::move(request), std::move(on_done));
-}
-
-void WorkerClient::WarmCache(proto::WarmCacheRequest request, std::function<void(bool is_ok)> on_done) {
-    StartCall(stub_, &CallbackStub::WarmCache, std::move(request),
-              [on_done = std::move(on_done)](bool is_ok, const grpc::ClientContext&) { on_done(is_ok); });
-}
-
-void RecordStartCause(const grpc::ClientContext& context, SchedulerTime start_time, WorkerStatus& worker) {
-    if (!context.GetServerInitialMetadata().contains(kCrashRestartMetadataKey)) {
-        worker.RecordCleanProcess(start_time);
+uint64_t WorkerClient::StartCall(proto::WorkerCall::Method method, const google::protobuf::Message& request,
+                                 ReplyHandler handle_reply, SchedulerTime deadline) {
+    proto::WorkerCall call;
+    call.set_method(method);
+    call.set_request(SerializeStreamPayload(request));
+    call.set_is_one_way(!handle_reply);
+    if (deadline != SchedulerTime::max()) {
+        const auto timeout = std::max(deadline - SchedulerClock::now(), SchedulerDuration());
+        call.set_timeout_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
     }
+    const MutexLock lock(mutex_);
+    call.set_call_id(++last_call_id_);
+    if (!stream_ || !stream_->TryAddCall(call, handle_reply)) {
+        stream_ = Stream::OpenStream(channel_, call, handle_reply);
+    }
+    return last_call_id_;
+}
+
+void WorkerClient::CancelCall(uint64_t call_id) {
+    std::shared_ptr<Stream> stream;
+    {
+        const MutexLock lock(mutex_);
+        stream = stream_;  // The calls of any earlier stream have ended.
+    }
+    stream->CancelCall(call_id);
+}
+
+void WorkerClient::ReleaseQueries(const proto::ReleaseQueriesRequest& request) {
+    StartCall(proto::WorkerCall::RELEASE_QUERIES, request, nullptr);
+}
+
+void WorkerClient::WarmCache(const proto::WarmCacheRequest& request, CompletionHandler on_done) {
+    constexpr std::chrono::minutes kWarmingTimeout{5};
+    ReplyHandler handle_reply;
+    if (on_done) {
+        handle_reply = [on_done = std::move(on_done)](const auto& reply) { on_done(GetCallStatus(reply).ok()); };
+    }
+    StartCall(proto::WorkerCall::WARM_CACHE, request, std::move(handle_reply), SchedulerClock::now() + kWarmingTimeout);
+}
+
+grpc::Status GetCallStatus(const proto::WorkerReply& reply) {
+    return {static_cast<grpc::StatusCode>(reply.status_code()), reply.status_message()};
 }
 
 void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker) {
@@ -55,21 +206,20 @@ void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker) {
     if (!worker->TryStartProbe(worker->GetClient().IsConnected(), now)) {
         return;
     }
-    // A release of no queries needs no CPU slot, so a busy worker answers it at once.
-    proto::ReleaseQueriesRequest request;
+    proto::ProbeWorkerRequest request;
     auto callee = worker->GetProbingRelay();
     if (callee && callee != worker && callee->IsResponsive(now)) {
-        request.set_probed_address(worker->GetDescription().address);
+        request.set_forward_address(worker->GetDescription().address);
     } else {
         callee = worker;
     }
-    callee->GetClient().ReleaseQueries(
-        std::move(request), [worker, callee, now](bool is_ok, const grpc::ClientContext& context) {
-            if (is_ok) {
-                RecordStartCause(context, now, *callee);
-            }
-            worker->FinishProbe(is_ok, callee->GetClient().IsConnected(), SchedulerClock::now());
-        });
+    // Without a deadline, a paused worker becomes responsive as soon as it resumes and answers the pending probe.
+    callee->GetClient().StartCall(proto::WorkerCall::PROBE, request, [worker, callee, now](const auto& reply) {
+        if (reply.is_clean_process()) {
+            callee->RecordCleanProcess(now);
+        }
+        worker->FinishProbe(GetCallStatus(reply).ok(), callee->GetClient().IsConnected(), SchedulerClock::now());
+    });
 }
 
 }  // namespace splitplan

@@ -1,37 +1,51 @@
-// The connection to a worker, and the calls whose results no task waits for.
+// The caller's end of the stream to one worker.
 #pragma once
 
-#include "proto/task.grpc.pb.h"
+#include "proto/task.pb.h"
+#include "proto/worker_stream.pb.h"
 #include "rpc/channel.hpp"
 #include "transport/worker_status.hpp"
 
 namespace splitplan {
 
-/// A worker that has restarted itself after a crash adds this key to the initial metadata of its responses.
-inline constexpr const char* kCrashRestartMetadataKey = "splitplan-crash-restart";
-
-/// No method blocks. Thread-safe.
+/// Multiplexes calls on one stream, which the first call opens and the first call after a failure replaces. The stream
+/// has its own connection, so it never queues behind fetched data. No method blocks. Thread-safe.
 class WorkerClient {
 public:
-    WorkerClient(ChannelPool& channels, const std::string& address);
+    /// Receives the replies of a call in order, and must not block. The failure of the stream is a last reply too.
+    using ReplyHandler = std::function<void(proto::WorkerReply reply)>;
+    using CompletionHandler = std::function<void(bool is_ok)>;
 
-    [[nodiscard]] proto::WorkerService::Stub& GetStub() const { return *stub_; }
+    WorkerClient(ChannelPool& channels, const std::string& address);
+    WorkerClient(const WorkerClient&) = delete;
+    WorkerClient& operator=(const WorkerClient&) = delete;
+    /// The stream stays open until its calls have ended.
+    ~WorkerClient();
+
     [[nodiscard]] bool IsConnected() const;
 
-    using CallHandler = std::function<void(bool is_ok, const grpc::ClientContext& context)>;
+    /// Returns the call_id. Without `handle_reply`, the worker sends no reply. It cancels the call at `deadline`.
+    /// Throws LIMIT_EXCEEDED if `request` does not fit in a message.
+    uint64_t StartCall(proto::WorkerCall::Method method, const google::protobuf::Message& request,
+                       ReplyHandler handle_reply, SchedulerTime deadline = SchedulerTime::max());
+    /// A reply that has already arrived can still reach the call's handler.
+    void CancelCall(uint64_t call_id);
 
     /// After a failure, the units expire on the worker.
-    void ReleaseQueries(
-        proto::ReleaseQueriesRequest request, CallHandler on_done = [](bool, const grpc::ClientContext&) {});
-    void WarmCache(proto::WarmCacheRequest request, std::function<void(bool is_ok)> on_done = [](bool) {});
+    void ReleaseQueries(const proto::ReleaseQueriesRequest& request);
+    void WarmCache(const proto::WarmCacheRequest& request, CompletionHandler on_done = nullptr);
 
 private:
+    class Stream;
+
     std::shared_ptr<grpc::Channel> channel_;
-    std::shared_ptr<proto::WorkerService::Stub> stub_;
+    Mutex mutex_;
+    std::shared_ptr<Stream> stream_ ABSL_GUARDED_BY(mutex_);
+    uint64_t last_call_id_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
-/// Passes to `worker` what the response in `context`, to a call that began at `start_time`, says about its last exit.
-void RecordStartCause(const grpc::ClientContext& context, SchedulerTime start_time, WorkerStatus& worker);
+/// Returns OK unless `reply` is the last of a failed call.
+grpc::Status GetCallStatus(const proto::WorkerReply& reply);
 
 /// The ProbeFunction of a worker that has a client.
 void ProbeWorker(const std::shared_ptr<WorkerStatus>& worker);

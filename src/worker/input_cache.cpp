@@ -128,6 +128,12 @@ std::shared_ptr<const BatchBuffer> InputCache::LoadBatches(const std::string& us
     return {entry, entry->batches.get()};
 }
 
+std::shared_ptr<const BatchBuffer> InputCache::FindBatches(const std::string& user, const proto::TaskInput& input) {
+    const auto [store, owner, digest] = LocateEntry(user, input);
+    const auto entry = store.FindUpload(owner, digest);
+    return entry && entry->is_fetched ? std::shared_ptr<const BatchBuffer>(entry, entry->batches.get()) : nullptr;
+}
+
 std::shared_ptr<const BatchBuffer> InputCache::GetBatches(const proto::FetchBatchesRequest& request) {
     const auto [store, owner, digest] = LocateEntry(request.user(), request);
     if (const auto entry = store.FindUpload(owner, digest)) {
@@ -147,6 +153,7 @@ std::shared_ptr<InputCache::Entry> InputCache::FetchEntry(const std::string& use
     if (!entry->batches) {
         entry->batches = fetch_batches();
         entry->batch_bytes = entry->batches->GetByteCount();
+        entry->is_fetched = true;
     }
     return entry;
 }

@@ -35,6 +35,8 @@ public:
     /// Like LoadInput, for a caller that needs only the batches.
     std::shared_ptr<const BatchBuffer> LoadBatches(const std::string& user, const proto::TaskInput& input,
                                                    const BatchFetcher& fetch_batches);
+    /// Returns nullptr unless the input is cached. Does not block.
+    std::shared_ptr<const BatchBuffer> FindBatches(const std::string& user, const proto::TaskInput& input);
     /// Returns a cached upload or broadcast, waiting briefly if it is being fetched. Throws UNIT_LOST.
     std::shared_ptr<const BatchBuffer> GetBatches(const proto::FetchBatchesRequest& request);
 
@@ -50,7 +52,8 @@ private:
         [[nodiscard]] uint64_t GetByteCount() const { return batch_bytes; }
 
         std::timed_mutex fetch_mutex;
-        std::shared_ptr<const BatchBuffer> batches;  ///< Constant once it is set.
+        std::shared_ptr<const BatchBuffer> batches;  ///< Constant once `is_fetched` is set.
+        std::atomic<bool> is_fetched = false;
         std::mutex mutex;
         /// Keyed by column types, because batches carry none.
         std::map<std::string, Relation> relations;

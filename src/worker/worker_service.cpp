@@ -1,108 +1,128 @@
 #include "worker/worker_service.hpp"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "bridge/batch_stream.hpp"
 #include "catalog/membership.hpp"
 #include "rpc/authentication.hpp"
 #include "rpc/status.hpp"
 #include "scan/row_group_statistics.hpp"
-#include "transport/task_calls.hpp"
 #include "worker/input_fetch.hpp"
 #include "worker/task_runner.hpp"
 
 namespace splitplan {
 namespace {
 
-/// Results that finish within this time share one socket write. The last result of a call is never delayed.
-constexpr std::chrono::milliseconds kResultBatchingDelay{3};
 constexpr uint64_t kMaxForwardedInlineBytes = 16 << 10;
 
-/// One RunTasks call. Tasks refer to it, so RunTasks returns only after each has queued its result.
-class RunTasksCall {
+/// While it is held, the inputs stay in the cache.
+using CachedInputs = std::vector<std::shared_ptr<const BatchBuffer>>;
+
+bool IsInline(const proto::TaskInput& input) {
+    return !input.has_upload() &&
+           std::ranges::all_of(input.units(), [](const proto::Unit& unit) { return unit.worker_address().empty(); });
+}
+
+bool IsSmallAndInline(const proto::TaskInput& input) {
+    return IsInline(input) && input.ByteSizeLong() <= kMaxForwardedInlineBytes;
+}
+
+/// Returns the complete inputs of `request` for which `is_skipped` is false, or nullopt unless all of those are cached.
+std::optional<CachedInputs> FindCachedInputs(InputCache& cache, const proto::RunTasksRequest& request,
+                                             bool (*is_skipped)(const proto::TaskInput&)) {
+    CachedInputs inputs;
+    for (const proto::TaskInput& input : request.complete_inputs()) {
+        if (!is_skipped(input) && !inputs.emplace_back(cache.FindBatches(request.user(), input))) {
+            return std::nullopt;
+        }
+    }
+    return inputs;
+}
+
+/// One RUN_TASKS call, which its queued and running tasks own.
+class RunTasksCall : public std::enable_shared_from_this<RunTasksCall> {
 public:
-    RunTasksCall(WorkerResources& worker, const proto::RunTasksRequest& request, BlockChecksumCache& block_checksums)
-        : stage_{.worker = worker,
-                 .request = request,
-                 .stop_token = stop_source_.get_token(),
-                 .outputs = worker.units.OpenQuery(request.query_id())},
-          tasks_(request.tasks()) {
-        for (proto::Task& task : tasks_) {
-            block_checksums.CompleteTask(task);
-        }
+    RunTasksCall(WorkerResources& worker, WorkerServer::CallPointer call, proto::RunTasksRequest request,
+                 std::atomic<uint32_t>& call_count)
+        : call_(std::move(call)),
+          request_(std::move(request)),
+          call_count_(call_count),
+          stage_{.worker = worker,
+                 .request = request_,
+                 .stop_token = call_->GetStopToken(),
+                 .outputs = worker.units.OpenQuery(request_.query_id())},
+          on_cancelled_(stage_.stop_token, [&worker] { worker.scheduler.PromoteCancelledTasks(); }) {
+        ++call_count_;
     }
+    RunTasksCall(const RunTasksCall&) = delete;
+    RunTasksCall& operator=(const RunTasksCall&) = delete;
+    ~RunTasksCall() { --call_count_; }
 
-    void RunTasks(const std::atomic<uint32_t>& call_count, TaskResultWriter writer) {
-        if (const auto failure = LoadCompleteInputs(stage_)) {
-            for (const proto::Task& task : stage_.request.tasks()) {
-                QueueResult(task, *failure);
-            }
-        } else {
+    /// Does not block. A task that waited for a remote input would keep another from starting, so a thread of
+    /// `fetch_threads` loads such inputs first. The first task that runs loads any others.
+    void StartTasks(ThreadPool& fetch_threads) {
+        cached_inputs_ = FindCachedInputs(stage_.worker.inputs, request_, IsInline);
+        if (cached_inputs_) {
             SubmitTasks();
+            return;
         }
-        for (int unsent_count = stage_.request.tasks_size(); unsent_count > 0;) {
-            auto results = WaitForResults();
-            for (proto::TaskResult& result : results) {
-                result.set_backlog(call_count - 1);
+        fetch_threads.SubmitJob([this, self = shared_from_this()] {
+            if (TryLoadInputs()) {
+                call_->RunStep([this] { SubmitTasks(); });
+                return;
             }
-            unsent_count -= static_cast<int>(results.size());
-            if (!writer.WriteResults(results, unsent_count == 0)) {
-                CancelTasks();
+            for (const proto::Task& task : request_.tasks()) {
+                SendResult(task, *input_failure_);
             }
-        }
-    }
-
-    void CancelTasks() {
-        if (stop_source_.request_stop()) {
-            stage_.worker.scheduler.PromoteCancelledTasks();
-        }
+        });
     }
 
 private:
+    bool TryLoadInputs() {
+        const std::scoped_lock lock(inputs_mutex_);
+        if (!std::exchange(has_loaded_inputs_, true)) {
+            input_failure_ = LoadCompleteInputs(stage_);
+        }
+        return !input_failure_;
+    }
+
     void SubmitTasks() {
-        const proto::RunTasksRequest& request = stage_.request;
         std::vector<CpuScheduler::TaskFunction> functions;
-        for (const proto::Task& task : tasks_) {
-            functions.emplace_back([this, &task](ScheduledTask& scheduled_task) {
-                proto::TaskResult result = RunTask(stage_, task, scheduled_task);
+        for (const proto::Task& task : request_.tasks()) {
+            functions.emplace_back([this, self = shared_from_this(), &task](ScheduledTask& scheduled_task) {
+                proto::TaskResult result = TryLoadInputs() ? RunTask(stage_, task, scheduled_task) : *input_failure_;
                 if (result.error().empty() || !scheduled_task.TryRestart()) {
-                    QueueResult(task, std::move(result));
+                    SendResult(task, std::move(result));
                 }
             });
         }
+        const proto::RunTasksRequest& request = stage_.request;
         stage_.worker.scheduler.SubmitTasks(
             request.user(), request.query_id(), std::move(functions), stage_.stop_token,
             {.age = std::chrono::milliseconds(request.query_age_milliseconds()),
              .attained_service = std::chrono::microseconds(request.query_service_microseconds())});
-    }
-
-    void QueueResult(const proto::Task& task, proto::TaskResult result) {
-        result.set_task_index(task.task_index());
-        result.set_attempt_id(task.attempt_id());
-        const std::scoped_lock lock(mutex_);
-        results_.push_back(std::move(result));
-        ++finished_count_;
-        if (results_.size() == 1 || AreAllTasksFinished()) {
-            result_queued_.notify_one();
+        if (stage_.stop_token.stop_requested()) {
+            stage_.worker.scheduler.PromoteCancelledTasks();  // `on_cancelled_` can have run before the submission.
         }
     }
 
-    std::vector<proto::TaskResult> WaitForResults() {
-        std::unique_lock lock(mutex_);
-        result_queued_.wait(lock, [this] { return !results_.empty(); });
-        result_queued_.wait_for(lock, kResultBatchingDelay, [this] { return AreAllTasksFinished(); });
-        return std::exchange(results_, {});
+    void SendResult(const proto::Task& task, proto::TaskResult result) {
+        result.set_task_index(task.task_index());
+        result.set_attempt_id(task.attempt_id());
+        result.set_backlog(call_count_ - 1);
+        const std::scoped_lock lock(results_mutex_);  // No result may follow the last.
+        call_->SendResults({&result, 1}, ++result_count_ == request_.tasks_size());
     }
 
-    [[nodiscard]] bool AreAllTasksFinished() const { return finished_count_ == stage_.request.tasks_size(); }
-
-    std::stop_source stop_source_;
+    WorkerServer::CallPointer call_;
+    const proto::RunTasksRequest request_;
+    std::atomic<uint32_t>& call_count_;
     StageContext stage_;
-    google::protobuf::RepeatedPtrField<proto::Task> tasks_;
-    std::mutex mutex_;
-    std::condition_variable result_queued_;
-    std::vector<proto::TaskResult> results_;
-    int finished_count_ = 0;
+    std::optional<CachedInputs> cached_inputs_;
+    std::mutex inputs_mutex_;
+    bool has_loaded_inputs_ = false;
+    std::optional<proto::TaskResult> input_failure_;  ///< Constant once the inputs are loaded.
+    std::mutex results_mutex_;
+    int result_count_ = 0;
+    std::stop_callback<std::function<void()>> on_cancelled_;
 };
 
 /// Makes the recipients of `input` fetch it from `relay_address`, which must hold it.
@@ -120,11 +140,6 @@ void RedirectInput(const std::string& relay_address, proto::TaskInput& input) {
     }
 }
 
-bool IsSmallAndInline(const proto::TaskInput& input) {
-    return !input.has_upload() && input.ByteSizeLong() <= kMaxForwardedInlineBytes &&
-           std::ranges::all_of(input.units(), [](const proto::Unit& unit) { return unit.worker_address().empty(); });
-}
-
 std::shared_ptr<const BatchBuffer> LoadInputBatches(const StageContext& stage, const proto::TaskInput& input) {
     proto::TaskResult failure;
     return stage.worker.inputs.LoadBatches(stage.request.user(), input,
@@ -132,11 +147,10 @@ std::shared_ptr<const BatchBuffer> LoadInputBatches(const StageContext& stage, c
 }
 
 /// Caches the complete inputs of `request` on this worker, for as long as the result is held, and redirects them to it.
-std::vector<std::shared_ptr<const BatchBuffer>> CacheRelayedInputs(WorkerResources& worker,
-                                                                   const std::stop_token& stop_token,
-                                                                   proto::RunTasksRequest& request) {
+CachedInputs CacheRelayedInputs(WorkerResources& worker, const std::stop_token& stop_token,
+                                proto::RunTasksRequest& request) {
     const StageContext stage{.worker = worker, .request = request, .stop_token = stop_token};
-    std::vector<std::shared_ptr<const BatchBuffer>> inputs;
+    CachedInputs inputs;
     for (proto::TaskInput& input : *request.mutable_complete_inputs()) {
         if (IsSmallAndInline(input)) {
             continue;
@@ -181,83 +195,76 @@ void WriteUnits(UnitStore& units, const proto::FetchBatchesRequest& request, Bat
     }
 }
 
-}  // namespace
-
-grpc::Status WorkerService::RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                                     grpc::ServerWriter<proto::TaskResult>* writer) {
-    return HandleCall([&] {
-        AuthenticateNode(*context, worker_.config.security());
-        AddStartCause(*context);
-        CheckExchangeVersion("the coordinator", request->exchange_version());
-        RunTasksCall call(worker_, *request, block_checksums_);
-        const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
-                                                             [&] { call.CancelTasks(); });
-        ++task_call_count_;
-        const absl::Cleanup end_call = [this] { --task_call_count_; };
-        call.RunTasks(task_call_count_, TaskResultWriter(*writer));
-    });
-}
-
-grpc::Status WorkerService::RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                                       grpc::ServerWriter<proto::TaskResult>* writer) {
-    return HandleCall([&] {
-        AuthenticateNode(*context, worker_.config.security());
-        AddStartCause(*context);
-        std::stop_source stop_source;
-        const CancellationMonitor::Registration registration(worker_.cancellation_monitor, *context,
-                                                             [&] { stop_source.request_stop(); });
-        proto::RunTasksRequest forwarded_request = *request;
-        const auto inputs = CacheRelayedInputs(worker_, stop_source.get_token(), forwarded_request);
-        relay_.RelayTasks(std::move(forwarded_request), *context, *writer);
-    });
-}
-
-grpc::Status WorkerService::ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
-                                           proto::ReleaseQueriesResponse* response) {
-    return HandleCall([&] {
-        AuthenticateNode(*context, worker_.config.security());
-        AddStartCause(*context);
-        for (const std::string& query_id : request->query_ids()) {
-            worker_.units.ReleaseQuery(query_id);
-        }
-        relay_.ForwardRelease(*request, *context);
-    });
-}
-
-grpc::Status WorkerService::WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
-                                      proto::WarmCacheResponse* response) {
-    return HandleCall([&] {
-        AuthenticateNode(*context, worker_.config.security());
-        if (!request->forward_address().empty()) {
-            relay_.ForwardWarmCache(*request);
-            return;
-        }
-        // Loads into memory are few and asynchronous, so they need not wait for other calls.
-        const auto lock =
-            request->loads_into_memory() ? std::unique_lock<std::mutex>() : std::unique_lock(warming_mutex_);
-        std::vector<ColumnChunkId> chunk_ids = {{.column_id = kStatisticsColumnId, .type = kStatisticsType}};
-        for (const proto::ColumnSchema& column : request->columns()) {
-            chunk_ids.push_back(
-                {.column_id = column.column_id(), .type = duckdb::TransformStringToLogicalType(column.type())});
-        }
-        for (const proto::Split& split : request->splits()) {
-            for (uint32_t offset = 0; offset < split.row_group_count() && !context->IsCancelled(); ++offset) {
-                for (ColumnChunkId& chunk_id : chunk_ids) {
-                    chunk_id.row_group_index = split.first_row_group() + offset;
-                    if (request->loads_into_memory()) {
-                        worker_.column_cache.RequestColumn(split.segment(), chunk_id);
-                    } else {
-                        worker_.column_cache.PrefetchColumn(split.segment(), chunk_id);
-                    }
+void WarmColumns(ColumnCache& cache, const proto::WarmCacheRequest& request, const std::stop_token& stop_token) {
+    std::vector<ColumnChunkId> chunk_ids = {{.column_id = kStatisticsColumnId, .type = kStatisticsType}};
+    for (const proto::ColumnSchema& column : request.columns()) {
+        chunk_ids.push_back(
+            {.column_id = column.column_id(), .type = duckdb::TransformStringToLogicalType(column.type())});
+    }
+    for (const proto::Split& split : request.splits()) {
+        for (uint32_t offset = 0; offset < split.row_group_count() && !stop_token.stop_requested(); ++offset) {
+            for (ColumnChunkId& chunk_id : chunk_ids) {
+                chunk_id.row_group_index = split.first_row_group() + offset;
+                if (request.loads_into_memory()) {
+                    cache.RequestColumn(split.segment(), chunk_id);
+                } else {
+                    cache.PrefetchColumn(split.segment(), chunk_id);
                 }
             }
         }
+    }
+}
+
+}  // namespace
+
+void WorkerService::RunTasks(const CallPointer& call, proto::RunTasksRequest request) {
+    CheckExchangeVersion("the coordinator", request.exchange_version());
+    for (proto::Task& task : *request.mutable_tasks()) {
+        block_checksums_.CompleteTask(task);
+    }
+    std::make_shared<RunTasksCall>(worker_, call, std::move(request), task_call_count_)->StartTasks(blocking_threads_);
+}
+
+void WorkerService::RelayTasks(const CallPointer& call, proto::RunTasksRequest request) {
+    const auto cached_inputs = FindCachedInputs(worker_.inputs, request, IsSmallAndInline);
+    auto relay_tasks = [this, call, request = std::move(request)]() mutable {
+        call->RunStep([&] {
+            auto inputs = std::make_shared<CachedInputs>(CacheRelayedInputs(worker_, call->GetStopToken(), request));
+            relay_.RelayTasks(call, std::move(request), std::move(inputs));
+        });
+    };
+    if (cached_inputs) {
+        relay_tasks();
+    } else {
+        blocking_threads_.SubmitJob(std::move(relay_tasks));
+    }
+}
+
+void WorkerService::ReleaseQueries(const CallPointer& call, proto::ReleaseQueriesRequest request) {
+    relay_.ForwardRelease(request);
+    // Freeing large outputs and their spill files would delay the stream's other calls.
+    blocking_threads_.SubmitJob([this, call, request = std::move(request)] {
+        for (const std::string& query_id : request.query_ids()) {
+            worker_.units.ReleaseQuery(query_id);
+        }
     });
 }
 
-void WorkerService::AddStartCause(grpc::ServerContext& context) const {
-    if (is_crash_restart_) {
-        context.AddInitialMetadata(kCrashRestartMetadataKey, "1");
+void WorkerService::WarmCache(const CallPointer& call, proto::WarmCacheRequest request) {
+    if (!request.forward_address().empty()) {
+        relay_.ForwardWarmCache(std::move(request));
+        return;
+    }
+    // Loads into memory are few and asynchronous, so they need not wait for other calls.
+    ThreadPool& threads = request.loads_into_memory() ? blocking_threads_ : warming_thread_;
+    threads.SubmitJob([this, call, request = std::move(request)] {
+        call->RunStep([&] { WarmColumns(worker_.column_cache, request, call->GetStopToken()); });
+    });
+}
+
+void WorkerService::AnswerProbe(const CallPointer& call, const proto::ProbeWorkerRequest& request) {
+    if (!request.forward_address().empty()) {
+        relay_.ForwardProbe(call, request.forward_address());
     }
 }
 

@@ -1,38 +1,34 @@
 // The gRPC services that a worker offers to other cluster nodes.
 #pragma once
 
+#include "base/thread_pool.hpp"
 #include "proto/task.grpc.pb.h"
 #include "transport/task_relay.hpp"
 #include "worker/worker_resources.hpp"
 
 namespace splitplan {
 
-/// Runs tasks for coordinators. Cancelling a RunTasks call cancels its tasks. Thread-safe.
-class WorkerService final : public proto::WorkerService::Service {
+/// Runs tasks for coordinators. A call has a thread only while it fetches an input or warms the cache. Thread-safe.
+class WorkerService final : public WorkerServer {
 public:
     explicit WorkerService(WorkerResources& worker, bool is_crash_restart = false)
-        : worker_(worker),
-          is_crash_restart_(is_crash_restart),
+        : WorkerServer(worker.config.security(), is_crash_restart),
+          worker_(worker),
           relay_(worker.channels, worker.config.internal_address()) {}
 
-    grpc::Status RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                          grpc::ServerWriter<proto::TaskResult>* writer) override;
-    grpc::Status RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                            grpc::ServerWriter<proto::TaskResult>* writer) override;
-    grpc::Status ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
-                                proto::ReleaseQueriesResponse* response) override;
-    grpc::Status WarmCache(grpc::ServerContext* context, const proto::WarmCacheRequest* request,
-                           proto::WarmCacheResponse* response) override;
-
 private:
-    void AddStartCause(grpc::ServerContext& context) const;
+    void RunTasks(const CallPointer& call, proto::RunTasksRequest request) override;
+    void RelayTasks(const CallPointer& call, proto::RunTasksRequest request) override;
+    void ReleaseQueries(const CallPointer& call, proto::ReleaseQueriesRequest request) override;
+    void WarmCache(const CallPointer& call, proto::WarmCacheRequest request) override;
+    void AnswerProbe(const CallPointer& call, const proto::ProbeWorkerRequest& request) override;
 
     WorkerResources& worker_;
-    bool is_crash_restart_;
     TaskRelay relay_;
     BlockChecksumCache block_checksums_{worker_.config.worker().memory_limit_bytes()};
     std::atomic<uint32_t> task_call_count_ = 0;
-    std::mutex warming_mutex_;  ///< Limits cache warming to one core.
+    ThreadPool blocking_threads_;
+    ThreadPool warming_thread_{/*max_thread_count=*/1};  ///< Limits the warming of the disk cache to one core.
 };
 
 /// Serves the worker's retained units and cached uploads. Thread-safe.

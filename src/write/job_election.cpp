@@ -42,14 +42,15 @@ void JobElection::ProbeWorker() {
     if (worker_response_time_->load() < std::exchange(worker_request_time_, Clock::now())) {
         ++worker_index_;
     }
-    // An idle connection has no keepalive, so only a response shows that the worker is reachable. A release of no
-    // queries needs no CPU slot, and a late response counts too.
+    // An idle connection has no keepalive, so only a response shows that the worker is reachable. A late one counts
+    // too.
     WorkerClient(channels_, (*workers)[worker_index_ % workers->size()].address)
-        .ReleaseQueries({}, [response_time = worker_response_time_](bool is_ok, const grpc::ClientContext&) {
-            if (is_ok) {
-                *response_time = Clock::now();
-            }
-        });
+        .StartCall(proto::WorkerCall::PROBE, proto::ProbeWorkerRequest(),
+                   [response_time = worker_response_time_](const proto::WorkerReply& reply) {
+                       if (GetCallStatus(reply).ok()) {
+                           *response_time = Clock::now();
+                       }
+                   });
 }
 
 bool JobElection::HasRecentWorkerProbe() const { return Clock::now() - worker_response_time_->load() < kProbeTimeout; }

@@ -38,11 +38,11 @@ WarmCall RouteWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr
     return {.callee = relay, .request = std::move(request)};
 }
 
-void StartWarmCall(WarmCall call) { call.callee->GetClient().WarmCache(std::move(call.request)); }
+void StartWarmCall(const WarmCall& call) { call.callee->GetClient().WarmCache(call.request); }
 
 void CacheWarmer::RecordQuery(const ExecutableQuery& query, SchedulerTime now) {
-    for (WarmCall& call : SampleQuery(query, now)) {
-        StartWarmCall(std::move(call));
+    for (const WarmCall& call : SampleQuery(query, now)) {
+        StartWarmCall(call);
     }
 }
 

@@ -20,7 +20,7 @@ proto::WarmCacheRequest BuildWarmRequest(const proto::StageScan& scan, std::span
 WarmCall RouteWarmRequest(proto::WarmCacheRequest request, const std::shared_ptr<WorkerStatus>& worker,
                           const QueryRoutes& routes, SchedulerTime now);
 /// Does not block.
-void StartWarmCall(WarmCall call);
+void StartWarmCall(const WarmCall& call);
 
 /// Samples queries and counts how often each column of each row group occurs in them. A column that occurs often is
 /// sent to each worker that PlaceRowGroups can choose for it. Thread-safe.

@@ -129,7 +129,7 @@ void ResultCacheMerger::MergeEntry(const std::string& fingerprint, proto::RunTas
     if (!TryRunMergeTasks(worker, request, merged_tasks)) {
         proto::ReleaseQueriesRequest release;
         release.add_query_ids(request.query_id());
-        worker->GetClient().ReleaseQueries(std::move(release));
+        worker->GetClient().ReleaseQueries(release);
         return;
     }
     // If a later query has replaced the entry meanwhile, the next one scans the additional row groups again.

@@ -24,7 +24,7 @@ public:
 
     grpc::Status FetchBatches(grpc::ServerContext* context, const proto::FetchBatchesRequest* request,
                               grpc::ServerWriter<proto::BatchList>* writer) override {
-        if (!worker_.WaitUntilRunnable(*context)) {
+        if (!worker_.WaitUntilRunnable([&] { return context->IsCancelled(); })) {
             return MakeBrokenConnectionStatus();
         }
         return HandleCall([&] {
@@ -42,8 +42,17 @@ private:
     MockWorker& worker_;
 };
 
+proto::SecurityConfig MockWorker::MakeSecurityConfig() {
+    proto::SecurityConfig security;
+    security.set_cluster_secret("cluster-secret");
+    return security;
+}
+
 MockWorker::MockWorker(ChannelPool& channels, TaskHook before_task, std::chrono::milliseconds probe_timeout)
-    : channels_(channels), before_task_(std::move(before_task)), exchange_(std::make_unique<Exchange>(*this)) {
+    : WorkerServer(MakeSecurityConfig(), /*is_crash_restart=*/false),
+      channels_(channels),
+      before_task_(std::move(before_task)),
+      exchange_(std::make_unique<Exchange>(*this)) {
     server_ = grpc::ServerBuilder()
                   .AddListeningPort(port_.GetAddress(), grpc::InsecureServerCredentials())
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
@@ -69,66 +78,73 @@ void MockWorker::DiscardUnits() {
     units_.clear();
 }
 
-grpc::Status MockWorker::RunTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                                  grpc::ServerWriter<proto::TaskResult>* writer) {
+void MockWorker::RunTasks(const CallPointer& call, proto::RunTasksRequest request) {
     ++call_count;
-    for (const proto::Task& task : request->tasks()) {
-        ++task_count;
-        proto::TaskResult result;
-        result.set_task_index(task.task_index());
-        result.set_attempt_id(task.attempt_id());
-        try {
-            before_task_(*this, *request);
-            RunTask(*context, *request, task, result);
-        } catch (const Error& error) {
-            result.set_error(error.what());
+    threads_.SubmitJob([this, call, request = std::move(request)] {
+        for (const proto::Task& task : request.tasks()) {
+            ++task_count;
+            proto::TaskResult result;
+            result.set_task_index(task.task_index());
+            result.set_attempt_id(task.attempt_id());
+            try {
+                before_task_(*this, request);
+                RunTask(call->GetStopToken(), request, task, result);
+            } catch (const Error& error) {
+                result.set_error(error.what());
+            }
+            if (!WaitUntilRunnable([&] { return call->GetStopToken().stop_requested(); }) || fails_task_calls) {
+                call->FinishCall(MakeBrokenConnectionStatus());
+                return;
+            }
+            call->SendResults({&result, 1}, /*is_last=*/false);
         }
-        if (!WaitUntilRunnable(*context) || fails_task_calls) {
-            return MakeBrokenConnectionStatus();
-        }
-        writer->Write(result);
-    }
-    return grpc::Status::OK;
+    });
 }
 
-grpc::Status MockWorker::RelayTasks(grpc::ServerContext* context, const proto::RunTasksRequest* request,
-                                    grpc::ServerWriter<proto::TaskResult>* writer) {
-    if (!WaitUntilRunnable(*context)) {
-        return MakeBrokenConnectionStatus();
-    }
-    proto::RunTasksRequest forwarded_request = *request;
-    forwarded_request.set_max_inline_bytes(0);  // The relay merges even the smallest outputs.
-    relay_->RelayTasks(std::move(forwarded_request), *context, *writer);
-    return grpc::Status::OK;
+void MockWorker::RelayTasks(const CallPointer& call, proto::RunTasksRequest request) {
+    request.set_max_inline_bytes(0);  // The relay merges even the smallest outputs.
+    RunWhenRunnable(call, [this, call, request] { relay_->RelayTasks(call, request); });
 }
 
-grpc::Status MockWorker::WarmCache(grpc::ServerContext* /*context*/, const proto::WarmCacheRequest* request,
-                                   proto::WarmCacheResponse* /*response*/) {
-    for (const proto::Split& split : request->splits()) {
+void MockWorker::WarmCache(const CallPointer& /*call*/, proto::WarmCacheRequest request) {
+    for (const proto::Split& split : request.splits()) {
         warmed_row_group_count += split.row_group_count();
     }
-    return grpc::Status::OK;
 }
 
-grpc::Status MockWorker::ReleaseQueries(grpc::ServerContext* context, const proto::ReleaseQueriesRequest* request,
-                                        proto::ReleaseQueriesResponse* /*response*/) {
-    if (!request->query_ids().empty()) {
-        DiscardUnits();
-    }
-    const grpc::Status status = HandleCall([&] { relay_->ForwardRelease(*request, *context); });
-    return WaitUntilRunnable(*context) ? status : MakeBrokenConnectionStatus();
+void MockWorker::ReleaseQueries(const CallPointer& /*call*/, proto::ReleaseQueriesRequest request) {
+    DiscardUnits();
+    relay_->ForwardRelease(request);
 }
 
-bool MockWorker::WaitUntilRunnable(const grpc::ServerContext& context) const {
-    while (is_paused && !context.IsCancelled()) {
+void MockWorker::AnswerProbe(const CallPointer& call, const proto::ProbeWorkerRequest& request) {
+    RunWhenRunnable(call, [this, call, request] {
+        if (!request.forward_address().empty()) {
+            relay_->ForwardProbe(call, request.forward_address());
+        }
+    });
+}
+
+void MockWorker::RunWhenRunnable(const CallPointer& call, std::function<void()> step) {
+    threads_.SubmitJob([this, call, step = std::move(step)] {
+        if (WaitUntilRunnable([&] { return call->GetStopToken().stop_requested(); })) {
+            call->RunStep(step);
+        } else {
+            call->FinishCall(MakeBrokenConnectionStatus());
+        }
+    });
+}
+
+bool MockWorker::WaitUntilRunnable(const std::function<bool()>& is_cancelled) const {
+    while (is_paused && !is_cancelled()) {
         std::this_thread::sleep_for(kPollInterval);
     }
-    return !is_crashed && !context.IsCancelled();
+    return !is_crashed && !is_cancelled();
 }
 
-void MockWorker::RunTask(const grpc::ServerContext& context, const proto::RunTasksRequest& request,
+void MockWorker::RunTask(const std::stop_token& stop_token, const proto::RunTasksRequest& request,
                          const proto::Task& task, proto::TaskResult& result) {
-    std::vector<std::string> rows = ReadInputRows(context, request, task, result);
+    std::vector<std::string> rows = ReadInputRows(stop_token, request, task, result);
     for (const proto::Split& split : task.splits()) {
         for (uint32_t offset = 0; offset < split.row_group_count(); ++offset) {
             rows.push_back(std::format("{}:{}", split.segment().object_key(), split.first_row_group() + offset));
@@ -156,7 +172,7 @@ void MockWorker::RunTask(const grpc::ServerContext& context, const proto::RunTas
     }
 }
 
-std::vector<std::string> MockWorker::ReadInputRows(const grpc::ServerContext& context,
+std::vector<std::string> MockWorker::ReadInputRows(const std::stop_token& stop_token,
                                                    const proto::RunTasksRequest& request, const proto::Task& task,
                                                    proto::TaskResult& result) {
     proto::FetchBatchesRequest fetch_request;
@@ -165,14 +181,7 @@ std::vector<std::string> MockWorker::ReadInputRows(const grpc::ServerContext& co
             fetch_request.mutable_units()->MergeFrom(input.units());
         }
     }
-    std::stop_source cancellation;
-    const std::jthread cancellation_watcher([&](const std::stop_token& stop_token) {
-        while (!stop_token.stop_requested() && !context.IsCancelled()) {
-            std::this_thread::sleep_for(kPollInterval);
-        }
-        cancellation.request_stop();
-    });
-    UnitReader reader(channels_, fetch_request, cancellation.get_token());
+    UnitReader reader(channels_, fetch_request, stop_token);
     std::vector<std::string> rows;
     try {
         while (const auto row = reader.ReadBatch()) {

@@ -50,7 +50,7 @@ public:
 
     void ConnectWorkers() {
         for (const auto& worker : workers) {
-            channels.GetChannel(worker->GetAddress())->WaitForConnected(gpr_inf_future(GPR_CLOCK_MONOTONIC));
+            channels.GetStreamChannel(worker->GetAddress())->WaitForConnected(gpr_inf_future(GPR_CLOCK_MONOTONIC));
         }
     }
 
@@ -115,12 +115,6 @@ public:
         return count;
     }
 
-    static proto::SecurityConfig MakeSecurityConfig() {
-        proto::SecurityConfig security;
-        security.set_cluster_secret("cluster-secret");
-        return security;
-    }
-
     /// Long, so that a slow machine does not cause hedging, which changes the task counts.
     std::chrono::milliseconds probe_timeout = std::chrono::minutes(1);
     ExecutableQuery query;
@@ -130,7 +124,7 @@ public:
     std::atomic<bool> is_cancelled = false;
     std::atomic<int> event_count = 0;
     BatchStorage storage{testing::TempDir(), 1 << 30};
-    ChannelPool channels{MakeSecurityConfig()};
+    ChannelPool channels{MockWorker::MakeSecurityConfig()};
     std::vector<std::unique_ptr<MockWorker>> workers;
     std::unique_ptr<WorkerPool> pool;
 };
@@ -349,7 +343,7 @@ TEST_F(QueryExecutorTest, RelayReturnsTheInputsOfAFailedMerge) {
 
 TEST_F(QueryExecutorTest, ProbesAWorkerThroughTheRelayThatReportedIt) {
     StartWorkers();
-    ChannelPool unused_channels(MakeSecurityConfig());
+    ChannelPool unused_channels(MockWorker::MakeSecurityConfig());
     const auto other_pool = CreateWorkerPool(
         [&] {
             return std::make_shared<std::vector<NodeDescription>>(

@@ -4,6 +4,7 @@
 #include <grpcpp/grpcpp.h>
 #include <duckdb/main/client_context.hpp>
 
+#include <future>
 #include <thread>
 
 #include "base/digest.hpp"
@@ -37,21 +38,32 @@ proto::NodeConfig MakeConfig(const std::string& address, const std::filesystem::
     return config;
 }
 
-struct TestWorker {
-    ~TestWorker() { server->Shutdown(); }
+ptrdiff_t CountProcessThreads() { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); }
 
-    std::unique_ptr<proto::WorkerService::Stub> CreateStub() {
-        return proto::WorkerService::NewStub(resources.channels.GetChannel(resources.config.internal_address()));
+struct TestWorker {
+    ~TestWorker() { StopServer(); }
+
+    /// Returns only when all tasks have ended.
+    void StopServer() {
+        worker_service.DrainStreams();
+        server->Shutdown();
     }
 
     Results RunTasks(const proto::RunTasksRequest& request) {
-        grpc::ClientContext context;
-        const auto reader = CreateStub()->RunTasks(&context, request);
         Results results;
-        for (proto::TaskResult result; reader->Read(&result);) {
-            results.push_back(result);
-        }
-        CheckStatus(reader->Finish(), "worker");
+        std::promise<grpc::Status> completion;
+        auto status = completion.get_future();
+        client->GetClient().StartCall(
+            proto::WorkerCall::RUN_TASKS, request,
+            [&results, completion = std::make_shared<decltype(completion)>(std::move(completion))](const auto& reply) {
+                if (reply.has_response()) {
+                    EXPECT_TRUE(results.emplace_back().ParseFromString(reply.response()));
+                }
+                if (reply.is_last()) {
+                    completion->set_value(GetCallStatus(reply));
+                }
+            });
+        CheckStatus(status.get(), "worker");
         return results;
     }
 
@@ -64,6 +76,9 @@ struct TestWorker {
     WorkerExchangeService exchange_service{resources};
     std::unique_ptr<grpc::Server> server = StartInternalServer(
         resources.config.internal_address(), resources.config.security(), {&worker_service, &exchange_service});
+    std::shared_ptr<WorkerStatus> client = std::make_shared<WorkerStatus>(
+        NodeDescription(), std::make_shared<ProbeTimeouts>(kDefaultProbeTimeout), SchedulerTime(),
+        std::make_shared<WorkerClient>(resources.channels, port.GetAddress()));
 };
 
 void ReplaceTableScans(duckdb::unique_ptr<duckdb::LogicalOperator>& plan, uint32_t& input_count) {
@@ -183,7 +198,7 @@ TEST_F(WorkerServiceTest, CachesBroadcastForItsUserOnly) {
     const auto result = consumer_.RunTasks(request).at(0);
     EXPECT_THAT(result.error(), StartsWith("UNIT_LOST"));
     EXPECT_EQ(result.lost_units_size(), 2);
-    producer_.server->Shutdown();
+    producer_.StopServer();
     EXPECT_EQ(producer_.resources.batch_storage.GetMemoryBytes(), 0);
 }
 
@@ -312,31 +327,41 @@ TEST_F(WorkerServiceTest, RunsShortTaskBesideEndlessOneAndCancelsIt) {
     auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
     endless_request.set_query_id("endless");
     endless_request.add_tasks()->set_task_index(1);
-    grpc::ClientContext context;
-    const auto reader = producer_.CreateStub()->RunTasks(&context, endless_request);
-    EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
-    context.TryCancel();
-    EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::CANCELLED);
-    producer_.server->Shutdown();  // Returns only when the cancelled tasks have ended.
+    endless_request.mutable_tasks(1)->set_attempt_id(1);
+    {
+        TaskCalls calls;
+        calls.StartCall(producer_.client, endless_request);
+        EXPECT_EQ(ReadValues(producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0)).at(0), 7);
+        EXPECT_THAT(calls.WaitForOutcomes({}), testing::IsEmpty());
+    }
+    producer_.StopServer();
+}
+
+TEST_F(WorkerServiceTest, EndsAnEndlessTaskAtItsDeadline) {
+    TaskCalls calls(SchedulerClock::now() + std::chrono::milliseconds(100));
+    calls.StartCall(producer_.client, MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)"));
+    const TaskOutcome outcome = calls.WaitForOutcomes(std::chrono::minutes(1)).at(0);
+    EXPECT_THAT(outcome.result.error(), StartsWith("UNAVAILABLE"));
+    EXPECT_EQ(outcome.result.worker_state(), proto::TaskResult::RESPONSIVE);
+    producer_.StopServer();
 }
 
 TEST_F(WorkerServiceTest, ReportsTheBacklogOfManyQueuedCallsAndCancelsThem) {
     constexpr uint32_t kCallCount = 250;
     auto endless_request = MakeRequest(0, "SELECT sum(range) FROM range(1000000000000000)");
     endless_request.set_query_id("endless");
-    const auto client = std::make_shared<WorkerStatus>(
-        NodeDescription(), std::make_shared<ProbeTimeouts>(kDefaultProbeTimeout), SchedulerTime(),
-        std::make_shared<WorkerClient>(producer_.resources.channels, producer_.port.GetAddress()));
+    const auto initial_thread_count = CountProcessThreads();
     {
         TaskCalls calls;
         for (uint32_t attempt_id = 0; attempt_id < kCallCount; ++attempt_id) {
             endless_request.mutable_tasks(0)->set_attempt_id(attempt_id);
-            calls.StartCall(client, endless_request);
+            calls.StartCall(producer_.client, endless_request);
         }
         while (producer_.RunTasks(MakeRequest(1, "SELECT 7::UBIGINT")).at(0).backlog() < kCallCount) {
         }
+        EXPECT_LT(CountProcessThreads(), initial_thread_count + (kCallCount / 4));
     }
-    producer_.server->Shutdown();  // Returns only when the cancelled tasks have ended.
+    producer_.StopServer();
 }
 
 }  // namespace
