@@ -6,12 +6,10 @@
 
 **Cause.** That fix suspended the detection for an hour, whatever had caused the starvation.
 
-**Fix.** The suspension applies only while the process uses a fifth of a core or more.
+**First fix.** The suspension applied only while the process used a fifth of a core or more. The test passed in two whole runs and then failed 29 times
+in a row: the coordinator used 0.7 to 1.6 of 32 cores during the pauses, probably for stopping and waking its threads, and so counted as busy.
 
-**Open.** The test passed in two whole runs and then failed 29 times in a row on the same machine, twice with an earlier commit. The coordinator used 0.7 to 1.6 cores
-during the pauses, probably for stopping and waking its threads, and so counted as busy. No further fix was tried, and the test's timeout is an expected failure.
-
-**Cost.** A repeated diversion starts 2 s later than the first.
+**Fix.** The suspension is gone, because [the measure of starvation now omits the process's own load](../coordinator-health.md).
 
 **Test.** `tests/failover/test_clients_leave_starved_coordinator.py`. It is the tester's case without its two skips for a loaded machine,
 and with the pauses and timeout of `tests/fault/test_whole_hosts.py`.

@@ -90,7 +90,8 @@ Clock::time_point FailureDetector::CheckCalls(Clock::time_point now) {
         if (now >= call->probe_time_) {
             call->probe_time_ = now + GetTolerableDelay(now - call->start_time_);
             if (auto& suspicion = suspicions_[call->peer_]; !suspicion) {
-                suspicion = std::make_shared<Suspicion>(now, call->peer_->CountTransferredBytes());
+                suspicion = std::make_shared<Suspicion>(now, call->peer_->CountTransferredBytes(),
+                                                        call->peer_->ChooseRoundDelay());
                 StartProbe(call->peer_, suspicion, &Suspicion::own_answer);
             }
         }
@@ -135,7 +136,7 @@ bool FailureDetector::UpdateSuspicion(const std::shared_ptr<Peer>& peer, const s
                 RaiseTimeout(2 * timeout, now);  // Bounds the rate of failovers if all replicas stall in turn.
             }
         }
-    } else if (now - suspicion->last_round_time >= silence / 2) {
+    } else if (silence >= suspicion->round_delay && now - suspicion->last_round_time >= silence / 2) {
         suspicion->last_round_time = now;
         for (const auto& alternative : peer->ListAlternatives()) {
             StartProbe(alternative, suspicion, &Suspicion::alternative_answer);

@@ -25,6 +25,8 @@ public:
     virtual bool SendProbe(const std::stop_token& stop_token) = 0;
     /// Returns a few peers that could serve this one's calls.
     virtual std::vector<std::shared_ptr<Peer>> ListAlternatives() = 0;
+    /// Returns the least silence before the alternatives are probed, for a peer whose alternatives are costly to reach.
+    virtual std::chrono::steady_clock::duration ChooseRoundDelay() { return {}; }
     /// Directs later calls to `alternative`, a result of ListAlternatives.
     virtual void FailOver(const std::shared_ptr<Peer>& /*alternative*/) {}
     /// While the result changes, the peer is not silent, although a probe may be queued behind other data.
@@ -81,6 +83,7 @@ private:
     struct Suspicion {
         Clock::time_point silence_start_time;
         uint64_t transferred_bytes = 0;
+        Clock::duration round_delay{};
         Clock::time_point last_round_time;  ///< When the alternatives were last probed.
         std::optional<Answer> own_answer;
         std::optional<Answer> alternative_answer;

@@ -18,31 +18,20 @@ void ClientEndpoint::OpenPorts() {
     }
     OpenClientPort();
     is_diverted_ = false;
-    is_unhealthy_ = false;
 }
 
-void ClientEndpoint::CloseHealthPort(std::string_view reason) {
-    if (!std::exchange(is_unhealthy_, true)) {
+void ClientEndpoint::DivertClients(std::string_view reason) {
+    if (!is_diverted_.exchange(true)) {
         spdlog::warn("closing health_address={}: {}", config_.coordinator().health_address(), reason);
     }
     health_server_.reset();
     OpenClientPort();
 }
 
-void ClientEndpoint::DivertClients(std::string_view reason) {
-    // Until its health checks have failed, a load balancer would send the clients back.
-    constexpr std::chrono::seconds kHealthCheckDelay{4};
-    if (!std::exchange(is_diverted_, true)) {
-        ClosePorts(reason);
-    } else if (std::chrono::steady_clock::now() - close_time_ > kHealthCheckDelay) {
-        OpenClientPort();
-    }
-}
-
 void ClientEndpoint::OpenClientPort() {
     const proto::CoordinatorConfig& coordinator = config_.coordinator();
     if (!server_) {
-        server_ = StartClientServer(coordinator.client_address(), config_.security(), services_);
+        server_ = StartClientServer(coordinator.client_address(), config_.security(), services_, &is_diverted_);
         spdlog::info("coordinator is serving: client_address={}", coordinator.client_address());
     }
 }
@@ -52,7 +41,6 @@ void ClientEndpoint::ClosePorts(std::string_view reason) {
     if (const auto server = std::move(server_)) {
         spdlog::warn("closing client_address={}: {}", config_.coordinator().client_address(), reason);
         server->Shutdown(gpr_inf_past(GPR_CLOCK_MONOTONIC));
-        close_time_ = std::chrono::steady_clock::now();
     }
 }
 

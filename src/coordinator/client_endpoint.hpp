@@ -1,6 +1,7 @@
 // The ports on which a coordinator serves clients and load balancers.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "rpc/health_server.hpp"
@@ -22,23 +23,18 @@ public:
     void OpenPorts();
     /// Closes the connections too, so clients repeat their calls on another coordinator. Waits for the handlers.
     void ClosePorts(std::string_view reason);
-    /// Like ClosePorts, but a call some seconds later reopens the client port, for the clients that have no
-    /// alternative.
+    /// Closes the health port, which makes load balancers move their clients, and asks those that connect directly to
+    /// use another endpoint for their next calls. The client port is open afterwards, and no call is interrupted here.
     void DivertClients(std::string_view reason);
-    /// Makes load balancers move their clients. The client port is open afterwards, for those that connect directly.
-    void CloseHealthPort(std::string_view reason);
-    [[nodiscard]] bool IsServing() const { return server_ && !is_diverted_ && !is_unhealthy_; }
 
 private:
     void OpenClientPort();
 
     const proto::NodeConfig& config_;
     std::vector<grpc::Service*> services_;
+    std::atomic<bool> is_diverted_ = false;
     std::unique_ptr<grpc::Server> server_;
     std::optional<HealthServer> health_server_;
-    std::chrono::steady_clock::time_point close_time_;
-    bool is_diverted_ = false;
-    bool is_unhealthy_ = false;
 };
 
 }  // namespace splitplan

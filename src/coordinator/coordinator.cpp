@@ -9,12 +9,10 @@
 #include "base/periodic_task.hpp"
 #include "base/shutdown_signal.hpp"
 #include "catalog/membership_service.hpp"
-#include "catalog/partition_detector.hpp"
 #include "coordinator/admin_service.hpp"
 #include "coordinator/client_endpoint.hpp"
-#include "coordinator/connectivity_detector.hpp"
+#include "coordinator/health_checks.hpp"
 #include "coordinator/query_service.hpp"
-#include "coordinator/starvation_detector.hpp"
 #include "query/history/history_service.hpp"
 #include "rpc/server.hpp"
 #include "transport/worker_client.hpp"
@@ -28,7 +26,7 @@ namespace splitplan {
 namespace {
 
 constexpr uint64_t kResultMemoryBytes = 256 << 20;
-constexpr std::chrono::milliseconds kPeerComparisonInterval{100};
+constexpr std::chrono::milliseconds kPortUpdateInterval{100};
 constexpr std::chrono::milliseconds kReplacementCheckInterval{100};
 
 /// The tree of a table with 250,000 segments takes about 2 GB.
@@ -39,23 +37,17 @@ uint64_t ChooseMetadataCacheBytes() {
 
 /// Returns after a shutdown signal or the replacement of `database`, once the running calls have drained.
 void ServeClients(const proto::NodeConfig& config, const Database& database, std::vector<grpc::Service*> services,
-                  PartitionDetector& partition_detector, StarvationDetector& starvation_detector,
-                  ConnectivityDetector& connectivity_detector, const NodeDirectory& coordinators) {
+                  const HealthMonitor& health_monitor) {
     ClientEndpoint endpoint(config, std::move(services));
     endpoint.OpenPorts();
-    const PeriodicTask peer_comparison("peer comparison", kPeerComparisonInterval, [&] {
-        if (partition_detector.DetectPartition(*coordinators.ListNodes())) {
-            endpoint.ClosePorts("the catalog answers another coordinator, but not this one");
-        } else if (starvation_detector.DetectStarvation(*coordinators.ListNodes())) {
-            endpoint.DivertClients("this coordinator waits far longer for a core than another");
-        } else if (connectivity_detector.IsPartitioned()) {
-            endpoint.CloseHealthPort(
-                "another coordinator reaches the workers and the object store, but this one does not");
-        } else {
+    const PeriodicTask port_update("port update", kPortUpdateInterval, [&] {
+        if (const HealthCheck::Options* fault = health_monitor.FindFault(); fault == nullptr) {
             endpoint.OpenPorts();
+        } else if (fault->is_essential) {
+            endpoint.ClosePorts(fault->fault_description);
+        } else {
+            endpoint.DivertClients(fault->fault_description);
         }
-        starvation_detector.SetServing(endpoint.IsServing());
-        connectivity_detector.SetServing(endpoint.IsServing());
     });
     while (!WaitForShutdownSignal(kReplacementCheckInterval)) {
         if (database.IsReplaced()) {
@@ -118,18 +110,21 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
     ViewService view_service(config.maintenance(), tokens, committer, workers, history_service);
     ViewAdviceService advice_service(tokens, history_service, database, workers);
 
-    PartitionDetector partition_detector(config, database.GetCatalog().GetClient(), channels);
-    StarvationDetector starvation_detector(config, channels);
-    ConnectivityDetector connectivity_detector(config, channels, worker_directory,
-                                               registry_service.GetCoordinatorDirectory());
-    const auto internal_server =
-        StartInternalServer(config.internal_address(), config.security(),
-                            {&upload_service, &registry_service, &membership_service, &partition_detector,
-                             &starvation_detector, &connectivity_detector, &manifest_service, &history_peer_service});
+    const auto list_peers = [&] {
+        std::vector<NodeDescription> peers = *registry_service.GetCoordinatorDirectory().ListNodes();
+        std::erase_if(peers, [&](const NodeDescription& node) { return node.name == config.name(); });
+        return peers;
+    };
+    HealthMonitor health_monitor(
+        config.security(), channels, list_peers,
+        CreateHealthChecks(config, database.GetCatalog().GetClient(), worker_directory, core_count));
+    const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
+                                                     {&upload_service, &registry_service, &membership_service,
+                                                      &health_monitor, &manifest_service, &history_peer_service});
     ServeClients(
         config, database,
         {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
-        partition_detector, starvation_detector, connectivity_detector, registry_service.GetCoordinatorDirectory());
+        health_monitor);
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

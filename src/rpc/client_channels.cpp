@@ -3,10 +3,12 @@
 #include <grpc/grpc.h>
 
 #include <format>
+#include <random>
 
 #include "base/tcp_statistics.hpp"
 #include "proto/probe.grpc.pb.h"
 #include "rpc/socket_options.hpp"
+#include "rpc/transport.hpp"
 
 namespace splitplan {
 namespace {
@@ -15,8 +17,11 @@ using grpc::experimental::InterceptionHookPoints;
 
 class MonitoringInterceptor final : public grpc::experimental::Interceptor {
 public:
-    MonitoringInterceptor(FailureDetector& detector, std::shared_ptr<Peer> peer, grpc::ClientContext& context)
-        : context_(context), monitored_call_(std::in_place, detector, std::move(peer)) {}
+    MonitoringInterceptor(FailureDetector& detector, std::shared_ptr<Peer> peer, grpc::ClientContext& context,
+                          std::function<void()> on_diverted)
+        : context_(context),
+          on_diverted_(std::move(on_diverted)),
+          monitored_call_(std::in_place, detector, std::move(peer)) {}
 
     void Intercept(grpc::experimental::InterceptorBatchMethods* methods) override {
         if (methods->QueryInterceptionHookPoint(InterceptionHookPoints::PRE_SEND_INITIAL_METADATA)) {
@@ -29,6 +34,9 @@ public:
             });
         }
         if (methods->QueryInterceptionHookPoint(InterceptionHookPoints::POST_RECV_STATUS)) {
+            if (methods->GetRecvTrailingMetadata()->contains(kDiversionTrailer)) {
+                on_diverted_();
+            }
             monitored_call_.reset();
         }
         methods->Proceed();
@@ -36,25 +44,28 @@ public:
 
 private:
     grpc::ClientContext& context_;
+    std::function<void()> on_diverted_;
     std::optional<FailureDetector::Call> monitored_call_;
     std::optional<std::stop_callback<std::function<void()>>> on_stop_;
 };
 
 class MonitoringInterceptorFactory final : public grpc::experimental::ClientInterceptorFactoryInterface {
 public:
-    MonitoringInterceptorFactory(FailureDetector& detector, std::weak_ptr<Peer> peer)
-        : detector_(detector), peer_(std::move(peer)) {}
+    MonitoringInterceptorFactory(FailureDetector& detector, std::weak_ptr<Peer> peer, std::function<void()> on_diverted)
+        : detector_(detector), peer_(std::move(peer)), on_diverted_(std::move(on_diverted)) {}
 
     grpc::experimental::Interceptor* CreateClientInterceptor(grpc::experimental::ClientRpcInfo* info) override {
         auto peer = peer_.lock();
         const bool is_probe = info->method() == std::format("/{}/Probe", proto::ProbeService::service_full_name());
-        return !peer || is_probe ? nullptr
-                                 : new MonitoringInterceptor(detector_, std::move(peer), *info->client_context());
+        return !peer || is_probe
+                   ? nullptr
+                   : new MonitoringInterceptor(detector_, std::move(peer), *info->client_context(), on_diverted_);
     }
 
 private:
     FailureDetector& detector_;
     std::weak_ptr<Peer> peer_;
+    std::function<void()> on_diverted_;  ///< Runs only while a call keeps `peer_` alive.
 };
 
 }  // namespace
@@ -76,6 +87,12 @@ public:
         return {channels_.CreateConnection(endpoint_index + 1),
                 channels_.CreateConnection(endpoint_index + channels_.endpoints_.size() - 1),
                 channels_.CreateConnection(endpoint_index)};
+    }
+
+    /// Most silences are short pauses that all sessions of a coordinator see at once, and each round would add three
+    /// handshakes per session to its backlog. The jitter spreads the rounds of a longer pause.
+    FailureDetector::Clock::duration ChooseRoundDelay() override {
+        return std::chrono::milliseconds(300 + (std::random_device()() % 200));
     }
 
     void FailOver(const std::shared_ptr<Peer>& alternative) override {
@@ -118,7 +135,8 @@ std::shared_ptr<ClientChannels::MonitoredConnection> ClientChannels::CreateConne
     grpc::ChannelArguments arguments;
     ConfigureClientSockets(arguments, connection->descriptor);
     InterceptorFactories interceptors;
-    interceptors.push_back(std::make_unique<MonitoringInterceptorFactory>(detector_, connection));
+    interceptors.push_back(std::make_unique<MonitoringInterceptorFactory>(
+        detector_, connection, [this, &diverted_connection = *connection] { RecordFailure(diverted_connection); }));
     connection->endpoint_index = endpoint_index % endpoints_.size();
     connection->channel = endpoints_[connection->endpoint_index].create_channel(arguments, std::move(interceptors));
     return connection;

@@ -1,4 +1,4 @@
-// A client's current channel to a cluster, which is replaced when it fails or becomes silent.
+// A client's current channel to a cluster, which is replaced when it fails, becomes silent or is diverted.
 #pragma once
 
 #include <grpcpp/channel.h>

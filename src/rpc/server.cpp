@@ -34,6 +34,27 @@ class ProbeService final : public proto::ProbeService::Service {
     }
 };
 
+class DiversionInterceptor final : public grpc::experimental::Interceptor {
+    void Intercept(grpc::experimental::InterceptorBatchMethods* methods) override {
+        if (methods->QueryInterceptionHookPoint(grpc::experimental::InterceptionHookPoints::PRE_SEND_STATUS)) {
+            methods->GetSendTrailingMetadata()->emplace(kDiversionTrailer, "1");
+        }
+        methods->Proceed();
+    }
+};
+
+class DiversionInterceptorFactory final : public grpc::experimental::ServerInterceptorFactoryInterface {
+public:
+    explicit DiversionInterceptorFactory(const std::atomic<bool>& is_diverted) : is_diverted_(is_diverted) {}
+
+    grpc::experimental::Interceptor* CreateServerInterceptor(grpc::experimental::ServerRpcInfo* /*info*/) override {
+        return is_diverted_ ? new DiversionInterceptor : nullptr;
+    }
+
+private:
+    const std::atomic<bool>& is_diverted_;
+};
+
 std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const std::string& address,
                                                            const proto::SecurityConfig& security,
                                                            grpc_ssl_client_certificate_request_type request_type) {
@@ -50,7 +71,8 @@ std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const std::string& ad
 
 std::unique_ptr<grpc::Server> StartServer(const std::string& address,
                                           const std::shared_ptr<grpc::ServerCredentials>& credentials,
-                                          const std::vector<grpc::Service*>& services, bool pings_idle_connections) {
+                                          const std::vector<grpc::Service*>& services, bool pings_idle_connections,
+                                          const std::atomic<bool>* is_diverted = nullptr) {
     grpc::ServerBuilder builder;
     builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, pings_idle_connections ? 1 : 0);
     for (const auto& [name, value] : GetTransportArguments(kServerKeepalive)) {
@@ -60,6 +82,9 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
     builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kMaxIdleThreadCount);
     std::vector<std::unique_ptr<grpc::experimental::ServerInterceptorFactoryInterface>> interceptors;
     interceptors.push_back(CreateMetricsInterceptorFactory());
+    if (is_diverted != nullptr) {
+        interceptors.push_back(std::make_unique<DiversionInterceptorFactory>(*is_diverted));
+    }
     builder.experimental().SetInterceptorCreators(std::move(interceptors));
     builder.AddListeningPort(GetListenAddress(address), credentials);
     for (auto* service : services) {
@@ -76,11 +101,12 @@ std::unique_ptr<grpc::Server> StartServer(const std::string& address,
 }  // namespace
 
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
-                                                std::vector<grpc::Service*> services) {
+                                                std::vector<grpc::Service*> services,
+                                                const std::atomic<bool>* is_diverted) {
     static auto* const probe_service = new ProbeService;
     services.push_back(probe_service);
     return StartServer(address, CreateCredentials(address, security, GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE),
-                       services, /*pings_idle_connections=*/false);
+                       services, /*pings_idle_connections=*/false, is_diverted);
 }
 
 std::unique_ptr<grpc::Server> StartInternalServer(const std::string& address, const proto::SecurityConfig& security,

@@ -3,6 +3,7 @@
 
 #include <grpcpp/server.h>
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,9 +12,11 @@
 
 namespace splitplan {
 
-/// Starts a server for clients. Each method must authenticate the bearer token.
+/// Starts a server for clients. Each method must authenticate the bearer token. While `is_diverted` is set,
+/// responses ask clients that have another endpoint to use it.
 std::unique_ptr<grpc::Server> StartClientServer(const std::string& address, const proto::SecurityConfig& security,
-                                                std::vector<grpc::Service*> services);
+                                                std::vector<grpc::Service*> services,
+                                                const std::atomic<bool>* is_diverted = nullptr);
 
 /// Starts a server for other cluster nodes. Each method must call AuthenticateNode.
 std::unique_ptr<grpc::Server> StartInternalServer(const std::string& address, const proto::SecurityConfig& security,

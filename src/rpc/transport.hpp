@@ -7,6 +7,9 @@
 
 namespace splitplan {
 
+/// A coordinator adds this key to a call's trailing metadata if a peer would serve the client better.
+inline constexpr const char* kDiversionTrailer = "splitplan-diverted";
+
 /// A connection with a call in progress sends a ping after `interval` without incoming data, and closes if no
 /// acknowledgement arrives within `timeout`.
 struct KeepalivePolicy {

@@ -65,8 +65,8 @@ def test_coordinator_keeps_its_queries_while_no_coordinator_reaches_the_catalog(
             for pid in cluster.list_pids("catalog"):
                 os.killpg(pid, signal.SIGSTOP)
             rows = executor.submit(read_facts, cluster, cluster.endpoint)
-            initial_count = count_calls(config, "ProbeCatalog")
-            wait_until(lambda: count_calls(config, "ProbeCatalog") >= initial_count + 3)
+            initial_count = count_calls(config, "CheckHealth")
+            wait_until(lambda: count_calls(config, "CheckHealth") >= initial_count + 3)
             assert count_open_ports(config) == count_open_ports(peer_config) == 2
         finally:
             for pid in cluster.list_pids("catalog"):

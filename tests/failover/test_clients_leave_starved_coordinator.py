@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from harness.cluster import wait_until
 
 CLOSE_MESSAGE = "waits far longer for a core"
@@ -30,8 +28,6 @@ def starve_until_closure(pid, log_path):
         os.kill(pid, signal.SIGCONT)
 
 
-# On some machines, the pauses themselves cost the coordinator enough CPU time to count as busy.
-@pytest.mark.xfail(reason="starved_coordinator_keeps_clients", raises=TimeoutError)
 def test_second_starvation_diverts_clients(start_cluster):
     cluster = start_cluster("--workers", 1, "--worker-threads", 1, "--worker-memory", "1GiB", "--coordinators", 2)
     pid, log_path = cluster.get_pid("coordinator-0"), cluster.data_directory / "logs/coordinator-0.log"

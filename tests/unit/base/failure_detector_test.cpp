@@ -47,6 +47,26 @@ TEST_F(FailureDetectorTest, KeepsCallWhileNoReplicaAnswers) {
     EXPECT_FALSE(call.GetStopToken().stop_requested());
 }
 
+TEST_F(FailureDetectorTest, ListsNoAlternativesBeforeTheRoundDelay) {
+    static constexpr std::chrono::milliseconds kRoundDelay{400};
+    struct SilentPeer final : Peer {
+        bool SendProbe(const std::stop_token& /*stop_token*/) override { return false; }
+        FailureDetector::Clock::duration ChooseRoundDelay() override { return kRoundDelay; }
+        std::vector<std::shared_ptr<Peer>> ListAlternatives() override {
+            EXPECT_GE(FailureDetector::Clock::now() - start_time, kRoundDelay);
+            has_listed_alternatives = true;
+            return {};
+        }
+
+        FailureDetector::Clock::time_point start_time = FailureDetector::Clock::now();
+        std::atomic<bool> has_listed_alternatives = false;
+    };
+    const auto peer = std::make_shared<SilentPeer>();
+    FailureDetector detector;
+    const FailureDetector::Call call(detector, peer);
+    EXPECT_TRUE(WaitUntil([&] { return peer->has_listed_alternatives.load(); }, kTimeout));
+}
+
 TEST_F(FailureDetectorTest, KeepsCallWhileItsConnectionTransfersData) {
     struct UploadingPeer final : Peer {
         bool SendProbe(const std::stop_token& /*stop_token*/) override { return alternatives.empty(); }

@@ -70,6 +70,30 @@ TEST_F(RpcTest, ClientFailsOverToListeningEndpoint) {
     }
 }
 
+TEST_F(RpcTest, ClientLeavesADivertedServerOnlyForAnotherEndpoint) {
+    struct DivertedService final : proto::CatalogMemberService::Service {
+        grpc::Status GetMemberState(grpc::ServerContext* /*context*/, const proto::GetMemberStateRequest* /*request*/,
+                                    proto::CatalogMemberState* response) override {
+            response->set_name("diverted");
+            return grpc::Status::OK;
+        }
+    } service;
+    const ReservedPort diverted_port;
+    const std::atomic<bool> is_diverted = true;
+    const auto diverted_server = StartClientServer(diverted_port.GetAddress(), security, {&service}, &is_diverted);
+    handler = [](const auto&) { return "healthy"; };
+    const auto call_twice = [](const std::string& endpoints) {
+        ClusterConnection connection({.endpoints = endpoints, .token = "token"});
+        CallCoordinator(connection, kMethod, {});
+        return CallCoordinator(connection, kMethod, {}).name();
+    };
+    EXPECT_EQ(call_twice(diverted_port.GetAddress()), "diverted");
+    // The first endpoint is random.
+    for (int index = 0; index < 16; ++index) {
+        EXPECT_EQ(call_twice(diverted_port.GetAddress() + "," + port.GetAddress()), "healthy");
+    }
+}
+
 TEST_F(RpcTest, ClientRepeatsOnlyUnavailableCalls) {
     std::atomic<int> call_count = 0;
     handler = [&](const auto&) -> std::string {
