@@ -21,7 +21,10 @@ uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
 }
 
 DigestBuilder::DigestBuilder() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
-    CheckOpenSslResult(EVP_DigestInit(context_.get(), EVP_sha256()), "EVP_DigestInit");
+    // With EVP_sha256, OpenSSL looks up the implementation under a lock each time, which costs more than a short
+    // digest.
+    static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+    CheckOpenSslResult(EVP_DigestInit(context_.get(), kAlgorithm), "EVP_DigestInit");
 }
 
 void DigestBuilder::AddBytes(std::string_view bytes) {

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/error.hpp"
 #include "plan/pass_runner.hpp"
@@ -153,17 +154,25 @@ PlanSettings RefreshExecutionSettings(duckdb::ClientContext& context, PlanSettin
 }
 
 void ApplyPlanSettings(duckdb::ClientContext& context, const PlanSettings& settings) {
+    // GetOptionByName searches all of DuckDB's settings, which is too slow for every task.
+    static const auto kIsBooleanByName = [] {
+        std::map<std::string_view, bool> is_boolean_by_name;
+        for (const char* name : kPlanSettingNames) {
+            const auto option = duckdb::DBConfig::GetOptionByName(name);
+            is_boolean_by_name[name] = option && std::string_view(option->parameter_type) == "BOOLEAN";
+        }
+        return is_boolean_by_name;
+    }();
     auto& variables = context.config.set_variables;
     for (const char* name : kPlanSettingNames) {
         variables.erase(name);
     }
     for (const auto& [name, value] : settings) {
-        if (std::ranges::find(kPlanSettingNames, name) == kPlanSettingNames.end()) {
+        const auto setting = kIsBooleanByName.find(name);
+        if (setting == kIsBooleanByName.end()) {
             throw Error(ErrorCode::kInvalidPlan, "a plan cannot change the setting '{}'", name);
         }
-        const auto option = duckdb::DBConfig::GetOptionByName(name);
-        const bool is_boolean = option && std::string_view(option->parameter_type) == "BOOLEAN";
-        variables[name] = is_boolean ? duckdb::Value::BOOLEAN(value == "true") : duckdb::Value(value);
+        variables[name] = setting->second ? duckdb::Value::BOOLEAN(value == "true") : duckdb::Value(value);
     }
 }
 

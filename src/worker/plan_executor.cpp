@@ -1,8 +1,9 @@
 #include "worker/plan_executor.hpp"
 
-#include <duckdb/execution/operator/helper/physical_materialized_collector.hpp>
+#include <duckdb/execution/operator/helper/physical_result_collector.hpp>
 #include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/client_context.hpp>
+#include <duckdb/main/materialized_query_result.hpp>
 #include <duckdb/main/prepared_statement_data.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
@@ -18,12 +19,14 @@
 namespace splitplan {
 namespace {
 
-/// Passes each chunk to a callback, which leaves the materialized result empty.
-class PhysicalCallbackCollector final : public duckdb::PhysicalMaterializedCollector {
+/// Passes each chunk to a callback, in order, and returns an empty result.
+class PhysicalCallbackCollector final : public duckdb::PhysicalResultCollector {
 public:
     PhysicalCallbackCollector(duckdb::PhysicalPlan& plan, duckdb::PreparedStatementData& statement,
                               const PlanCallbacks& callbacks)
-        : PhysicalMaterializedCollector(plan, statement, /*parallel=*/false), callbacks_(callbacks) {}
+        : PhysicalResultCollector(plan, statement), callbacks_(callbacks) {}
+
+    [[nodiscard]] bool SinkOrderDependent() const override { return true; }
 
     duckdb::SinkResultType Sink(duckdb::ExecutionContext& context, duckdb::DataChunk& chunk,
                                 duckdb::OperatorSinkInput& input) const override {
@@ -32,7 +35,6 @@ public:
         return duckdb::SinkResultType::NEED_MORE_INPUT;
     }
 
-    /// The base class would look up the client's settings for the result.
     duckdb::unique_ptr<duckdb::QueryResult> GetResult(duckdb::GlobalSinkState& state) override {
         return duckdb::make_uniq<duckdb::MaterializedQueryResult>(
             statement_type, properties, names,
