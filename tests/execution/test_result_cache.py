@@ -84,6 +84,7 @@ def test_repeated_query_scans_only_new_segments(cluster, client, table):
         cluster.load_query(table, render_rows(ROW_COUNT + index, ROW_COUNT + index + 1))
         # A new session plans with the table's new row count.
         with cluster.connect_client(uses_result_cache=True) as new_client:
+            new_client.execute("SET splitplan_verify_passes = true")  # As in `client`; settings are in the cache key.
             assert run_query(new_client, sql) == (compute_totals(ROW_COUNT + index + 1), SHARD_COUNT + index, 1)
             assert get_last_query(new_client)["rows_scanned"] == 1
 
