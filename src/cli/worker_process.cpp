@@ -33,7 +33,7 @@ void RunWorker(const proto::NodeConfig& config, bool is_crash_restart) {
     });
     WorkerService worker_service(worker, is_crash_restart);
     WorkerExchangeService exchange_service(worker);
-    CompactionService compaction_service(worker.config, *object_store, worker.channels, worker.operator_memory);
+    CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);
     TaskUsageService usage_service(config.security());
     std::atomic<bool> has_registered = false;
     MembershipService membership_service(config.security(), [&](const proto::NodeRecord& node) {

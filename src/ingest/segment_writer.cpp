@@ -167,6 +167,10 @@ private:
         }
         file_->WriteFooter();
         file_.reset();
+        if (limits_.stores_synchronously) {
+            stored_segments_.push_back(StoreSegment(path_, std::exchange(segment_, {}), std::exchange(sketches_, {})));
+            return;
+        }
         DrainUploads(std::min<size_t>(kMaxConcurrentUploads, session_.GetResources().thread_count) - 1);
         uploads_.push_back(StartAsyncTask(&SegmentPipeline::StoreSegment, this, path_, std::exchange(segment_, {}),
                                           std::exchange(sketches_, {})));

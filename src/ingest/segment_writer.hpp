@@ -23,6 +23,8 @@ struct SegmentLimits {
     /// Of the rows that wait to be encoded, without the text of strings. With DuckDB's default of 1 MB in all, only one
     /// thread at a time can produce rows.
     uint64_t queued_bytes_per_thread = 16 << 20;
+    /// Describes and stores each file on the calling thread, instead of beside the encoding of the next.
+    bool stores_synchronously = false;
 };
 
 /// Stores the file at `path` and returns a Segment with object_key, byte_count and block_checksums.

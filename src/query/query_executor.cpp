@@ -160,9 +160,6 @@ void QueryExecutor::FetchOutput(const TaskState& task, BatchBuffer& batches) {
         request.mutable_units()->MergeFrom(part.units);
         byte_count += part.units[0].byte_count();
     }
-    if (listener_.TryTakeUnits(request)) {
-        return;
-    }
     listener_.CheckResultSize(byte_count);
     const auto read_units = [&](const std::stop_token& stop_token) {
         UnitReader reader(channels_, std::move(request), stop_token);

@@ -25,8 +25,6 @@ public:
     virtual void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) {}
     /// Called for each profile in a task result, when it arrives.
     virtual void RecordTask(const proto::TaskProfile& profile) {}
-    /// Offers the output of one task in place of AppendResult. The workers retain it while the executor exists.
-    virtual bool TryTakeUnits(const proto::FetchBatchesRequest& units) { return false; }
     /// Announces the size of the next AppendResult, before the batches are fetched.
     virtual void CheckResultSize(uint64_t byte_count) = 0;
     /// Delivers the complete, verified output of one task. No new task starts while this call blocks.

@@ -43,7 +43,6 @@ private:
         QueryExecutor executor(running_.query, resources_.worker_pool, resources_.channels, resources_.result_storage,
                                sink_, std::bind_front(&QueryRunner::RevisePlan, this));
         proto::QuerySummary summary = executor.RunQuery();
-        sink_.FinishResult(summary);
         return summary;
     }
 

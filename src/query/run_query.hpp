@@ -36,8 +36,6 @@ class QuerySink : public QueryListener {
 public:
     /// Precedes the tasks of each start and restart, and withdraws the output of any earlier one.
     virtual void OpenResult(const StagedQuery& staged) = 0;
-    /// Follows the last output, while the workers still retain the units that TryTakeUnits took.
-    virtual void FinishResult(const proto::QuerySummary& summary) {}
 };
 
 /// Returns once `sink` has received the whole result.

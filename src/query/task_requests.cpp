@@ -54,6 +54,17 @@ void AddUnits(const StageState& producer, PartitionRange partitions, const Group
     }
 }
 
+/// Lists the non-empty committed units of the tasks of `producer` in `task_indexes`, in their order.
+void AddTaskOutputs(const StageState& producer, PartitionRange task_indexes, proto::TaskInput& input) {
+    for (uint32_t task_index = task_indexes.begin; task_index < task_indexes.end; ++task_index) {
+        for (const AttemptPart& part : producer.tasks[task_index].output) {
+            if (part.units[0].row_count() > 0) {
+                *input.add_units() = part.units[0];
+            }
+        }
+    }
+}
+
 /// Returns true if every task of a parallel stage receives all the output of `producer`.
 bool IsBroadcast(const TaskGraph& graph, const proto::Stage& producer) {
     return std::ranges::any_of(graph.GetStages(), [&](const StageState& consumer) {
@@ -112,6 +123,10 @@ proto::Task BuildTask(const TaskGraph& graph, const proto::Stage& stage, const T
         if (stage_input.is_partitioned()) {
             proto::TaskInput& input = *message.add_partitioned_inputs();
             input.set_input_id(stage_input.input_id());
+            if (stage.has_segment_output()) {
+                AddTaskOutputs(graph.GetProducer(stage_input), task->partitions, input);
+                continue;
+            }
             AddUnits(graph.GetProducer(stage_input), task->partitions,
                      stage.is_merge() ? MakeGroupFilter(graph.GetStages()[stage.stage_id()], *task) : GroupFilter(),
                      input);

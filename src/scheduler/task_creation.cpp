@@ -151,7 +151,7 @@ std::vector<TaskState> CreateMergeTasks(const StagePlacement& placement) {
 std::map<uint32_t, uint32_t> LocateInputPartitions(const TaskGraph& graph, const proto::Stage& stage) {
     std::map<uint32_t, uint32_t> column_offsets{{0, 0}};
     const auto input = std::ranges::find_if(stage.inputs(), &proto::StageInput::is_partitioned);
-    if (input == stage.inputs().end() || !graph.GetProducer(*input).stage->is_merge()) {
+    if (input == stage.inputs().end() || stage.has_segment_output() || !graph.GetProducer(*input).stage->is_merge()) {
         return column_offsets;
     }
     const StageState& merge = graph.GetProducer(*input);
@@ -163,6 +163,18 @@ std::map<uint32_t, uint32_t> LocateInputPartitions(const TaskGraph& graph, const
     return column_offsets;
 }
 
+/// Groups the tasks of a write stage's producer, so that only the last group can be smaller than a segment.
+std::vector<PartitionRange> GroupProducerTasks(const TaskGraph& graph, const proto::Stage& stage) {
+    std::vector<uint64_t> row_counts;
+    for (const TaskState& task : graph.GetProducer(stage.inputs(0)).tasks) {
+        uint64_t& row_count = row_counts.emplace_back();
+        for (const AttemptPart& part : task.output) {
+            row_count += part.units[0].row_count();
+        }
+    }
+    return CoalescePartitions(row_counts, stage.segment_output().segment_row_count() * 3 / 2);
+}
+
 /// A SINGLE stage, and a scan of no segments, have no partitions and so get one task.
 std::vector<TaskState> CreatePartitionTasks(const StagePlacement& placement) {
     const auto& [query, graph, stage, workers, routes, now] = placement;
@@ -172,8 +184,10 @@ std::vector<TaskState> CreatePartitionTasks(const StagePlacement& placement) {
     for (auto position = column_offsets.begin(); position != column_offsets.end();) {
         const auto [begin, column_offset] = *position++;
         const size_t end = position == column_offsets.end() ? row_counts.size() : position->first;
-        const auto ranges = CoalescePartitions(std::span(row_counts).subspan(begin, end - begin),
-                                               CountBroadcastRows(query, graph, stage), query.row_cost_factor);
+        const auto ranges = stage.has_segment_output()
+                                ? GroupProducerTasks(graph, stage)
+                                : CoalescePartitions(std::span(row_counts).subspan(begin, end - begin),
+                                                     CountBroadcastRows(query, graph, stage), query.row_cost_factor);
         const WorkerList column = routes.ListColumn(column_offset, workers, now);
         const uint64_t seed = ComputeChecksum(query.request_prototype.query_id(), stage.stage_id() + begin);
         auto worker_indexes = DistributeTasks(ranges.size(), ComputeShares(EstimateLoads(column, now)), seed);

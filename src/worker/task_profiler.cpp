@@ -99,7 +99,7 @@ void TaskProfiler::StartPlan(duckdb::ClientContext& context) {
 }
 
 void TaskProfiler::FinishPlan() {
-    if (!profiles_operators_) {
+    if (context_ == nullptr) {
         return;
     }
     auto& duckdb_profiler = duckdb::QueryProfiler::Get(*context_);

@@ -21,6 +21,7 @@
 #include "worker/operators/shuffle_join_filter.hpp"
 #include "worker/operators/skewed_joins.hpp"
 #include "worker/output_writer.hpp"
+#include "worker/segment_output.hpp"
 #include "worker/task_limits.hpp"
 #include "worker/task_profiler.hpp"
 
@@ -149,6 +150,10 @@ private:
             output_.reset();
         };
         guard_->RunGuarded([this] {
+            if (stage_.request.stage().has_segment_output()) {
+                StoreSegments();
+                return;
+            }
             executor_->ExecutePlan(stage_.request.settings(),
                                    {.create_plan = std::bind_front(&TaskExecution::CreatePlan, this),
                                     .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &*output_),
@@ -158,6 +163,16 @@ private:
         });
         *result_.mutable_units() = output_->FinishUnits(*stage_.outputs, stage_.worker.config.internal_address());
         profiler_.FinishPlan();
+    }
+
+    void StoreSegments() {
+        const uint32_t input_id = stage_.request.stage().inputs(0).input_id();
+        StoreTaskSegments({.stage = stage_,
+                           .row_count = CountPartitionedRows(task_)[input_id],
+                           .memory_limit_bytes = stage_.worker.operator_memory.GetTaskLimitBytes(),
+                           .open_input = std::bind_front(&TaskExecution::OpenInput, this, input_id),
+                           .run_blocking = scan_task_.run_blocking,
+                           .consume_chunk = std::bind_front(&OutputWriter::AppendChunk, &*output_)});
     }
 
     [[nodiscard]] TaskFootprint GetFootprint() const {

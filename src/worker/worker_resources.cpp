@@ -69,6 +69,8 @@ uint32_t CountAvailableCores() {
 
 WorkerResources::WorkerResources(const proto::NodeConfig& node_config, ObjectStore& object_store)
     : config(ApplyDefaults(node_config)),
+      object_store(object_store),
+      segment_directory(ResetSpillDirectory(config, "segments")),
       channels(config.security()),
       resident_memory(config.worker()),
       column_cache(object_store, {.directory = std::filesystem::path(config.data_directory()) / "column_cache",

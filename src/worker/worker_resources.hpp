@@ -22,6 +22,8 @@ struct WorkerResources {
     WorkerResources(const proto::NodeConfig& node_config, ObjectStore& object_store);
 
     const proto::NodeConfig config;  ///< With every default of `config.worker` filled in.
+    ObjectStore& object_store;
+    const std::filesystem::path segment_directory;  ///< For the files of write tasks.
     ChannelPool channels;
     CancellationMonitor cancellation_monitor;
     ResidentMemory resident_memory;

@@ -6,12 +6,12 @@
 #include "ingest/sort_key.hpp"
 #include "plan/plan_codec.hpp"
 #include "query/planning_limits.hpp"
-#include "query/run_query.hpp"
 #include "staging/stage_planner.hpp"
 #include "storage/segment_tree.hpp"
 #include "storage/view_planner.hpp"
 #include "views/definition_cache.hpp"
 #include "views/view_plan.hpp"
+#include "write/write_stage.hpp"
 
 namespace splitplan {
 namespace {
@@ -75,94 +75,25 @@ ExecutableQuery PlanViewQuery(const RewriteClient& rewrites, const ViewQuery& vi
     return query;
 }
 
-/// Leaves the result on the workers, and has them store ranges of its consecutive rows as segments.
-class ViewSegmentSink final : public QuerySink {
-public:
-    ViewSegmentSink(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id, size_t worker_index)
-        : rewrites_(rewrites), view_query_(view_query), lease_id_(lease_id), worker_index_(worker_index) {}
-
-    [[nodiscard]] SegmentGroup TakeSegments() { return std::move(segments_); }
-
-    bool TryTakeUnits(const proto::FetchBatchesRequest& units) override {
-        if (ranges_.empty() || ranges_.back().row_count > kViewSegmentRowCount * 3 / 2) {
-            ranges_.emplace_back();
-        }
-        ranges_.back().units.MergeFrom(units);
-        for (const proto::Unit& unit : units.units()) {
-            ranges_.back().row_count += unit.row_count();
-        }
-        return true;
-    }
-
-    void FinishResult(const proto::QuerySummary& summary) override {
-        std::vector<Rewrite> writes(ranges_.size());
-        rewrites_.DistributeTasks(writes.size(), [&](size_t index, size_t /*worker_index*/) {
-            if (const Range& range = ranges_[index]; range.row_count > 0) {
-                proto::RewriteSegmentsRequest request;
-                request.set_lease_id(lease_id_);
-                request.set_is_background(view_query_.is_background);
-                *request.mutable_table() = view_query_.view_schema;
-                *request.mutable_view_rows() = range.units;
-                rewrites_.RunRewrite(std::move(request), worker_index_ + index, writes[index]);
-            }
-        });
-        for (Rewrite& write : writes) {
-            if (write.error) {
-                std::rethrow_exception(write.error);
-            }
-            std::ranges::move(write.output_segments, std::back_inserter(segments_));
-        }
-        if (SumRowCounts(segments_) != summary.row_count()) {
-            throw Error(ErrorCode::kVersionMismatch,
-                        "the workers stored {} of a view's row_count={}; upgrade every worker", SumRowCounts(segments_),
-                        summary.row_count());
-        }
-    }
-
-    void OpenResult(const StagedQuery& /*staged*/) override { ranges_.clear(); }
-    void ReportProgress(const QueryProgress& /*progress*/) override { CheckNotCancelled(rewrites_, view_query_); }
-    void CheckResultSize(uint64_t /*byte_count*/) override {}
-    void AppendResult(const BatchBuffer& /*batches*/) override {}
-    void RestartResult() override { ranges_.clear(); }
-
-private:
-    struct Range {
-        proto::FetchBatchesRequest units;
-        uint64_t row_count = 0;
-    };
-
-    const RewriteClient& rewrites_;
-    const ViewQuery& view_query_;
-    LeaseId lease_id_;
-    size_t worker_index_;
-    std::vector<Range> ranges_;
-    SegmentGroup segments_;
-};
-
-SegmentGroup RunAttempt(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
-                        size_t worker_index) {
-    const StagedQuery staged{.query = PlanViewQuery(rewrites, view_query)};
-    ViewSegmentSink sink(rewrites, view_query, lease_id, worker_index);
-    RunQuery(rewrites.GetWorkers().queries, {.plan_stages = [&](const ObservedRowCounts&) { return staged; }}, sink);
-    return sink.TakeSegments();
-}
-
 }  // namespace
 
 void CheckViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query) { PlanViewQuery(rewrites, view_query); }
 
-SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
-                          size_t worker_index) {
-    for (int attempt_count = 1;; ++attempt_count) {
-        CheckNotCancelled(rewrites, view_query);
-        try {
-            return RunAttempt(rewrites, view_query, lease_id, worker_index);
-        } catch (const Error& error) {
-            if (error.GetCode() != ErrorCode::kUnitLost || attempt_count == kMaxAttemptCount) {
-                throw;
-            }
-        }
-    }
+SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id) {
+    CheckNotCancelled(rewrites, view_query);
+    const StagedQuery staged{.query = PlanViewQuery(rewrites, view_query)};
+    int attempt_count = 1;
+    const QueryPlan plan{.plan_stages = [&](const ObservedRowCounts&) { return staged; },
+                         .can_restart =
+                             [&](const Error& error) {
+                                 return error.GetCode() == ErrorCode::kUnitLost && attempt_count++ < kMaxAttemptCount;
+                             }};
+    proto::SegmentOutput output;
+    *output.mutable_table() = view_query.view_schema;
+    output.set_lease_id(lease_id);
+    output.set_segment_row_count(kViewSegmentRowCount);
+    return RunWriteQuery(rewrites.GetWorkers().queries, plan, output,
+                         [&](const QueryProgress&) { CheckNotCancelled(rewrites, view_query); });
 }
 
 }  // namespace splitplan

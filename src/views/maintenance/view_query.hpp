@@ -18,9 +18,8 @@ struct ViewQuery {
     std::function<void()> check_cancellation;
 };
 
-/// Stores the result under `lease_id`, starting with the worker `worker_index`. Commits nothing.
-SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id,
-                          size_t worker_index);
+/// Stores the result under `lease_id`. Commits nothing.
+SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id);
 
 /// Throws if `view_query` cannot be planned. It runs no task.
 void CheckViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query);

@@ -140,12 +140,12 @@ std::vector<Error> ViewTasks::RunTasks(const RewriteClient& rewrites, LeaseId le
         return {};
     }
     ReachFaultPoint("view.before_tasks");
-    rewrites.DistributeTasks(tasks_.size(), [&](size_t index, size_t worker_index) {
+    rewrites.DistributeTasks(tasks_.size(), [&](size_t index, size_t /*worker_index*/) {
         Task& task = tasks_[index];
         try {
             if (!task.query.input_segments.empty()) {
                 task.edit.read_row_count = SumRowCounts(task.query.input_segments);
-                task.edit.outputs = RunViewQuery(rewrites, task.query, lease_id, worker_index);
+                task.edit.outputs = RunViewQuery(rewrites, task.query, lease_id);
             }
         } catch (const Error& error) {
             task.error = error;

@@ -12,7 +12,6 @@
 #include "rpc/status.hpp"
 #include "write/compaction/row_deletion.hpp"
 #include "write/compaction/segment_merge.hpp"
-#include "write/compaction/view_writer.hpp"
 
 namespace splitplan {
 namespace {
@@ -29,19 +28,16 @@ constexpr uint64_t kMinSortMemoryBytes = 512 << 20;
 constexpr uint64_t kPageBufferBytes = 96 << 20;
 constexpr uint64_t kFooterCacheBytes = 16 << 20;
 
-template <typename Input>
-uint64_t CountBytes(const google::protobuf::RepeatedPtrField<Input>& inputs) {
+uint64_t CountBytes(const google::protobuf::RepeatedPtrField<proto::Segment>& inputs) {
     return std::transform_reduce(inputs.begin(), inputs.end(), uint64_t{0}, std::plus(),
-                                 std::mem_fn(&Input::byte_count));
+                                 std::mem_fn(&proto::Segment::byte_count));
 }
 
 }  // namespace
 
-CompactionService::CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, ChannelPool& channels,
-                                     OperatorMemory& memory)
+CompactionService::CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, OperatorMemory& memory)
     : config_(config),
       object_store_(object_store),
-      channels_(channels),
       memory_(memory),
       directory_(std::filesystem::path(config.data_directory()) / "compaction") {
     std::filesystem::remove_all(directory_);
@@ -56,9 +52,7 @@ grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
     };
     return HandleCall([&] {
         RunJob(*context, request->is_background() ? kBackground : kForeground,
-               CountBytes(request->segments()) + CountBytes(request->key_segments()) +
-                   CountBytes(request->view_rows().units()),
-               rewrite);
+               CountBytes(request->segments()) + CountBytes(request->key_segments()), rewrite);
     });
 }
 
@@ -140,9 +134,6 @@ proto::RewriteSegmentsResponse CompactionService::RunRewrite(const proto::Rewrit
                                                              const PredicateRunner& run_predicate) {
     if (IsDeletionRequest(request)) {
         return DeleteRows(object_store_, request, resources, stop_token, run_predicate);
-    }
-    if (request.has_view_rows()) {
-        return WriteViewSegments(object_store_, channels_, request, resources, stop_token);
     }
     throw Error(ErrorCode::kVersionMismatch, "a coordinator of an earlier release requested a merge; upgrade it");
 }

@@ -9,7 +9,7 @@
 #include "ingest/ingest_session.hpp"
 #include "object_store/object_store.hpp"
 #include "proto/compaction.grpc.pb.h"
-#include "rpc/channel.hpp"
+#include "proto/config.pb.h"
 #include "worker/operator_memory.hpp"
 #include "write/compaction/row_deletion.hpp"
 
@@ -20,8 +20,7 @@ namespace splitplan {
 class CompactionService final : public proto::CompactionService::Service {
 public:
     /// Deletes the temporary files of an earlier process.
-    CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, ChannelPool& channels,
-                      OperatorMemory& memory);
+    CompactionService(const proto::NodeConfig& config, ObjectStore& object_store, OperatorMemory& memory);
 
     grpc::Status RewriteSegments(grpc::ServerContext* context, const proto::RewriteSegmentsRequest* request,
                                  proto::RewriteSegmentsResponse* response) override;
@@ -52,7 +51,6 @@ private:
 
     const proto::NodeConfig& config_;
     ObjectStore& object_store_;
-    ChannelPool& channels_;
     OperatorMemory& memory_;
     std::filesystem::path directory_;
     JobQueue job_queue_;

@@ -39,7 +39,7 @@ TEST_F(CompactionServiceTest, LargeBackgroundMergeYieldsCpuAndMemory) {
     BlockingObjectStore object_store;
     OperatorMemory memory(kMemoryBytes, 1);
     ChannelPool channels(config.security());
-    CompactionService service(config, object_store, channels, memory);
+    CompactionService service(config, object_store, memory);
     const ReservedPort port;
     const auto server = StartInternalServer(port.GetAddress(), config.security(), {&service});
 
