@@ -7,6 +7,7 @@
 #include "catalog/membership_service.hpp"
 #include "containment/shared_heap.hpp"
 #include "rpc/server.hpp"
+#include "worker/cache_sweeper.hpp"
 #include "worker/heap_usage.hpp"
 #include "worker/task_usage.hpp"
 #include "worker/worker_service.hpp"
@@ -31,6 +32,7 @@ void RunWorker(const proto::NodeConfig& config, bool is_crash_restart) {
         ReleaseExpiredHeapPages();
         worker.resident_memory.ResizeCache(worker.column_cache);
     });
+    const CacheSweeper cache_sweeper(*object_store, worker.column_cache.GetDiskCache());
     WorkerService worker_service(worker, is_crash_restart);
     WorkerExchangeService exchange_service(worker);
     CompactionService compaction_service(worker.config, *object_store, worker.operator_memory);

@@ -45,12 +45,16 @@ public:
     ColumnCache(ObjectStore& object_store, const ColumnCacheOptions& options);
 
     /// The key of a chunk combines two parts, which a scan computes once per segment and once per column.
+    static constexpr int kSegmentTagBitCount = 40;
     static CacheKey MakeSegmentKey(const proto::Segment& segment) { return CacheKey::HashName(segment.object_key()); }
     /// Ignores `chunk_id.row_group_index`.
     static CacheKey MakeColumnKey(const ColumnChunkId& chunk_id);
     static CacheKey CombineKeys(CacheKey segment_key, uint32_t row_group_index, CacheKey column_key) {
-        return {.high = segment_key.high + column_key.high, .low = segment_key.low + column_key.low + row_group_index};
+        return {.high = segment_key.high ^ (column_key.high >> kSegmentTagBitCount),
+                .low = segment_key.low + column_key.low + row_group_index};
     }
+    /// Is equal for the key of a segment and those of its columns.
+    static uint64_t GetSegmentTag(CacheKey key) { return key.high >> (64 - kSegmentTagBitCount); }
     static CacheKey MakeKey(const proto::Segment& segment, const ColumnChunkId& chunk_id) {
         return CombineKeys(MakeSegmentKey(segment), chunk_id.row_group_index, MakeColumnKey(chunk_id));
     }
@@ -82,6 +86,7 @@ public:
     bool PrepareSecondaryIndex(const proto::Segment& segment, const ColumnChunkId& index_id);
     /// See DiskCache::ReleaseSpace.
     [[nodiscard]] std::shared_ptr<void> ReleaseDiskSpace() { return disk_cache_.ReleaseSpace(); }
+    DiskCache& GetDiskCache() { return disk_cache_; }
     [[nodiscard]] uint64_t GetDiskBytes() { return disk_cache_.GetByteCount(); }
     [[nodiscard]] bool IsThrashing() const { return disk_cache_.IsThrashing(); }
     [[nodiscard]] uint64_t GetMemoryBytes() const { return columns_.GetResidentBytes() + blocks_.GetResidentBytes(); }

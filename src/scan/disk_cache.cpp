@@ -124,6 +124,24 @@ std::shared_ptr<void> DiskCache::ReleaseSpace() {
     return holder;
 }
 
+std::vector<CacheKey> DiskCache::ListKeys() const {
+    std::vector<CacheKey> keys;
+    for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+        if (const auto key = ParseFileName(file.path().filename())) {
+            keys.push_back(*key);
+        }
+    }
+    return keys;
+}
+
+void DiskCache::RemoveImages(const std::vector<CacheKey>& keys) {
+    for (const CacheKey key : keys) {
+        const std::scoped_lock lock(mutex_);
+        policy_.RemoveEntry(key);
+        DeleteFiles({key});
+    }
+}
+
 bool DiskCache::IsThrashing(std::chrono::steady_clock::time_point now) const {
     return overflow_end_time_.load() > now + kMinThrashingDuration;
 }

@@ -32,6 +32,9 @@ public:
     bool ShouldPrefetchImage(CacheKey key);
     /// Deletes every image, and stores none for as long as the result is held. Returns nullptr if there was none.
     [[nodiscard]] std::shared_ptr<void> ReleaseSpace();
+    /// Reads the directory.
+    [[nodiscard]] std::vector<CacheKey> ListKeys() const;
+    void RemoveImages(const std::vector<CacheKey>& keys);
     uint64_t GetByteCount();
     /// Returns the space that the cache keeps free on a file system of `capacity_bytes`.
     static uint64_t GetReserveBytes(uint64_t capacity_bytes);
