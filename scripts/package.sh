@@ -7,13 +7,16 @@ cd "$(dirname "$0")/.."
 environment=$(realpath "${SPLITPLAN_ENVIRONMENT:-build/env}")
 PATH=$environment/bin:$PATH
 extension=lib/splitplan.duckdb_extension
+client_library=lib/libsplitplan-client.so
 shell_extension=lib/splitplan_shell.duckdb_extension
 extension_footer_bytes=512
 
 # `install` replaces a file instead of overwriting it, so running processes keep their version.
 install -D -t "$output_directory/bin" build/bin/splitplan
 install -D -t "$output_directory/libexec" build/libexec/*
-install -D -t "$output_directory/lib" build/{"$extension","$shell_extension"}
+install -D -t "$output_directory/lib" "build/$shell_extension"
+install "build/$extension" "$output_directory/$client_library"
+install build/lib/libextension_loader.so "$output_directory/$extension"
 
 # The environment's programs and libraries already locate each other through $ORIGIN. glibc comes from the system.
 # Each library gets a private soname, because the process that loads the extension may have loaded an older version.
@@ -33,17 +36,20 @@ for source in $(ldd build/libexec/splitplan-main "build/$extension" "$environmen
 done
 
 built_files=("$output_directory"/{bin/splitplan,libexec/{splitplan-main,garage_preload.so}})
-built_files+=("$output_directory"/{"$extension","$shell_extension"})
+built_files+=("$output_directory"/{"$client_library","$shell_extension"})
 x86_64-conda-linux-gnu-strip --strip-debug "${built_files[@]}" "$output_directory/lib/libstdc++-splitplan.so.6"
-for library in "${libraries[@]}"; do
+for library in "${libraries[@]}" "$output_directory/$client_library"; do
     patchelf --set-soname "${library##*/}" "$library"
 done
 patchelf "${renames[@]}" "${libraries[@]}" "${built_files[@]}" "$output_directory"/libexec/{duckdb,garage}
 # The host's C++ runtime comes first, and the bundled one supplies only the symbols that it lacks. An exception that
 # passes through two copies of the unwinder aborts the process.
-patchelf --add-needed libstdc++.so.6 --add-needed libgcc_s.so.1 "$output_directory/$extension"
-# The second entry applies when DuckDB loads the extension through the symbolic link that `make install` creates.
-patchelf --force-rpath --set-rpath '$ORIGIN/../lib:$ORIGIN/splitplan/lib' "${built_files[@]}"
+patchelf --add-needed libstdc++.so.6 --add-needed libgcc_s.so.1 "$output_directory/$client_library"
+patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "${built_files[@]}"
+patchelf --remove-rpath "$output_directory/$extension"
+# The two C++ runtimes must go on sharing their locale objects, and DuckDB its state with the host's DuckDB.
+printf '%s\0' "${libraries[@]}" "$output_directory/$client_library" | grep -zvE '/lib(stdc\+\+|duckdb)[^/]*$' |
+    xargs -0 python scripts/weaken_unique_symbols.py
 # DuckDB reads an extension's metadata from the end of the file, which strip removes.
 for path in "$extension" "$shell_extension"; do
     tail -c "$extension_footer_bytes" "build/$path" >>"$output_directory/$path"

@@ -6,3 +6,8 @@ file(CONFIGURE OUTPUT decimal_correction.inc CONTENT "R\"python(@python_source@)
 set_source_files_properties(python_host.cpp PROPERTIES INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
 
 add_duckdb_extension(duckdb_extension splitplan main.cpp splitplan_extension)
+
+# scripts/package.sh installs it as the extension. It needs only the host's C++ runtime.
+add_library(extension_loader MODULE loader/main.cpp)
+target_link_libraries(extension_loader PRIVATE ${CMAKE_DL_LIBS})
+add_dependencies(duckdb_extension extension_loader)

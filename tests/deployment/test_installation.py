@@ -19,7 +19,7 @@ PYTHON_PACKAGES = (
     "pytz",
     "pandas=2",
     "polars",
-    "pyarrow",
+    "pyarrow=24",  # Its protobuf has the same unique symbols as the bundled one, and another layout.
     "matplotlib-base",
 )
 C_API_CLIENT_PATH = REPOSITORY_ROOT / "tests" / "harness" / "c_api_client.py"
@@ -32,6 +32,15 @@ table = pyarrow.table(data)
 for routes in (pandas.DataFrame(data), polars.DataFrame(data), polars.LazyFrame(data), table, table.to_reader()):
     sql = "SELECT region, count(*) FROM wh.sales JOIN routes USING (id) GROUP BY ALL ORDER BY ALL"
     print(connection.execute(sql).pl().rows())
+"""
+LOAD_PROGRAM = """
+import duckdb, sys
+for statement in sys.argv[1:]:
+    connection = duckdb.connect(config={"allow_unsigned_extensions": True, "extension_directory": "extensions"})
+    try:
+        print(*connection.execute(f"{statement}; ATTACH 'splitplan:' AS wh; SELECT count(*) FROM wh.sales").fetchone())
+    except duckdb.Error as error:
+        print(error)
 """
 
 
@@ -120,3 +129,19 @@ def test_extension_loads_after_system_libraries(wheel_prefix, run_client, tmp_pa
         output = run_client("/usr/bin/python3", "-I", C_API_CLIENT_PATH, library_path, "local.duckdb", *statements)
         assert output.split() == ["1", "error", "200"]
         assert not (tmp_path / "local.duckdb.wal").exists()
+
+
+@pytest.mark.usefixtures("load_sales")
+def test_extension_loads_after_install_and_from_several_paths(wheel_prefix, run_client, tmp_path):
+    (library_directory,) = wheel_prefix.glob("lib/python3.12/site-packages/splitplan/native/lib")
+    copied_directory = tmp_path / ("long" * 40) / "lib"
+    shutil.copytree(library_directory, copied_directory)
+    original_path, copied_path = (path / "splitplan.duckdb_extension" for path in (library_directory, copied_directory))
+
+    def run_statements(*statements):
+        return run_client(wheel_prefix / "bin" / "python", "-c", LOAD_PROGRAM, *statements).splitlines()
+
+    assert run_statements(f"INSTALL {quote_literal(copied_path)}; LOAD splitplan") == ["1000"]
+    assert run_statements("LOAD splitplan", f"LOAD {quote_literal(original_path)}") == ["1000", "1000"]
+    shutil.rmtree(copied_directory)
+    assert "FORCE INSTALL" in run_statements("LOAD splitplan")[0]
