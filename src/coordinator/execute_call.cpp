@@ -7,6 +7,7 @@
 #include "base/digest.hpp"
 #include "coordinator/query_profiler.hpp"
 #include "coordinator/result_stream.hpp"
+#include "coordinator/running_task_usage.hpp"
 #include "coordinator/snapshot_selection.hpp"
 #include "query/key_pruning.hpp"
 #include "query/planning_limits.hpp"
@@ -109,11 +110,12 @@ public:
         proto::QueryRecord record =
             CreateQueryRecord(registration_.GetDescription(), response_.summary(), profiler_.BuildProfile());
         record.set_bytes_downloaded(record.bytes_downloaded() + response_.ByteSizeLong());
+        record.set_cpu_microseconds(record.cpu_microseconds() + cancelled_cpu_microseconds_);
         record.set_error_code(error_code);
         environment_.history.AddRecord(std::move(record), std::move(redacted_plan_), principal_);
     }
 
-    void ReportProgress(const QueryProgress& progress) override {
+    void ReportProgress(const QueryProgress& progress) override try {
         if (context_.IsCancelled()) {
             ThrowDisconnected();
         }
@@ -123,6 +125,9 @@ public:
             description.set_cpu_microseconds(progress.cpu_microseconds);
         });
         SendProgress(progress);
+    } catch (const Error&) {
+        MeasureCancelledTasks(progress);
+        throw;
     }
 
     void RecordDispatch(uint32_t stage_id, uint32_t attempt_id) override {
@@ -174,6 +179,20 @@ private:
         return delay < kMaxTaskDeadlineDelay
                    ? timeout_.start_time + std::chrono::duration_cast<SchedulerDuration>(delay) + kTaskDeadlineMargin
                    : SchedulerTime::max();
+    }
+
+    /// A cancelled task returns no result. A call to every worker would cost more than a younger query has.
+    void MeasureCancelledTasks(const QueryProgress& progress) {
+        constexpr std::chrono::seconds kMinMeasuredAge{1};
+        if (SchedulerClock::now() < timeout_.start_time + kMinMeasuredAge) {
+            return;
+        }
+        proto::ListQueriesResponse list;
+        proto::QueryDescription& description = *list.add_queries() = DescribeQuery();
+        description.set_task_count(progress.task_count);
+        description.set_completed_task_count(progress.completed_task_count);
+        AddRunningTaskCpuTime(environment_.worker_pool, environment_.channels, list);
+        cancelled_cpu_microseconds_ = description.cpu_microseconds();
     }
 
     void ReceiveUploads(QueryUploads& uploads) {
@@ -410,6 +429,7 @@ private:
     bool has_created_pin_ = false;  ///< In RetainPin.
     bool is_withholding_view_result_ = false;
     bool streams_view_result_ = false;  ///< Set once a withheld result has exceeded the download limit.
+    uint64_t cancelled_cpu_microseconds_ = 0;
     uint32_t progress_percent_ = 0;
     SchedulerTime progress_time_ = SchedulerClock::now();
     SelectedSnapshot selected_;
