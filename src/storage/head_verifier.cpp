@@ -23,12 +23,24 @@ uint64_t ReadFenceEpoch(EtcdClient& client) {
     return absl::SimpleAtoi(client.GetValue(kFenceKey).value_or("0"), &epoch) ? epoch : 0;
 }
 
+/// Unlike steady_clock, it advances while the host is suspended, during which a restore can fence the catalog.
+std::chrono::nanoseconds ReadBootTime() {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
+
+bool HeadVerifier::HasVerifiedWithin(std::chrono::milliseconds age) const {
+    return verification_boot_time_.load() > ReadBootTime() - age;
+}
 
 void HeadVerifier::VerifyHead(const proto::CommitRecord& head) {
     CheckBucket(head);
     const LogPosition position = GetLogPosition(head);
     const auto listing_time = CommitLog::Clock::now();
+    const auto listing_boot_time = ReadBootTime();
     const std::vector<LogPosition> positions = commit_log_.ListPositions(position);
     CheckPositions(head, positions);
     if (position.snapshot_id > 0) {
@@ -44,7 +56,7 @@ void HeadVerifier::VerifyHead(const proto::CommitRecord& head) {
         }
         AdvanceLastPosition(position);
     }
-    verification_time_ = std::max(verification_time_.load(), listing_time);
+    verification_boot_time_ = std::max(verification_boot_time_.load(), listing_boot_time);
 }
 
 void HeadVerifier::VerifyCatalog() {

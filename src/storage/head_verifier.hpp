@@ -30,9 +30,7 @@ public:
     void VerifyCatalog();
 
     /// Returns true if a successful VerifyHead began less than `age` ago, so that any fence is younger than that.
-    [[nodiscard]] bool HasVerifiedWithin(std::chrono::milliseconds age) const {
-        return verification_time_.load() > CommitLog::Clock::now() - age;
-    }
+    [[nodiscard]] bool HasVerifiedWithin(std::chrono::milliseconds age) const;
     /// Returns true from a check that refused the catalog until ClearRefusal.
     [[nodiscard]] bool HasRefusedCatalog() const { return has_refused_catalog_ || is_database_replaced_; }
     void ClearRefusal() { has_refused_catalog_ = false; }
@@ -57,7 +55,7 @@ private:
     std::atomic<bool> has_refused_catalog_ = false;
     std::atomic<bool> is_database_replaced_ = false;
     std::atomic<bool> owns_bucket_ = false;
-    std::atomic<CommitLog::Clock::time_point> verification_time_ = CommitLog::Clock::time_point::min();
+    std::atomic<std::chrono::nanoseconds> verification_boot_time_ = std::chrono::nanoseconds::min();
     std::mutex mutex_;
     std::string database_id_;    ///< Empty until a commit has been seen.
     LogPosition last_position_;  ///< Of any record or fence seen. Replicas with old disks can deny it later.
