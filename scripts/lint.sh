@@ -17,5 +17,8 @@ fi
 
 clang-format --dry-run --Werror "${cpp_files[@]}"
 
-printf '%s\n' "${cpp_files[@]}" | sed -n '/\.cpp$/p' |
-    xargs --no-run-if-empty -n 1 -P "${JOB_COUNT:-$(nproc)}" clang-tidy --quiet -p build
+# A source of a unity build is checked through its translation unit, which parses the headers once for ten sources.
+mapfile -t unity_files < <(grep -o '/[^" ]*/Unity/[^" ]*\.cxx"' build/compile_commands.json | tr -d '"' | sort -u)
+for path in "${cpp_files[@]}"; do
+    [[ $path != *.cpp ]] || grep --files-with-matches --fixed-strings "$path\"" "${unity_files[@]}" || echo "$path"
+done | sort -u | xargs --no-run-if-empty -n 1 -P "${JOB_COUNT:-$(nproc)}" clang-tidy --quiet -p build
