@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 from bench.adhoc.reference import AdhocReference
@@ -109,7 +110,7 @@ class AnswerChecker:
         return Counter(answer["query"] for answer in answers)
 
     def check_adhoc_results(self) -> Counter[str]:
-        """Takes the templates in turn, so that each gets a share of the budget."""
+        """Takes the templates in turn, each with its cheapest answer first, so that the budget reaches most of them."""
         answers_by_query = defaultdict(list)
         for answer in self._answers:
             if "result" in answer and "seed" in answer:
@@ -128,14 +129,20 @@ class AnswerChecker:
                 raise AssertionError(f"{error}\n{answer}\n{request.render_sql()}") from None
             return request.query.name
 
+        def create_check(answer: Record) -> tuple[int, Record, AdhocRequest]:
+            request = dataset.create_request(queries[answer["query"]], answer["analyst"], answer["seed"])
+            return reference.count_generated_rows(request, self._get_row_count(answer)), answer, request
+
         remaining_row_count, futures = self._max_generated_row_count, []
         with ThreadPoolExecutor(ADHOC_CONCURRENCY) as executor:
-            for answer in filter(None, itertools.chain(*itertools.zip_longest(*answers_by_query.values()))):
-                request = dataset.create_request(queries[answer["query"]], answer["analyst"], answer["seed"])
-                row_count = reference.count_generated_rows(request, self._get_row_count(answer))
-                if row_count <= remaining_row_count:
-                    remaining_row_count -= row_count
-                    futures.append(executor.submit(check_answer, answer, request))
+            checks = [
+                sorted(executor.map(create_check, answers), key=itemgetter(0)) for answers in answers_by_query.values()
+            ]
+            for round_checks in itertools.zip_longest(*checks):
+                for row_count, answer, request in sorted(filter(None, round_checks), key=itemgetter(0)):
+                    if row_count <= remaining_row_count:
+                        remaining_row_count -= row_count
+                        futures.append(executor.submit(check_answer, answer, request))
             return Counter(future.result() for future in futures)
 
     def _count_batches(self, answer: Record) -> int:

@@ -1,7 +1,9 @@
 """Runs all steps on this machine, with a loopback address and a process for each host."""
 
 import argparse
+import fcntl
 import json
+import os
 import secrets
 import shutil
 import subprocess
@@ -91,12 +93,23 @@ class LocalRun:
         return [sys.executable, "-m", "bench.scale", step, "--hosts", str(self._hosts_path), *map(str, arguments)]
 
 
+def lock_directory(directory: Path) -> None:
+    """Holds the lock until the process exits. A second run would stop the first one's cluster."""
+    try:
+        fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise RuntimeError(f"another run uses --directory={directory}") from None
+
+
 def run_locally(options: argparse.Namespace, traffic_arguments: list[str]) -> None:
     """Reports the windows of this call, and with them the load if the cluster is new."""
     directory = options.directory.resolve()
-    if options.reload and (directory / "hosts.json").exists():
-        shutil.rmtree(directory)
     directory.mkdir(parents=True, exist_ok=True)
+    lock_directory(directory)
+    if options.reload and (directory / "hosts.json").exists():
+        for path in filter(Path.is_dir, directory.iterdir()):
+            shutil.rmtree(path)
+        (directory / "hosts.json").unlink()
     (directory / "hosts.json").write_text(json.dumps(create_hosts_file(options, directory / "hosts.json"), indent=1))
     run = LocalRun(directory)
     first_ordinal = len(read_records(run.record_directory, WINDOWS_FILE_NAME))

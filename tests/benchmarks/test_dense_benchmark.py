@@ -19,11 +19,13 @@ from bench.load_generator import Arrival, Response
 from bench.scale.client import Client
 from bench.scale.commands import run_splitplan
 from bench.scale.hosts import Host, HostsFile
+from bench.scale.local import lock_directory
 from bench.scale.phases import meets_p99_limits, search_capacity
 from bench.scale.records import create_compressed_file, read_file, read_records
 from bench.scale.rendezvous import Rendezvous
 from bench.scale.session import decode_result, encode_result
 from bench.scale.summary import WindowSummary
+from bench.scale.usage import CPU_STATES, HostUsage
 from bench.scale.window import Load, WindowRunner, WindowTimes
 
 SLICE = 1_000_000
@@ -231,6 +233,39 @@ def test_failed_request_counts_as_a_miss():
 @pytest.mark.parametrize("capacity", [0, 1.5, 10, 33, 150])
 def test_capacity_search_ends_close_below_the_capacity(capacity):
     assert capacity / 1.25 <= search_capacity(functools.partial(float.__ge__, float(capacity)), 10.0) <= capacity
+
+
+def test_usage_is_divided_by_role_and_omits_a_restart(tmp_path):
+    hosts = [("busy", ["worker"]), ("idle", ["worker"]), ("laptop", ["client", "loader", "writer"])]
+    zero_counters = ["disk_write_mb", "disk_busy_seconds", "sent_mb", "received_mb", "free_disk_gb", "load_average"]
+    zero_counters += [f"{state}_seconds" for state in CPU_STATES]
+    zero_counters += ["system_ms", "disk_read_kb", "disk_write_kb", "resident_mib", "thread_count"]
+    for name, roles in hosts:
+        with create_compressed_file(tmp_path / f"{name}.samples.jsonl.gz") as write_record:
+            for second in range(0, 40, 5):
+                sample = dict.fromkeys(zero_counters, 0) | {
+                    "host": name,
+                    "machine_id": name,
+                    "core_count": 1,
+                    "time": second,
+                }
+                sample |= {"user_seconds" if name == "busy" else "idle_seconds": second, "disk_read_mb": 3 * second}
+                process = sample | {"user_ms": 800 * (second % 20) * (name == "busy")}
+                write_record(sample | {"processes": {"worker": process} if "worker" in roles else {}})
+    usage = HostUsage(HostsFile(write_hosts_file(tmp_path, hosts)), tmp_path)
+    rows = usage.summarize_interval(7, 28)
+    assert list(rows) == ["Hosts: worker", "Hosts: client, loader, writer", "Processes: worker"]
+    assert rows["Hosts: worker"]["User, kernel, I/O wait, stolen, idle, %"] == (50, 0, 0, 0, 50)
+    assert rows["Hosts: worker"]["Disk read, written, MB/s"] == (3, 0)
+    assert rows["Processes: worker"]["Cores: least, most"] == (0, 0.8)
+    assert usage.count_worker_cores() == 2
+
+
+def test_second_run_in_a_directory_is_refused(tmp_path):
+    lock_directory(tmp_path)
+    result = run_benchmark("local", "--slice", SLICE, "--directory", tmp_path)
+    assert result.returncode == 1
+    assert "another run uses" in result.stderr
 
 
 def test_unfinished_record_file_is_readable(tmp_path):
