@@ -87,6 +87,7 @@ class Report:
         print(f"# {self._dataset.row_count:,} shipments\n\n{self._hosts_file.dataset}.")
         print(f"Hosts by role, on {self._usage.machine_count} machines: {dict(roles)}.")
         print(f"Settings: {self._hosts_file.settings or 'default'}.")
+        print(f"Version: {', '.join(dict.fromkeys(summary.window['version'] for summary in self._summaries))}.")
         checks = read_records(self._directory, CHECKS_FILE_NAME)
         if checks and all(summary.window["id"] in checks[-1]["window_ids"] for summary in self._summaries):
             text = (

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import asdict, dataclass
 
 from bench.scale.client import Client
+from bench.scale.commands import run_unparsed
 from bench.scale.hosts import Host
 from bench.scale.profiles import fetch_profiles
 from bench.scale.records import (
@@ -66,7 +67,12 @@ class Runner:
         self.rendezvous.gather_values()
         if self.is_leader:
             times = {"start_time": start_time, "begin_time": start_time, "end_time": time.time()}
-            identity = {"id": window_id, "name": name, "label": self._label}
+            identity = {
+                "id": window_id,
+                "name": name,
+                "label": self._label,
+                "version": run_unparsed("--version").strip(),
+            }
             append_record(directory / WINDOWS_FILE_NAME, identity | times | window.fields)
 
     def run_load(
