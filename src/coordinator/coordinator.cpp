@@ -92,6 +92,7 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
                                                     std::max(limits.upload_disk_bytes, limits.max_download_bytes)}};
     QueryRegistryService registry_service(config, environment.registry, channels);
     QueryService query_service(environment, registry_service);
+    SchemaService schema_service(environment);
     HistoryService history_service(config, tokens, environment.history, registry_service.GetCoordinatorDirectory(),
                                    channels);
     HistoryPeerService history_peer_service(config.security(), environment.history);
@@ -121,10 +122,10 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
     const auto internal_server = StartInternalServer(config.internal_address(), config.security(),
                                                      {&upload_service, &registry_service, &membership_service,
                                                       &health_monitor, &manifest_service, &history_peer_service});
-    ServeClients(
-        config, database,
-        {&query_service, write_service.get(), &admin_service, &history_service, &view_service, &advice_service},
-        health_monitor);
+    ServeClients(config, database,
+                 {&query_service, &schema_service, write_service.get(), &admin_service, &history_service, &view_service,
+                  &advice_service},
+                 health_monitor);
     // Draining queries still need their uploads, so the internal server stops last.
     internal_server->Shutdown(std::chrono::system_clock::now());
 }

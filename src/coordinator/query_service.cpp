@@ -1,5 +1,8 @@
 #include "coordinator/query_service.hpp"
 
+#include <duckdb/common/case_insensitive_map.hpp>
+
+#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "coordinator/running_task_usage.hpp"
 #include "coordinator/snapshot_selection.hpp"
@@ -8,25 +11,64 @@
 #include "rpc/status.hpp"
 
 namespace splitplan {
+namespace {
+
+void DescribeSelectedTables(Database& database, const Principal& principal,
+                            const proto::DescribeTablesRequest& selection, proto::DescribeTablesResponse& response) {
+    const proto::DescribeDatabaseRequest& request = selection.database();
+    CheckClientVersions(request.session());
+    const SelectedSnapshot selected = SelectSnapshot(database, request.snapshot(), request.session(), principal.user);
+    *response.mutable_database()->mutable_pin() = selected.pin;
+    const auto snapshot =
+        request.has_at_snapshot_id() ? database.PinSnapshot(request.at_snapshot_id()) : selected.snapshot;
+    if (request.retain_at_pin()) {
+        *response.mutable_database()->mutable_at_pin() = database.CreateClientPin(*snapshot, principal.user);
+    }
+    const duckdb::case_insensitive_map_t<uint64_t> checksums(selection.schema_checksums().begin(),
+                                                             selection.schema_checksums().end());
+    uint64_t prefetch_bytes = selection.prefetch_bytes();
+    for (const proto::TableDescription& table : snapshot->ListTables()) {
+        const std::string& name = table.schema().name();
+        const auto checksum = checksums.find(name);
+        if ((checksum == checksums.end() && prefetch_bytes == 0) ||
+            !principal.HasSnapshotGrant(name, snapshot->GetReference().snapshot_id())) {
+            continue;
+        }
+        proto::TableDescription description = AddDistinctCounts(*snapshot, table);
+        if (checksum == checksums.end()) {
+            prefetch_bytes -= std::min<uint64_t>(prefetch_bytes, description.ByteSizeLong());
+            if (prefetch_bytes > 0) {
+                *response.mutable_database()->add_tables() = std::move(description);
+            }
+        } else if (checksum->second == ComputeChecksum(table.schema().SerializeAsString())) {
+            description.clear_schema();
+            description.mutable_schema()->set_name(name);
+            *response.add_unchanged_tables() = std::move(description);
+        } else {
+            *response.mutable_database()->add_tables() = std::move(description);
+        }
+    }
+}
+
+}  // namespace
+
+grpc::Status SchemaService::DescribeTables(grpc::ServerContext* context, const proto::DescribeTablesRequest* request,
+                                           proto::DescribeTablesResponse* response) {
+    return HandleCall([&] {
+        DescribeSelectedTables(environment_.database, environment_.tokens.AuthenticateUser(*context), *request,
+                               *response);
+    });
+}
 
 grpc::Status QueryService::DescribeDatabase(grpc::ServerContext* context, const proto::DescribeDatabaseRequest* request,
                                             proto::DescribeDatabaseResponse* response) {
     return HandleUserCall(*context, [&](const Principal& principal) {
-        CheckClientVersions(request->session());
-        Database& database = environment_.database;
-        const SelectedSnapshot selected =
-            SelectSnapshot(database, request->snapshot(), request->session(), principal.user);
-        *response->mutable_pin() = selected.pin;
-        const auto snapshot =
-            request->has_at_snapshot_id() ? database.PinSnapshot(request->at_snapshot_id()) : selected.snapshot;
-        if (request->retain_at_pin()) {
-            *response->mutable_at_pin() = database.CreateClientPin(*snapshot, principal.user);
-        }
-        for (const proto::TableDescription& table : snapshot->ListTables()) {
-            if (principal.HasSnapshotGrant(table.schema().name(), snapshot->GetReference().snapshot_id())) {
-                *response->add_tables() = AddDistinctCounts(*snapshot, table);
-            }
-        }
+        proto::DescribeTablesRequest selection;
+        *selection.mutable_database() = *request;
+        selection.set_prefetch_bytes(std::numeric_limits<uint64_t>::max());
+        proto::DescribeTablesResponse description;
+        DescribeSelectedTables(environment_.database, principal, selection, description);
+        *response = std::move(*description.mutable_database());
     });
 }
 

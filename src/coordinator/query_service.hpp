@@ -1,8 +1,9 @@
-// The gRPC service that the extension calls.
+// The gRPC services that the extension calls.
 #pragma once
 
 #include "coordinator/execute_call.hpp"
 #include "coordinator/query_registry_service.hpp"
+#include "proto/schema.grpc.pb.h"
 
 namespace splitplan {
 
@@ -34,6 +35,18 @@ private:
 
     QueryEnvironment& environment_;
     QueryRegistryService& registries_;
+};
+
+/// Authenticates like QueryService. Thread-safe.
+class SchemaService final : public proto::SchemaService::Service {
+public:
+    explicit SchemaService(QueryEnvironment& environment) : environment_(environment) {}
+
+    grpc::Status DescribeTables(grpc::ServerContext* context, const proto::DescribeTablesRequest* request,
+                                proto::DescribeTablesResponse* response) override;
+
+private:
+    QueryEnvironment& environment_;
 };
 
 }  // namespace splitplan

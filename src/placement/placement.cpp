@@ -9,7 +9,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
+#include "base/error.hpp"
 #include "placement/client_function_pullup.hpp"
 #include "placement/column_names.hpp"
 #include "placement/column_origins.hpp"
@@ -31,12 +33,30 @@
 #include "plan/plan_builder.hpp"
 #include "plan/portability.hpp"
 #include "plan/remote_table.hpp"
+#include "plan/validation/allow_list.hpp"
 
 namespace splitplan {
 namespace {
 
 using Plan = OperatorPointer;
 using enum duckdb::LogicalOperatorType;
+
+/// Throws UNSUPPORTED if remote rows reach an operator that is not known to return, store or compute on them. ANALYZE,
+/// for example, would download a table for nothing.
+void RequireAllowedConsumers(duckdb::LogicalOperator& plan) {
+    static const std::set kClientConsumers = {
+        LOGICAL_GET,          LOGICAL_INSERT,      LOGICAL_DELETE,       LOGICAL_UPDATE, LOGICAL_MERGE_INTO,
+        LOGICAL_CREATE_TABLE, LOGICAL_CREATE_TYPE, LOGICAL_COPY_TO_FILE, LOGICAL_EXPORT, LOGICAL_SET,
+        LOGICAL_EXPLAIN,      LOGICAL_PREPARE,     LOGICAL_EXECUTE};
+    VisitOperators(plan, [](duckdb::LogicalOperator& node) {
+        if (!IsAllowedOperator(node.type) && !kClientConsumers.contains(node.type) && ContainsRemoteTable(node)) {
+            throw Error(ErrorCode::kUnsupported,
+                        "{} cannot read a remote table, because it would download every row; the cluster maintains "
+                        "the statistics and storage of its tables itself",
+                        node.type == LOGICAL_VACUUM ? "ANALYZE or VACUUM" : node.GetName());
+        }
+    });
+}
 
 Plan MakeDistinctRows(Plan child) {
     auto distinct =
@@ -239,6 +259,7 @@ private:
 
 void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options,
                     const BridgeFactory& make_bridge) {
+    RequireAllowedConsumers(*plan);
     const PassRunner runner(binder.context);
     const auto run_pass = [&](std::string_view name, absl::FunctionRef<void()> run) {
         runner.RunPass(name, plan, run);

@@ -74,16 +74,17 @@ struct DownloadState final : duckdb::GlobalSourceState {
 class PhysicalBridgeDownload final : public duckdb::PhysicalOperator {
 public:
     PhysicalBridgeDownload(duckdb::PhysicalPlan& plan, const LogicalBridge& bridge,
-                           std::shared_ptr<RemoteFragment> fragment, const duckdb::PhysicalOperator& remote_description)
+                           std::shared_ptr<RemoteFragment> fragment, const duckdb::PhysicalOperator& remote_description,
+                           StatementSchemas schemas)
         : PhysicalOperator(plan, duckdb::PhysicalOperatorType::EXTENSION, bridge.types, bridge.estimated_cardinality),
           fragment_(std::move(fragment)),
           remote_description_(remote_description),
           kept_rows_(bridge.kept_rows),
           shares_pin_(bridge.shares_pin),
           has_recursion_(bridge.has_recursion),
-          has_unscanned_tables_(bridge.has_unscanned_tables) {}
+          schemas_(std::move(schemas)) {}
 
-    [[nodiscard]] bool HasUnscannedTables() const { return has_unscanned_tables_; }
+    [[nodiscard]] const StatementSchemas& GetSchemas() const { return schemas_; }
 
     [[nodiscard]] std::string GetName() const override { return "BRIDGE_DOWNLOAD"; }
 
@@ -179,14 +180,14 @@ private:
     std::shared_ptr<const KeptRows> kept_rows_;
     bool shares_pin_;
     bool has_recursion_;
-    bool has_unscanned_tables_;
+    StatementSchemas schemas_;
 };
 
 }  // namespace
 
-bool HasUnscannedTables(const duckdb::PhysicalOperator& node) {
+const StatementSchemas* GetStatementSchemas(const duckdb::PhysicalOperator& node) {
     const auto* download = dynamic_cast<const PhysicalBridgeDownload*>(&node);
-    return download != nullptr && download->HasUnscannedTables();
+    return download != nullptr ? &download->GetSchemas() : nullptr;
 }
 
 LogicalBridge::LogicalBridge(RemoteFragment fragment,
@@ -219,8 +220,12 @@ duckdb::PhysicalOperator& LogicalBridge::CreatePlan(duckdb::ClientContext& conte
         uploads.push_back(&planner.Make<PhysicalBridgeUpload>(context, planner.CreatePlan(*plan), *columns, sort_column,
                                                               cache_slots[uploads.size()]));
     }
-    auto& download =
-        planner.Make<PhysicalBridgeDownload>(*this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads));
+    StatementSchemas schemas{.has_unscanned_tables = has_unscanned_tables};
+    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+        schemas.by_catalog_name[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).GetBoundSchemas();
+    }
+    auto& download = planner.Make<PhysicalBridgeDownload>(
+        *this, fragment_, DescribeRemotePlan(planner, *fragment_->plan, uploads), std::move(schemas));
     for (auto* upload : uploads) {
         download.children.push_back(*upload);
         upload->Cast<PhysicalBridgeUpload>().SetProgressWeight(EstimateProgressRatio(*upload, *fragment_) *

@@ -4,6 +4,7 @@
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 
 #include "extension/bridge/kept_rows.hpp"
+#include "extension/catalog/remote_table_entry.hpp"
 #include "placement/remote_fragment.hpp"
 
 namespace splitplan {
@@ -37,7 +38,13 @@ private:
     std::shared_ptr<RemoteFragment> fragment_;
 };
 
-/// Returns true if `node` is the download of a LogicalBridge with has_unscanned_tables.
-bool HasUnscannedTables(const duckdb::PhysicalOperator& node);
+/// The schemas to which a statement was bound.
+struct StatementSchemas {
+    duckdb::case_insensitive_map_t<SchemaChecksums> by_catalog_name;
+    bool has_unscanned_tables = false;
+};
+
+/// Returns nullptr unless `node` is the download of a LogicalBridge.
+const StatementSchemas* GetStatementSchemas(const duckdb::PhysicalOperator& node);
 
 }  // namespace splitplan

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
+#include "extension/client/catalog_traffic.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/settings.hpp"
 #include "placement/anonymous_plan.hpp"
@@ -97,9 +98,9 @@ RemoteResult::RemoteResult(duckdb::ClientContext& context, const RemoteFragment&
       plan_(plan),
       uploads_(uploads),
       limited_download_(FindLimitedDownload(context, fragment, plan)),
-      query_(PrepareQuery(context, fragment, plan, uploads)),
-      catalog_round_trip_count_(RemoteTransaction::Get(context, fragment.catalog_name).TakeRoundTripCount()) {
+      query_(PrepareQuery(context, fragment, plan, uploads)) {
     chunk_.Initialize(context, plan.types);
+    CatalogTraffic::Get(context)->MoveCounts(catalog_statistics_);
 }
 
 duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready) {
@@ -130,9 +131,9 @@ duckdb::DataChunk* RemoteResult::ReadChunk(const std::function<void()>& on_ready
 }
 
 QueryStatistics RemoteResult::GetStatistics() const {
-    QueryStatistics statistics = query_.GetStatistics();
+    QueryStatistics statistics = catalog_statistics_;
+    statistics.AddCall(query_.GetStatistics());
     statistics.rows_downloaded = row_count_;
-    statistics.round_trip_count += catalog_round_trip_count_;
     return statistics;
 }
 
@@ -151,6 +152,7 @@ std::optional<std::string> RemoteResult::ReadBatch() {
             throw;
         }
     }
+    CatalogTraffic::Get(context_)->MoveCounts(catalog_statistics_);
     query_.ReplacePlan(SerializeRemotePlan(plan_, uploads_));
     return query_.ReadBatch();
 }

@@ -49,7 +49,7 @@ private:
     duckdb::DataChunk chunk_;
     uint64_t row_count_ = 0;
     uint64_t byte_count_ = 0;
-    uint64_t catalog_round_trip_count_;
+    QueryStatistics catalog_statistics_;  ///< Of the calls that bound the statement and pinned its snapshot.
 };
 
 }  // namespace splitplan

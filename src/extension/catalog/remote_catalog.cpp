@@ -8,10 +8,11 @@
 
 #include "base/error.hpp"
 #include "extension/catalog/attach_options.hpp"
-#include "extension/catalog/binder_errors.hpp"
 #include "extension/catalog/remote_schema_entry.hpp"
 #include "extension/catalog/remote_transaction.hpp"
+#include "extension/client/catalog_traffic.hpp"
 #include "extension/settings.hpp"
+#include "proto/schema.grpc.pb.h"
 
 namespace splitplan {
 namespace {
@@ -25,7 +26,9 @@ duckdb::unique_ptr<duckdb::Catalog> AttachWarehouse(duckdb::optional_ptr<duckdb:
                     name);
     }
     auto catalog = duckdb::make_uniq<RemoteCatalog>(database, ParseAttachOptions(context, info.path, options));
-    catalog->DescribeDatabase(context, {});
+    // The first query on a small warehouse then needs no further round trip.
+    constexpr uint64_t kPrefetchBytes = 16 << 10;
+    catalog->DescribeTables(context, {}, {}, kPrefetchBytes);
     return catalog;
 }
 
@@ -46,22 +49,69 @@ RemoteCatalog& RemoteCatalog::Get(duckdb::ClientContext& context, const std::str
     return *catalog;
 }
 
-std::pair<std::shared_ptr<const DatabaseSchema>, proto::Pin> RemoteCatalog::DescribeDatabase(
-    duckdb::ClientContext& context, proto::DescribeDatabaseRequest request) {
-    *request.mutable_session() = session_->DescribeClient();
-    const auto response = session_->Call(&proto::QueryService::Stub::DescribeDatabase, request, context.interrupted,
-                                         GetStatementTimeoutSeconds(context));
-    session_->RecordSnapshot(response.pin().snapshot().snapshot_id());
-    const auto at_snapshot_id = request.has_at_snapshot_id() ? std::optional(request.at_snapshot_id()) : std::nullopt;
-    auto schema = std::make_shared<const DatabaseSchema>(context, *schema_entry_, response, at_snapshot_id);
-    if (!at_snapshot_id) {
-        cached_schema_ = schema;
+std::shared_ptr<RemoteTableEntry> RemoteCatalog::FindCachedTable(const std::string& name) const {
+    const std::scoped_lock lock(mutex_);
+    const auto table = cached_tables_.find(name);
+    return table == cached_tables_.end() ? nullptr : table->second;
+}
+
+TableEntries RemoteCatalog::ListCachedTables() const {
+    const std::scoped_lock lock(mutex_);
+    return cached_tables_;
+}
+
+DescribedTables RemoteCatalog::DescribeTables(duckdb::ClientContext& context,
+                                              const proto::DescribeDatabaseRequest& database, const TableNames& names,
+                                              uint64_t prefetch_bytes) {
+    proto::DescribeTablesRequest request;
+    *request.mutable_database() = database;
+    *request.mutable_database()->mutable_session() = session_->DescribeClient();
+    request.set_prefetch_bytes(prefetch_bytes);
+    TableEntries known_tables;
+    TableEntries tables;
+    for (const std::string& name : names) {
+        tables[name] = nullptr;
+        if (const auto table = FindCachedTable(name)) {
+            known_tables[name] = table;
+        }
+        (*request.mutable_schema_checksums())[name] =
+            known_tables.contains(name) ? known_tables.at(name)->GetSchemaChecksum() : 0;
     }
-    return {std::move(schema), at_snapshot_id ? response.at_pin() : response.pin()};
+    auto description = session_->Call(&proto::SchemaService::Stub::DescribeTables, request, context.interrupted,
+                                      GetStatementTimeoutSeconds(context));
+    CatalogTraffic::Get(context)->RecordCall(request, description);
+    proto::DescribeDatabaseResponse& response = *description.mutable_database();
+    session_->RecordSnapshot(response.pin().snapshot().snapshot_id());
+    for (const proto::TableDescription& table : description.unchanged_tables()) {
+        proto::TableDescription& complete_table = *response.add_tables() = table;
+        *complete_table.mutable_schema() = known_tables.at(table.schema().name())->GetTableSchema();
+    }
+    const auto at_snapshot_id = database.has_at_snapshot_id() ? std::optional(database.at_snapshot_id()) : std::nullopt;
+    for (const proto::TableDescription& table : response.tables()) {
+        tables[table.schema().name()] =
+            std::make_shared<RemoteTableEntry>(context, *schema_entry_, table, at_snapshot_id);
+    }
+    if (at_snapshot_id) {
+        return {.tables = std::move(tables), .pin = response.at_pin()};
+    }
+    const std::scoped_lock lock(mutex_);
+    if (prefetch_bytes == kPrefetchAllTables) {
+        cached_tables_.clear();
+    }
+    for (const auto& [name, table] : tables) {
+        if (table) {
+            cached_tables_[name] = table;
+        } else {
+            cached_tables_.erase(name);
+        }
+    }
+    return {.tables = std::move(tables), .pin = response.pin()};
 }
 
 duckdb::optional_idx RemoteCatalog::GetCatalogVersion(duckdb::ClientContext& context) {
-    return CallWithDuckDbErrors([&] { return RemoteTransaction::Get(context, *this).GetSchemaVersion(context); });
+    // Without a version, DuckDB binds a prepared statement again for each execution. HasUncheckedSchemas compares the
+    // schemas, table by table.
+    return RemoteTransaction::Get(context, *this).HasResolvedTime() ? duckdb::optional_idx() : duckdb::optional_idx(0);
 }
 
 duckdb::optional_ptr<duckdb::SchemaCatalogEntry> RemoteCatalog::LookupSchema(duckdb::CatalogTransaction transaction,

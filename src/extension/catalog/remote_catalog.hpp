@@ -4,15 +4,24 @@
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/planner/logical_operator.hpp>
 
-#include <atomic>
+#include <limits>
 #include <memory>
+#include <mutex>
 
-#include "extension/catalog/database_schema.hpp"
+#include "extension/catalog/remote_table_entry.hpp"
 #include "extension/client/remote_session.hpp"
 
 namespace splitplan {
 
-/// Holds the session and the table schemas that were read last. Thread-safe.
+/// The prefetch_bytes that selects every table.
+inline constexpr uint64_t kPrefetchAllTables = std::numeric_limits<uint64_t>::max();
+
+struct DescribedTables {
+    TableEntries tables;
+    proto::Pin pin;  ///< The at_pin if the request has an at_snapshot_id.
+};
+
+/// Holds the session, and the entry that was read last for each table that it has used. Thread-safe.
 class RemoteCatalog final : public duckdb::Catalog {
 public:
     RemoteCatalog(duckdb::AttachedDatabase& database, const ClientOptions& options);
@@ -21,10 +30,13 @@ public:
     static RemoteCatalog& Get(duckdb::ClientContext& context, const std::string& name);
 
     [[nodiscard]] const std::shared_ptr<RemoteSession>& GetSession() const { return session_; }
-    [[nodiscard]] std::shared_ptr<const DatabaseSchema> GetCachedSchema() const { return cached_schema_; }
-    /// Reads the schemas from the cluster, and caches them unless `request` has an at_snapshot_id.
-    std::pair<std::shared_ptr<const DatabaseSchema>, proto::Pin> DescribeDatabase(
-        duckdb::ClientContext& context, proto::DescribeDatabaseRequest request);
+    /// Returns nullptr if the table is not cached.
+    [[nodiscard]] std::shared_ptr<RemoteTableEntry> FindCachedTable(const std::string& name) const;
+    [[nodiscard]] TableEntries ListCachedTables() const;
+    /// Reads the tables `names` from the cluster, and others up to `prefetch_bytes`. The cluster sends only the schemas
+    /// of `names` that differ from the cached ones. Updates the cache unless `database` has an at_snapshot_id.
+    DescribedTables DescribeTables(duckdb::ClientContext& context, const proto::DescribeDatabaseRequest& database,
+                                   const TableNames& names, uint64_t prefetch_bytes = 0);
 
     using Catalog::Initialize;
     void Initialize(bool load_builtin) override {}
@@ -78,7 +90,8 @@ private:
     std::string endpoints_;
     std::shared_ptr<RemoteSession> session_;
     std::unique_ptr<duckdb::SchemaCatalogEntry> schema_entry_;
-    std::atomic<std::shared_ptr<const DatabaseSchema>> cached_schema_;
+    mutable std::mutex mutex_;
+    TableEntries cached_tables_;  ///< Has no null entry.
 };
 
 /// Enables ATTACH 'splitplan:host:port' in `database`.

@@ -53,14 +53,15 @@ public:
     void Scan(duckdb::ClientContext& context, duckdb::CatalogType type,
               const std::function<void(CatalogEntry&)>& callback) override {
         if (type == duckdb::CatalogType::TABLE_ENTRY) {
-            CallWithDuckDbErrors(
-                [&] { RemoteTransaction::Get(context, catalog).GetCurrentSchema(context).ScanTables(callback); });
+            CallWithDuckDbErrors([&] { RemoteTransaction::Get(context, catalog).ScanTables(context, callback); });
         }
     }
 
     void Scan(duckdb::CatalogType type, const std::function<void(CatalogEntry&)>& callback) override {
         if (type == duckdb::CatalogType::TABLE_ENTRY) {
-            catalog.Cast<RemoteCatalog>().GetCachedSchema()->ScanTables(callback);
+            for (const auto& [table_name, table] : catalog.Cast<RemoteCatalog>().ListCachedTables()) {
+                callback(*table);
+            }
         }
     }
 

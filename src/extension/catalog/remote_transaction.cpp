@@ -2,6 +2,7 @@
 
 #include <duckdb/main/attached_database.hpp>
 
+#include "extension/client/catalog_traffic.hpp"
 #include "extension/connection_state.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/settings.hpp"
@@ -45,9 +46,7 @@ private:
 }  // namespace
 
 RemoteTransaction::RemoteTransaction(duckdb::TransactionManager& manager, duckdb::ClientContext& context)
-    : Transaction(manager, context),
-      catalog_(manager.GetDB().GetCatalog().Cast<RemoteCatalog>()),
-      cached_schema_(catalog_.GetCachedSchema()) {}
+    : Transaction(manager, context), catalog_(manager.GetDB().GetCatalog().Cast<RemoteCatalog>()) {}
 
 RemoteTransaction& RemoteTransaction::Get(duckdb::ClientContext& context, duckdb::Catalog& catalog) {
     return Transaction::Get(context, catalog).Cast<RemoteTransaction>();
@@ -62,26 +61,35 @@ duckdb::TableCatalogEntry* RemoteTransaction::FindTable(duckdb::ClientContext& c
     EqualParameters::Get(context)->InterruptBinding();
     const std::scoped_lock lock(mutex_);
     if (at_snapshot_id) {
-        return PinPastSnapshot(context, *at_snapshot_id).FindTable(name);
+        return PinPastSnapshot(context, *at_snapshot_id, {name}).at(name).get();
     }
     // If the warehouse is on the search path, DuckDB looks every file name up as a table first. That is not the use of
     // the warehouse with which a BEGIN block takes its pin.
-    if (!pin_ && !context.transaction.IsAutoCommit() && name.find('.') != std::string::npos) {
-        ++round_trip_count_;
-        if (catalog_.DescribeDatabase(context, {}).first->FindTable(name) == nullptr) {
-            return nullptr;
-        }
+    if (!pin_ && !context.transaction.IsAutoCommit() && name.find('.') != std::string::npos &&
+        !catalog_.DescribeTables(context, {}, {name}).tables.at(name)) {
+        return nullptr;
     }
+    used_table_names_.insert(name);
     PinMultipleStatements(context);
     const auto state = ConnectionState::Get(context);
-    auto* table = !current_schema_ && state->CanRebind() ? cached_schema_->FindTable(name) : nullptr;
-    if (table != nullptr) {
-        unverified_table_names_.insert(name);
-    } else {
-        table = GetCurrentSchema(context).FindTable(name);
+    const bool can_verify_later = !pin_ && state->CanRebind();
+    std::shared_ptr<RemoteTableEntry> table;
+    if (can_verify_later && unverified_tables_.contains(name)) {
+        table = unverified_tables_.at(name);
+    } else if (can_verify_later && !current_tables_.contains(name)) {
+        table = catalog_.FindCachedTable(name);
     }
-    state->remote_lookup_count += table != nullptr ? 1 : 0;
-    return table;
+    table = table ? table : FindCurrentTable(context, name);
+    if (!table) {
+        return nullptr;
+    }
+    if (can_verify_later) {
+        unverified_tables_[name] = table;
+    }
+    bound_schemas_[name] = table->GetSchemaChecksum();
+    returned_entries_.insert(table);
+    ++state->remote_lookup_count;
+    return table.get();
 }
 
 uint64_t RemoteTransaction::FindSnapshotId(duckdb::ClientContext& context, int64_t time_microseconds) {
@@ -96,76 +104,116 @@ uint64_t RemoteTransaction::FindSnapshotId(duckdb::ClientContext& context, int64
         const auto snapshot = session.Call(&proto::QueryService::Stub::FindSnapshot, request, context.interrupted,
                                            GetStatementTimeoutSeconds(context));
         snapshot_ids_by_time_[time_microseconds] = snapshot.snapshot_id();
-        ++round_trip_count_;
+        CatalogTraffic::Get(context)->RecordCall(request, snapshot);
     }
     return snapshot_ids_by_time_.at(time_microseconds);
 }
 
 void RemoteTransaction::PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan) {
     if (const auto* scan = dynamic_cast<const LogicalRemoteScan*>(&remote_plan); scan && scan->at_snapshot_id) {
-        PinPastSnapshot(context, *scan->at_snapshot_id);
+        PinPastSnapshot(context, *scan->at_snapshot_id, {});
     }
     for (const auto& child : remote_plan.children) {
         PinPastSnapshots(context, *child);
     }
 }
 
-const DatabaseSchema& RemoteTransaction::PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id) {
+const TableEntries& RemoteTransaction::PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id,
+                                                       const TableNames& table_names) {
     const std::scoped_lock lock(mutex_);
-    auto& schema = schemas_by_snapshot_id_[snapshot_id];
-    if (!schema) {
-        proto::DescribeDatabaseRequest request;
-        *request.mutable_snapshot() = GetSnapshotSelector(context);
-        request.set_at_snapshot_id(snapshot_id);
-        request.set_retain_at_pin(!past_pin_lease_ || snapshot_id < past_pin_lease_->GetPin().snapshot().snapshot_id());
-        auto [past_schema, pin] = catalog_.DescribeDatabase(context, request);
-        ++round_trip_count_;
-        if (request.retain_at_pin()) {
-            past_pin_lease_ = std::make_unique<PinLease>(catalog_.GetSession(), std::move(pin));
+    const auto known = tables_by_snapshot_id_.find(snapshot_id);
+    if (known != tables_by_snapshot_id_.end() &&
+        std::ranges::all_of(table_names, [&](const std::string& name) { return known->second.contains(name); })) {
+        return known->second;
+    }
+    proto::DescribeDatabaseRequest request;
+    *request.mutable_snapshot() = GetSnapshotSelector(context);
+    request.set_at_snapshot_id(snapshot_id);
+    request.set_retain_at_pin(!past_pin_lease_ || snapshot_id < past_pin_lease_->GetPin().snapshot().snapshot_id());
+    auto [tables, pin] = catalog_.DescribeTables(context, request, table_names);
+    if (request.retain_at_pin()) {
+        past_pin_lease_ = std::make_unique<PinLease>(catalog_.GetSession(), std::move(pin));
+    }
+    TableEntries& past_tables = tables_by_snapshot_id_[snapshot_id];
+    past_tables.merge(tables);
+    return past_tables;
+}
+
+TableNames RemoteTransaction::ListUnreadTables() const {
+    TableNames names(used_table_names_.begin(), used_table_names_.end());
+    std::erase_if(names, [&](const std::string& name) { return current_tables_.contains(name); });
+    return names;
+}
+
+std::shared_ptr<RemoteTableEntry> RemoteTransaction::FindCurrentTable(duckdb::ClientContext& context,
+                                                                      const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    used_table_names_.insert(name);
+    proto::DescribeDatabaseRequest request;
+    *request.mutable_snapshot() = GetSnapshotSelector(context);
+    if (!has_all_tables_ && !current_tables_.contains(name)) {
+        current_tables_.merge(catalog_.DescribeTables(context, request, ListUnreadTables()).tables);
+    }
+    return current_tables_[name];
+}
+
+void RemoteTransaction::ScanTables(duckdb::ClientContext& context,
+                                   const std::function<void(duckdb::CatalogEntry&)>& callback) {
+    const std::scoped_lock lock(mutex_);
+    proto::DescribeDatabaseRequest request;
+    *request.mutable_snapshot() = GetSnapshotSelector(context);
+    if (!has_all_tables_) {
+        current_tables_ = catalog_.DescribeTables(context, request, {}, kPrefetchAllTables).tables;
+        has_all_tables_ = true;
+    }
+    for (const auto& [name, table] : TableEntries(current_tables_)) {
+        if (table) {
+            returned_entries_.insert(table);
+            callback(*table);
         }
-        schema = std::move(past_schema);
     }
-    return *schema;
 }
 
-const DatabaseSchema& RemoteTransaction::GetCurrentSchema(duckdb::ClientContext& context) {
+bool RemoteTransaction::HasResolvedTime() {
     const std::scoped_lock lock(mutex_);
-    PinMultipleStatements(context);
-    if (!current_schema_) {
-        current_schema_ = catalog_.DescribeDatabase(context, {}).first;
-        ++round_trip_count_;
-    }
-    return *current_schema_;
+    return !snapshot_ids_by_time_.empty();
 }
 
-duckdb::optional_idx RemoteTransaction::GetSchemaVersion(duckdb::ClientContext& context) {
+SchemaChecksums RemoteTransaction::GetBoundSchemas() {
     const std::scoped_lock lock(mutex_);
-    PinMultipleStatements(context);
-    if (!snapshot_ids_by_time_.empty()) {
-        return {};
+    return bound_schemas_;
+}
+
+bool RemoteTransaction::MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, checksum] : schemas) {
+        used_table_names_.insert(name);
     }
-    return (current_schema_ && unverified_table_names_.empty() ? current_schema_ : cached_schema_)->GetVersion();
+    if (needs_pin) {
+        RetainPin(context);
+    }
+    PinMultipleStatements(context);
+    return std::ranges::all_of(schemas, [&](const auto& schema) {
+        const auto table = pin_ ? FindCurrentTable(context, schema.first) : catalog_.FindCachedTable(schema.first);
+        return table && table->GetSchemaChecksum() == schema.second;
+    });
 }
 
 bool RemoteTransaction::VerifyCachedSchema(duckdb::ClientContext& context) {
     const std::scoped_lock lock(mutex_);
-    return std::ranges::all_of(std::exchange(unverified_table_names_, {}), [&](const std::string& name) {
-        const auto* schema = GetCurrentSchema(context).FindTableSchema(name);
-        return schema != nullptr &&
-               schema->SerializeAsString() == cached_schema_->FindTableSchema(name)->SerializeAsString();
+    return std::ranges::all_of(std::exchange(unverified_tables_, {}), [&](const auto& entry) {
+        const auto table = FindCurrentTable(context, entry.first);
+        return table && table->GetSchemaChecksum() == entry.second->GetSchemaChecksum();
     });
 }
 
 void RemoteTransaction::RetainPin(duckdb::ClientContext& context) {
     const std::scoped_lock lock(mutex_);
-    if (pin_) {
-        return;
-    }
-    pin_ = StatementPins::Get(context)->RetainPin(context, catalog_);
-    ++round_trip_count_;
-    // A bound statement can still refer to the entries of an earlier schema.
-    if (!current_schema_) {
-        current_schema_ = pin_->schema;
+    if (!pin_) {
+        pin_ = StatementPins::Get(context)->RetainPin(context, catalog_,
+                                                      {used_table_names_.begin(), used_table_names_.end()});
+        current_tables_ = pin_->tables;
+        has_all_tables_ = false;
     }
 }
 
@@ -197,7 +245,8 @@ void RemoteTransaction::ReleasePinsOnInterrupt(duckdb::ClientContext& context) {
 void RemoteTransaction::ForgetPin() {
     const std::scoped_lock lock(mutex_);
     pin_.reset();
-    current_schema_.reset();
+    current_tables_.clear();
+    has_all_tables_ = false;
 }
 
 proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientContext& context) {
@@ -208,11 +257,6 @@ proto::SnapshotSelector RemoteTransaction::GetSnapshotSelector(duckdb::ClientCon
         *selector.mutable_pin() = pin_->lease.GetPin();
     }
     return selector;
-}
-
-uint64_t RemoteTransaction::TakeRoundTripCount() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(round_trip_count_, 0);
 }
 
 void RemoteTransaction::PinMultipleStatements(duckdb::ClientContext& context) {

@@ -14,7 +14,8 @@
 namespace splitplan {
 
 /// A BEGIN block or a PIVOT pins the head when it first uses the warehouse, and binds to that snapshot's schemas. Any
-/// other statement binds to cached schemas, and its Execute call both pins the head and checks them. Thread-safe.
+/// other statement binds to cached schemas, and its Execute call both pins the head and checks them. Only ScanTables
+/// reads the schema of a table that no statement names. Thread-safe.
 class RemoteTransaction final : public duckdb::Transaction {
 public:
     RemoteTransaction(duckdb::TransactionManager& manager, duckdb::ClientContext& context);
@@ -29,11 +30,15 @@ public:
     uint64_t FindSnapshotId(duckdb::ClientContext& context, int64_t time_microseconds);
     /// Pins the snapshots of the AT clauses of `remote_plan`, which an earlier transaction can have bound.
     void PinPastSnapshots(duckdb::ClientContext& context, const duckdb::LogicalOperator& remote_plan);
-    /// Returns schemas that were read from the cluster after the transaction began.
-    const DatabaseSchema& GetCurrentSchema(duckdb::ClientContext& context);
-    /// Returns the version of the schemas that a statement would be bound to. Once a time has been resolved, it returns
-    /// none, so that DuckDB binds a prepared statement again for each execution.
-    duckdb::optional_idx GetSchemaVersion(duckdb::ClientContext& context);
+    /// Like FindTable, but returns an entry that was read from the cluster after the transaction began.
+    std::shared_ptr<RemoteTableEntry> FindCurrentTable(duckdb::ClientContext& context, const std::string& name);
+    void ScanTables(duckdb::ClientContext& context, const std::function<void(duckdb::CatalogEntry&)>& callback);
+    /// Returns true once FindSnapshotId has been called.
+    bool HasResolvedTime();
+    /// Returns the schemas to which FindTable has bound tables without an AT clause.
+    SchemaChecksums GetBoundSchemas();
+    /// Returns true if a statement would now be bound to `schemas`. With `needs_pin`, it calls RetainPin first.
+    bool MatchesSchemas(duckdb::ClientContext& context, const SchemaChecksums& schemas, bool needs_pin);
     /// Returns false if FindTable has, since the last call, used cached schemas that differ from the current ones.
     bool VerifyCachedSchema(duckdb::ClientContext& context);
 
@@ -44,15 +49,17 @@ public:
     /// Releases the present pins when the running statement is interrupted, unless a BEGIN block holds them. DuckDB
     /// ends such a statement only at the next call on the connection.
     void ReleasePinsOnInterrupt(duckdb::ClientContext& context);
-    /// Makes RetainPin ask StatementPins again. No bound plan may exist, because it invalidates the table entries.
+    /// Makes RetainPin ask StatementPins again. No bound plan may exist, because it could read another snapshot.
     void ForgetPin();
     proto::SnapshotSelector GetSnapshotSelector(duckdb::ClientContext& context);
-    /// Returns the number of calls to the cluster since the last call.
-    uint64_t TakeRoundTripCount();
 
 private:
-    /// Keeps `snapshot_id` from garbage collection until the transaction ends, and returns its schemas.
-    const DatabaseSchema& PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id);
+    /// Keeps `snapshot_id` from garbage collection until the transaction ends, and returns its tables, which include
+    /// `table_names`.
+    const TableEntries& PinPastSnapshot(duckdb::ClientContext& context, uint64_t snapshot_id,
+                                        const TableNames& table_names);
+    /// Returns the used_table_names_ that current_tables_ lacks.
+    TableNames ListUnreadTables() const;
     /// Calls RetainPin in a BEGIN block or a PIVOT.
     void PinMultipleStatements(duckdb::ClientContext& context);
 
@@ -61,12 +68,14 @@ private:
     std::shared_ptr<const PinnedSchema> pin_;
     std::unique_ptr<PinLease> past_pin_lease_;  ///< Of the oldest AT clause. A pin protects all later snapshots.
     std::set<std::string> watched_pin_ids_;
-    std::shared_ptr<const DatabaseSchema> cached_schema_;
-    std::set<std::string> unverified_table_names_;  ///< FindTable has returned their cached schemas.
-    std::shared_ptr<const DatabaseSchema> current_schema_;
-    std::map<uint64_t, std::shared_ptr<const DatabaseSchema>> schemas_by_snapshot_id_;
+    duckdb::case_insensitive_set_t used_table_names_;  ///< One call reads all that are not in current_tables_.
+    TableEntries current_tables_;                      ///< Read in this transaction, and under pin_ if it is set.
+    bool has_all_tables_ = false;                      ///< current_tables_ is complete.
+    TableEntries unverified_tables_;                   ///< FindTable has returned these without a pin.
+    SchemaChecksums bound_schemas_;
+    std::set<std::shared_ptr<RemoteTableEntry>> returned_entries_;  ///< A bound statement can refer to them.
+    std::map<uint64_t, TableEntries> tables_by_snapshot_id_;
     std::map<int64_t, uint64_t> snapshot_ids_by_time_;
-    uint64_t round_trip_count_ = 0;
 };
 
 duckdb::unique_ptr<duckdb::TransactionManager> MakeRemoteTransactionManager(duckdb::AttachedDatabase& database);

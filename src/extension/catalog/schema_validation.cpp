@@ -127,7 +127,14 @@ bool ContainsOperator(const duckdb::PhysicalOperator& plan, bool (*predicate)(co
            });
 }
 
-bool IsDownload(const duckdb::PhysicalOperator& node) { return node.GetName() == "BRIDGE_DOWNLOAD"; }
+/// Returns nullptr if `plan` has no download.
+const StatementSchemas* FindStatementSchemas(const duckdb::PhysicalOperator& plan) {
+    const StatementSchemas* schemas = GetStatementSchemas(plan);
+    for (const duckdb::PhysicalOperator& child : plan.GetChildren()) {
+        schemas = schemas != nullptr ? schemas : FindStatementSchemas(child);
+    }
+    return schemas;
+}
 
 /// These functions keep a reference to a table's catalog entry without registering its database. The entry of a remote
 /// table is valid only in the transaction that bound it.
@@ -165,14 +172,16 @@ bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStateme
         return false;
     }
     const duckdb::PhysicalOperator& plan = statement.physical_plan->Root();
+    const StatementSchemas* schemas = FindStatementSchemas(plan);
     const auto is_unchecked = [&](const auto& database) {
         auto* catalog = dynamic_cast<RemoteCatalog*>(duckdb::Catalog::GetCatalogEntry(context, database.first).get());
-        if (catalog == nullptr || !ContainsOperator(plan, HasUnscannedTables)) {
-            return catalog != nullptr && !ContainsOperator(plan, IsDownload);
+        if (catalog == nullptr) {
+            return false;
         }
-        auto& transaction = RemoteTransaction::Get(context, *catalog);
-        transaction.RetainPin(context);
-        return !(transaction.GetSchemaVersion(context) == database.second.catalog_version);
+        return schemas == nullptr || !schemas->by_catalog_name.contains(database.first) ||
+               !RemoteTransaction::Get(context, *catalog)
+                    .MatchesSchemas(context, schemas->by_catalog_name.at(database.first),
+                                    schemas->has_unscanned_tables);
     };
     return ContainsOperator(plan, HoldsCatalogEntry) ||
            std::ranges::any_of(statement.properties.read_databases, is_unchecked);
@@ -180,7 +189,7 @@ bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStateme
 
 bool TryRebindScans(duckdb::ClientContext& context, const RemoteFragment& fragment,
                     duckdb::LogicalOperator& remote_plan) {
-    const auto& database = RemoteTransaction::Get(context, fragment.catalog_name).GetCurrentSchema(context);
+    auto& transaction = RemoteTransaction::Get(context, fragment.catalog_name);
     SchemaComparison comparison(context, fragment);
     std::vector<LogicalRemoteScan*> scans;
     VisitOperators(remote_plan, [&](duckdb::LogicalOperator& node) {
@@ -190,14 +199,14 @@ bool TryRebindScans(duckdb::ClientContext& context, const RemoteFragment& fragme
         }
     });
     const auto is_compatible = [&](const LogicalRemoteScan* scan) {
-        const auto* schema = database.FindTableSchema(scan->table.name());
-        return schema != nullptr && comparison.HasSameMeaning(*scan, *schema);
+        const auto table = transaction.FindCurrentTable(context, scan->table.name());
+        return table && comparison.HasSameMeaning(*scan, table->GetTableSchema());
     };
     if (!std::ranges::all_of(scans, is_compatible)) {
         return false;
     }
     for (auto* scan : scans) {
-        ReplaceSchema(*scan, *database.FindTableSchema(scan->table.name()));
+        ReplaceSchema(*scan, transaction.FindCurrentTable(context, scan->table.name())->GetTableSchema());
     }
     return true;
 }

@@ -17,7 +17,8 @@ void RequireCurrentSchemas(duckdb::ClientContext& context);
 /// Makes the running statement read the snapshot whose schemas it checks, in every warehouse that it has used.
 void PinOpenWarehouses(duckdb::ClientContext& context);
 
-/// Returns true if `statement` can depend on an outdated schema that no coordinator would check, as with DESCRIBE.
+/// Returns true if `statement` was bound to a schema that is known to be outdated, or can depend on one that no
+/// coordinator would check, as with DESCRIBE.
 bool HasUncheckedSchemas(duckdb::ClientContext& context, duckdb::PreparedStatementData& statement);
 
 /// Rebinds the scans of `remote_plan` to the current schemas of the warehouse of `fragment`, after a coordinator has

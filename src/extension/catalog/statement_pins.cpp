@@ -7,7 +7,9 @@
 #include <duckdb/planner/operator/logical_create.hpp>
 
 #include "base/error.hpp"
+#include "extension/client/catalog_traffic.hpp"
 #include "extension/settings.hpp"
+#include "proto/schema.grpc.pb.h"
 
 namespace splitplan {
 namespace {
@@ -19,12 +21,13 @@ bool IsPivotEnum(const duckdb::CreateInfo& info) {
 
 /// Returns true if the database of `session` has a snapshot with the id and the manifest digest of `snapshot`.
 bool HasSnapshot(duckdb::ClientContext& context, RemoteSession& session, const proto::SnapshotReference& snapshot) {
-    proto::DescribeDatabaseRequest request;
-    *request.mutable_session() = session.DescribeClient();
-    *request.mutable_snapshot()->mutable_pin()->mutable_snapshot() = snapshot;
+    proto::DescribeTablesRequest request;
+    *request.mutable_database()->mutable_session() = session.DescribeClient();
+    *request.mutable_database()->mutable_snapshot()->mutable_pin()->mutable_snapshot() = snapshot;
     try {
-        session.Call(&proto::QueryService::Stub::DescribeDatabase, request, context.interrupted,
-                     GetStatementTimeoutSeconds(context));
+        const auto response = session.Call(&proto::SchemaService::Stub::DescribeTables, request, context.interrupted,
+                                           GetStatementTimeoutSeconds(context));
+        CatalogTraffic::Get(context)->RecordCall(request, response);
         return true;
     } catch (const Error& error) {
         if (error.GetCode() != ErrorCode::kSnapshotExpired) {
@@ -36,14 +39,14 @@ bool HasSnapshot(duckdb::ClientContext& context, RemoteSession& session, const p
 
 /// Pins the head if `snapshot` is null.
 std::shared_ptr<const PinnedSchema> CreatePin(duckdb::ClientContext& context, RemoteCatalog& catalog,
-                                              const proto::SnapshotReference* snapshot) {
+                                              const proto::SnapshotReference* snapshot, const TableNames& table_names) {
     proto::DescribeDatabaseRequest request;
     request.mutable_snapshot()->set_retain_pin(true);
     if (snapshot != nullptr) {
         *request.mutable_snapshot()->mutable_pin()->mutable_snapshot() = *snapshot;
     }
-    auto [schema, pin] = catalog.DescribeDatabase(context, request);
-    return std::make_shared<const PinnedSchema>(catalog.GetSession(), std::move(schema), std::move(pin));
+    return std::make_shared<const PinnedSchema>(catalog.GetSession(),
+                                                catalog.DescribeTables(context, request, table_names));
 }
 
 }  // namespace
@@ -62,18 +65,19 @@ duckdb::shared_ptr<StatementPins> StatementPins::Get(duckdb::ClientContext& cont
     return context.registered_state->GetOrCreate<StatementPins>("splitplan_pins");
 }
 
-std::shared_ptr<const PinnedSchema> StatementPins::RetainPin(duckdb::ClientContext& context, RemoteCatalog& catalog) {
+std::shared_ptr<const PinnedSchema> StatementPins::RetainPin(duckdb::ClientContext& context, RemoteCatalog& catalog,
+                                                             const TableNames& table_names) {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = pins_.find(catalog.GetSession().get()); entry != pins_.end()) {
         return entry->second;
     }
-    auto pinned = CreatePin(context, catalog, nullptr);
+    auto pinned = CreatePin(context, catalog, nullptr, table_names);
     // An attachment that knows a commit after its own pin is of the same database. A restored copy knows none.
     const proto::SnapshotReference head = pinned->lease.GetPin().snapshot();
     for (const auto& [session, other] : pins_) {
         const auto& earlier_snapshot = other->lease.GetPin().snapshot();
         if (earlier_snapshot.snapshot_id() < head.snapshot_id() && HasSnapshot(context, *session, head)) {
-            pinned = CreatePin(context, catalog, &earlier_snapshot);
+            pinned = CreatePin(context, catalog, &earlier_snapshot, table_names);
             break;
         }
     }
@@ -90,7 +94,7 @@ void StatementPins::ReplacePins(duckdb::ClientContext& context, const SnapshotsB
     pins_.clear();
     for (const auto& [catalog_name, snapshot] : snapshots) {
         RemoteCatalog& catalog = RemoteCatalog::Get(context, catalog_name);
-        pins_[catalog.GetSession().get()] = CreatePin(context, catalog, &snapshot);
+        pins_[catalog.GetSession().get()] = CreatePin(context, catalog, &snapshot, {});
     }
 }
 

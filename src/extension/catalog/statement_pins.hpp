@@ -13,11 +13,10 @@
 namespace splitplan {
 
 struct PinnedSchema {
-    PinnedSchema(std::shared_ptr<RemoteSession> session, std::shared_ptr<const DatabaseSchema> pinned_schema,
-                 proto::Pin pin)
-        : schema(std::move(pinned_schema)), lease(std::move(session), std::move(pin)) {}
+    PinnedSchema(std::shared_ptr<RemoteSession> session, DescribedTables description)
+        : tables(std::move(description.tables)), lease(std::move(session), std::move(description.pin)) {}
 
-    std::shared_ptr<const DatabaseSchema> schema;
+    TableEntries tables;  ///< Those that were read by the call that created the pin.
     mutable PinLease lease;
 };
 
@@ -33,8 +32,9 @@ class StatementPins final : public duckdb::ClientContextState {
 public:
     static duckdb::shared_ptr<StatementPins> Get(duckdb::ClientContext& context);
 
-    /// Returns the pin of `catalog`, and creates it if there is none. Thread-safe.
-    std::shared_ptr<const PinnedSchema> RetainPin(duckdb::ClientContext& context, RemoteCatalog& catalog);
+    /// Returns the pin of `catalog`, and creates it if there is none. That call also reads `table_names`. Thread-safe.
+    std::shared_ptr<const PinnedSchema> RetainPin(duckdb::ClientContext& context, RemoteCatalog& catalog,
+                                                  const TableNames& table_names);
     /// Returns true if the transaction runs a part of a PIVOT, so that it must bind and read under a pin.
     [[nodiscard]] bool IsInPivot() const { return creates_pivot_enum_ || follows_pivot_enum_; }
     [[nodiscard]] bool FollowsPivotEnum() const { return follows_pivot_enum_; }

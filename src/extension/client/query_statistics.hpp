@@ -10,6 +10,9 @@
 
 namespace splitplan {
 
+/// The size of the prefix of a gRPC message.
+inline constexpr uint64_t kMessageHeaderBytes = 5;
+
 struct QueryStatistics {
     std::string query_id;
     std::optional<uint64_t> snapshot_id;  ///< Unset if the statement failed before it had a snapshot.

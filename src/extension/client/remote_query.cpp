@@ -13,7 +13,6 @@
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kMessageHeaderBytes = 5;
 /// Bounds the number of coordinators that one query can crash, and the number of times that it repeats its work.
 constexpr uint32_t kMaxSentPlanCount = 8;
 constexpr uint64_t kMinUploadMessageBytes = 256 << 10;
