@@ -90,3 +90,17 @@ The machine has no hardware counters, and under load the CPU time of one 2 GB sc
 interval of about 8% on each side. Cachegrind's instruction counts are not affected by load. With one thread and the
 extension loaded, a 105 MB file took 3.44 billion instructions against DuckDB's 3.58 billion, after subtracting the
 start-up of 0.43 and 0.11 billion.
+
+## CSV and JSON without the shell
+
+The shell prints nothing for an empty JSON result and cuts text at `chr(0)`. We printed a marker before each result and rewrote the shell's
+output, which every dot command that prints or redirects could defeat.
+
+| Option | Outcome |
+|---|---|
+| Recognize more dot commands | Tried twice. Each fix left further cases |
+| Wrap each query in `COPY ... TO '/dev/stdout'` | Not built: it cannot take `EXECUTE` or `RETURNING`, and changes the text of nested values |
+| A program that links only DuckDB, runs the script and writes the results | Chosen. It loads the same small extension, so the warehouse is still deferred. Dot commands are refused |
+
+Its output equals the shell's byte for byte in a test of 19 kinds of value. The exceptions are `chr(0)`, the banner of `EXPLAIN`, and
+a decimal such as `.50`, which was not valid JSON.

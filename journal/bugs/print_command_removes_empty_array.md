@@ -6,6 +6,6 @@
 
 **Cause.** `splitplan sql` takes any output between two markers for the first query's result. `.open` replaces the connection that prints the markers.
 
-**Fix.** None was tried. The output is then that of DuckDB's shell.
+**Fix.** `--format csv` and `json` no longer use the shell; see [shell-startup.md](../shell-startup.md#csv-and-json-without-the-shell).
 
-**Test.** `tests/cli/test_print_command_keeps_empty_array.py`
+**Test.** `tests/cli/test_csv_and_json_output.py`

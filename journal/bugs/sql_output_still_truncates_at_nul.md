@@ -7,6 +7,8 @@ or after `PRAGMA disable_optimizer`. Conversely, `.mode duckbox` under `--format
 
 **Cause.** The check is an optimizer extension that examines values, and it knows `--format` but not the shell's current mode.
 
-**Open.** No further fix was tried. An extension cannot read the stock shell's mode.
+**Fix.** `--format csv` and `json` no longer use the shell; see [shell-startup.md](../shell-startup.md#csv-and-json-without-the-shell).
+
+**Open.** `.mode csv` under `--format table`, and a column name in the interactive shell. An extension cannot read the stock shell's mode.
 
 **Test.** `tests/cli/test_sql_output_formats_keep_nul.py`

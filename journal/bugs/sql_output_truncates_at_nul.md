@@ -11,4 +11,6 @@ so it cannot be made to print the value; `COPY` does.
 
 **Cost.** One `memchr` for each printed text.
 
-**Test.** `tests/cli/test_sql_output_keeps_nul.py`
+**Later fix.** `--format csv` and `json` no longer use the shell; see [shell-startup.md](../shell-startup.md#csv-and-json-without-the-shell).
+
+**Test.** `tests/cli/test_csv_and_json_output.py`

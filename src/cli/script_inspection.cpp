@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
-#include <sstream>
 
 namespace splitplan {
 namespace {
@@ -15,10 +14,6 @@ constexpr auto kWarehouseReferences = std::to_array<std::string_view>(
      " lock_configuration ", " enable_external_access ", " disabled_filesystems ", " allow_unsigned_extensions ",
      // The shell accepts abbreviations of its commands .read, .cd, .open and .safe_mode.
      ".re", ".cd", ".op", ".sa"});
-
-constexpr auto kOutputCommands =
-    std::to_array<std::string_view>({".once", ".output", ".excel", ".mode", ".read", ".import", ".dump", ".schema",
-                                     ".fullschema", ".tables", ".indexes", ".indices", ".databases"});
 
 /// Converts to lowercase, and separates words with one space. Keeps a colon, and a dot at the start of a line.
 std::string NormalizeScript(const std::string& script) {
@@ -41,18 +36,6 @@ bool CanDeferWarehouse(const std::string& script) {
     const auto is_in_script = [&](std::string_view text) { return words.find(text) != std::string::npos; };
     return std::ranges::any_of(kTableKeywords, is_in_script) &&
            std::ranges::none_of(kWarehouseReferences, is_in_script);
-}
-
-bool HasOutputCommand(const std::string& script) {
-    std::istringstream lines(script);
-    for (std::string line; std::getline(lines, line);) {
-        const std::string word = line.substr(0, line.find_first_of(" \t\r"));
-        const auto is_abbreviation = [&](std::string_view command) { return command.starts_with(word); };
-        if (word.size() > 1 && std::ranges::any_of(kOutputCommands, is_abbreviation)) {
-            return true;
-        }
-    }
-    return false;
 }
 
 }  // namespace splitplan

@@ -9,8 +9,4 @@ namespace splitplan {
 /// `SELECT 1`, the conventional test of a connection. The shell extension detects every other use of the warehouse.
 bool CanDeferWarehouse(const std::string& script);
 
-/// Returns true if a line of `script` is a command of the shell that redirects results, changes their format or runs
-/// queries, such as `.once FILE`.
-bool HasOutputCommand(const std::string& script);
-
 }  // namespace splitplan

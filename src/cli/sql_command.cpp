@@ -12,14 +12,12 @@
 #include <iomanip>
 #include <iostream>
 #include <regex>
-#include <utility>
 
 #include "base/error.hpp"
 #include "base/file.hpp"
 #include "base/thread.hpp"
 #include "cli/client_flags.hpp"
 #include "cli/commands.hpp"
-#include "cli/result_marker.hpp"
 #include "cli/script_inspection.hpp"
 #include "deploy/installation.hpp"
 
@@ -34,6 +32,12 @@ struct SqlArguments {
 };
 
 enum class ShellMode : uint8_t { kInteractive, kBatch };
+
+/// DuckDB's shell omits empty JSON results and cuts text at a NUL character, so libexec/splitplan-sql writes CSV and
+/// JSON.
+bool UsesDuckDbShell(const SqlArguments& arguments, ShellMode mode) {
+    return mode == ShellMode::kInteractive || arguments.format == "table";
+}
 
 /// Returns the content of the pipe on standard input without consuming it. Returns "" unless its writer closes it at
 /// once, as `echo` and `cat` do; another writer may wait for the result of each statement.
@@ -88,10 +92,8 @@ std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
     const std::string shell_load_sql = std::format("LOAD {}; ", quote_text(GetExtensionPath("splitplan_shell")));
     const bool is_batch = mode == ShellMode::kBatch;
     const std::string script = is_batch ? ReadScript(arguments) : "";
-    // A dot command can redirect a result or run queries of its own, and both would pass for empty results.
-    const bool marks_results = is_batch && arguments.format == "json" && !HasOutputCommand(script);
-    const std::string output_sql = std::format("; PRAGMA check_format({}){}", quote_text(arguments.format),
-                                               marks_results ? "; PRAGMA mark_results" : "");
+    const std::string output_sql =
+        UsesDuckDbShell(arguments, mode) ? std::format("; PRAGMA check_format({})", quote_text(arguments.format)) : "";
     if (is_batch && CanDeferWarehouse(script)) {
         return std::format("{}PRAGMA defer_warehouse({}, {}, {}){}", shell_load_sql, quote_text(load_sql),
                            quote_text(attach_sql), kSearchPath, output_sql);
@@ -101,20 +103,24 @@ std::string BuildStartupSql(const SqlArguments& arguments, ShellMode mode) {
 }
 
 std::vector<std::string> BuildShellArguments(const SqlArguments& arguments, ShellMode mode) {
-    std::vector<std::string> shell_arguments = {GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd",
-                                                BuildStartupSql(arguments, mode)};
+    const std::string startup_sql = BuildStartupSql(arguments, mode);
+    std::vector<std::string> shell_arguments;
     const auto add_arguments = [&](std::initializer_list<std::string> added_arguments) {
         shell_arguments.insert(shell_arguments.end(), added_arguments);
     };
-    if (mode == ShellMode::kInteractive) {
-        add_arguments({"-cmd", ".bail off"});
+    if (!UsesDuckDbShell(arguments, mode)) {
+        add_arguments({GetBundledProgramPath("splitplan-sql"), arguments.format, startup_sql});
+    } else if (mode == ShellMode::kBatch) {
+        add_arguments({GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd", startup_sql, "-batch", "-init",
+                       "/dev/null", "-cmd", ".maxrows -1"});
     } else {
-        add_arguments({"-batch", "-init", "/dev/null", "-cmd", ".maxrows -1"});
-    }
-    if (arguments.format == "csv") {
-        add_arguments({"-csv", "-nullvalue", ""});
-    } else if (arguments.format == "json") {
-        add_arguments({"-json"});
+        add_arguments(
+            {GetBundledProgramPath("duckdb"), "-unsigned", "-bail", "-cmd", startup_sql, "-cmd", ".bail off"});
+        if (arguments.format == "csv") {
+            add_arguments({"-csv", "-nullvalue", ""});
+        } else if (arguments.format == "json") {
+            add_arguments({"-json"});
+        }
     }
     if (arguments.sql) {
         add_arguments({"-c", *arguments.sql});
@@ -148,28 +154,15 @@ bool ForwardErrorMessages(int descriptor) {
     return first_error && first_error->IsRetryable();
 }
 
-/// Copies the shell's output to stdout. If it `has_markers`, returns whether it ended with an empty or failed result.
-bool ForwardOutput(int descriptor, bool has_markers) {
-    bool is_result_empty = false;
+/// Copies the shell's output to stdout, and exits if a write fails.
+void ForwardOutput(int descriptor) {
     std::array<char, 1 << 16> buffer{};
     for (ssize_t size = 0; (size = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()))) > 0;) {
-        for (std::string_view text(buffer.data(), size); !text.empty();) {
-            if (has_markers && text.front() == kResultMarker) {
-                std::cout << (std::exchange(is_result_empty, true) ? "[]\n" : "");
-                text.remove_prefix(1);
-                continue;
-            }
-            const auto rows = text.substr(0, has_markers ? text.find(kResultMarker) : text.size());
-            std::cout << rows;
-            text.remove_prefix(rows.size());
-            is_result_empty = false;
-        }
-        if (!(std::cout << std::flush)) {
+        if (!std::cout.write(buffer.data(), size).flush()) {
             std::cerr << "cannot write the result to standard output\n";
             std::_Exit(EXIT_FAILURE);
         }
     }
-    return is_result_empty;
 }
 
 /// The shell exits with status 1 for every error, so it runs as a child whose messages decide the status.
@@ -188,7 +181,7 @@ int RunBatchShell(const SqlArguments& arguments) {
         prctl(PR_SET_PDEATHSIG, SIGINT);  // Makes the shell cancel its query and exit.
         dup2(error_pipe[1], STDERR_FILENO);
         // The shell ignores errors when it writes to a file, such as a full disk. A pipe or terminal is not seekable.
-        if (arguments.format == "json" || lseek(STDOUT_FILENO, 0, SEEK_CUR) >= 0) {
+        if (UsesDuckDbShell(arguments, ShellMode::kBatch) && lseek(STDOUT_FILENO, 0, SEEK_CUR) >= 0) {
             dup2(output_pipe[1], STDOUT_FILENO);
         }
         ExecuteProgram(BuildShellArguments(arguments, ShellMode::kBatch));
@@ -196,14 +189,11 @@ int RunBatchShell(const SqlArguments& arguments) {
     close(error_pipe[1]);
     close(output_pipe[1]);
     auto is_retryable = StartAsyncTask(ForwardErrorMessages, error_pipe[0]);
-    const bool is_last_result_empty = ForwardOutput(output_pipe[0], arguments.format == "json");
+    ForwardOutput(output_pipe[0]);
     is_retryable.wait();
     int wait_status = 0;
     waitpid(shell_pid, &wait_status, 0);
     if (wait_status == 0) {
-        if (is_last_result_empty) {
-            std::cout << "[]\n" << std::flush;
-        }
         return EXIT_SUCCESS;
     }
     if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGPIPE) {

@@ -18,8 +18,8 @@ def warehouse(small_cluster):
 @pytest.mark.parametrize(
     ("output_format", "script"),
     [
-        pytest.param("csv", PIVOT_SQL, id="pivot_header", marks=OPEN_BUG),
-        pytest.param("json", PIVOT_SQL, id="pivot_key", marks=OPEN_BUG),
+        pytest.param("csv", PIVOT_SQL, id="pivot_header"),
+        pytest.param("json", PIVOT_SQL, id="pivot_key"),
         pytest.param("table", ".mode csv\nSELECT label FROM wh.labels", id="mode_command", marks=OPEN_BUG),
         pytest.param("csv", "SELECT label FROM wh.labels", id="control"),
     ],

@@ -29,7 +29,6 @@
 #include <filesystem>
 #include <utility>
 
-#include "cli/result_marker.hpp"
 #include "cli/shell_extension/format_check.hpp"
 
 namespace splitplan {
@@ -295,47 +294,6 @@ std::string DeferWarehouse(duckdb::ClientContext& context, const duckdb::Functio
     return "SET autoinstall_known_extensions = false";
 }
 
-/// Prints kResultMarker once for each statement of its connection that returns rows.
-class ResultMarking final : public duckdb::ClientContextState {
-public:
-    static constexpr auto kStateName = "splitplan_result_marking";
-
-    void QueryBegin(duckdb::ClientContext& context) override { is_marked_ = false; }
-    using ClientContextState::QueryEnd;
-    void QueryEnd() override { is_marked_ = true; }
-
-    duckdb::RebindQueryInfo OnExecutePrepared(duckdb::ClientContext& context,
-                                              duckdb::PreparedStatementCallbackInfo& info,
-                                              RebindQueryInfo current_rebind) override {
-        if (info.prepared_statement.statement_type != duckdb::StatementType::PRAGMA_STATEMENT) {
-            MarkResult(info.prepared_statement.properties);
-        }
-        return RebindQueryInfo::DO_NOT_REBIND;
-    }
-
-    static void InspectPlan(duckdb::OptimizerExtensionInput& input, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
-        const auto state = input.context.registered_state->Get<ResultMarking>(kStateName);
-        if (state && plan->type != duckdb::LogicalOperatorType::LOGICAL_PRAGMA) {
-            state->MarkResult(input.optimizer.binder.GetStatementProperties());
-        }
-    }
-
-private:
-    void MarkResult(const duckdb::StatementProperties& properties) {
-        if (!std::exchange(is_marked_, true) && properties.return_type == duckdb::StatementReturnType::QUERY_RESULT) {
-            std::ignore = std::fputc(kResultMarker, stdout);
-        }
-    }
-
-    bool is_marked_ = true;
-};
-
-/// Returns the statement that replaces `PRAGMA mark_results`, which would itself print an empty result.
-std::string MarkResults(duckdb::ClientContext& context, const duckdb::FunctionParameters& /*parameters*/) {
-    context.registered_state->GetOrCreate<ResultMarking>(ResultMarking::kStateName);
-    return "SET autoinstall_known_extensions = false";
-}
-
 /// Returns the statement that replaces `PRAGMA check_format(format)`.
 std::string CheckFormat(duckdb::ClientContext& context, const duckdb::FunctionParameters& parameters) {
     const bool is_table = parameters.values[0].ToString() == "table";
@@ -360,11 +318,7 @@ DUCKDB_CPP_EXTENSION_ENTRY(splitplan_shell, loader) {
     }
     splitplan::original_copy_bind = std::exchange(
         splitplan::GetCsvCopyFunction(loader.GetDatabaseInstance()).copy_from_bind, splitplan::BindCsvCopy);
-    duckdb::OptimizerExtension marking;
-    marking.pre_optimize_function = splitplan::ResultMarking::InspectPlan;
-    config.optimizer_extensions.push_back(std::move(marking));
     config.optimizer_extensions.emplace_back().pre_optimize_function = splitplan::CheckMetadataIsComplete;
-    loader.RegisterFunction(duckdb::PragmaFunction::PragmaStatement("mark_results", splitplan::MarkResults));
     loader.RegisterFunction(
         duckdb::PragmaFunction::PragmaCall("check_format", splitplan::CheckFormat, {duckdb::LogicalTypeId::VARCHAR}));
     const duckdb::vector<duckdb::LogicalType> argument_types(3, duckdb::LogicalTypeId::VARCHAR);
