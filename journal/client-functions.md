@@ -53,3 +53,22 @@ proves nothing: a constant column takes a few bytes per batch.
 | Refuse by the uncompressed size | Would refuse compressible results that fit |
 | Withhold such a result until it is complete | Built first. It buffers up to the limit on the coordinator, and `fetchone` no longer streams |
 | Extrapolate the first 256 KiB to the table's row count | Chosen, with a margin of 2, and only if the stored size exceeds the limit too. The client receives no row |
+
+## One rule for remote columns
+
+**Problem.** A call on a remote column kept every later operator on the client. Whether its download was refused depended on the form of
+those operators, so an anti join on `clean(depot)` downloaded a million rows, and `GROUP BY clean(depot)` was refused.
+
+| Option | Outcome |
+|---|---|
+| The lookup table of local columns, for any column | Chosen. Its arguments are the largest expressions that the cluster can compute, and a predicate uploads only the keys that satisfy it |
+| The same, in place of the pull-up and the semi-join reduction | Not built. They are what "after every filter" means: without them, a view with `clean(note)` joined to three keys downloads every note |
+| The same, in place of the download of rows and its measurement | Not built. Functions with side effects, lateral functions and two warehouses need that download. A filter that keeps most of ten million unique values would be refused, or would send them three times |
+| A budget of 16 MiB | Not built. It would accept 16 times as many raw rows, and only move the point of refusal |
+
+The arguments inherit the budget of the rows that they replace, so the rule does not refuse a statement that had no budget. For such a
+statement an estimate chooses: at most 100,000 arguments, and a tenth of the rows. The keys are sorted, because consecutive ids in hash
+order would not fit where their rows did.
+
+Two mechanisms went with it. The mark join of a long `IN` list is now a step of the pull-up, which replaces a separate pass and also
+lets it follow a limit. Every filter outside the download's pipeline now has the budget, whatever its form and the operator below it.

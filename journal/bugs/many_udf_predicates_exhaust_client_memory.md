@@ -6,6 +6,8 @@
 
 **Cause.** By the code, each deferred predicate has its own filter and each such call its own projection, and each of those has a vector for every column.
 
-**Open.** No fix was tried. DuckDB reorders the predicates of one filter, and an earlier predicate can guard a later one.
+**Fix.** Calls without a column share a projection, and predicates after the first 16 share a filter, as they do in DuckDB.
+
+**Open.** The time of a hundred aggregates of a UDF on local columns, each of which has its own lookup table.
 
 **Test.** `tests/downloads/test_many_udf_predicates_fit_client_memory.py`

@@ -17,7 +17,8 @@ a local column above remote rows is therefore not pruned early.
 
 **Cost.** One more pass over such a plan, and the second scan of a semi-join.
 
-**Still open.** Pruning keeps the first column of a reader that needs none, as `count(*)`. If that column is the call, the table is downloaded as before.
-The same can hold for the plans that are not pruned early, and for a CTE that is a `UNION ALL` with local rows.
+**Second fix.** A projection no longer computes the first column of a reader that needs none, as `count(*)`.
 
-**Tests.** `tests/downloads/test_shared_cte_with_udf_has_bounded_download.py`; the `count(*)` case is an expected failure.
+**Still open.** The plans that are not pruned early, and a CTE that is a `UNION ALL` with local rows, if the call's arguments are nearly unique.
+
+**Tests.** `tests/downloads/test_shared_cte_with_udf_has_bounded_download.py`

@@ -27,13 +27,15 @@ whatever its form, unless the cluster has applied it. `column IS NOT NULL`, whic
 
 **Cost.** Such a filter needs `splitplan_max_download_bytes` above 1 MiB even if it keeps every row.
 
-**Open.**
+**Fourth fix.** [A lookup table](../client-functions.md#one-rule-for-remote-columns) replaces the rows, and the limit applies to the call's distinct
+arguments. A filter above an outer join or a correlated subquery now counts too, except for the filter that placement adds to a `MERGE`.
+
+**Open**, if the distinct arguments exceed 1 MiB or the call cannot have a table:
 
 - That filter on later rows.
-- An equality with a constant, an `IN` list, a join, `GROUP BY` or `DISTINCT` on a UDF's result is refused even if it keeps every row.
+- An equality with a constant, an `IN` list, a join, `GROUP BY` or `DISTINCT` is refused even if it keeps every row.
   Measuring the first two would replace a refusal that sends nothing with one that sends megabytes.
-- So is a filter above a lateral join, window or sort.
-- Those two tests for a missing value there, and a filter of no selective form above only an outer join or a correlated subquery, download their
-  input even if they keep few rows. Counting them would refuse common statements that keep their rows, such as `LEFT JOIN ... WHERE name IS NULL`.
+- So is a filter above a join, window or sort.
+- The two tests for a missing value download their input even if they keep few rows.
 
 **Tests.** `tests/downloads/test_upsert_with_sequence_is_accepted.py` and `tests/downloads/test_raw_downloads.py`

@@ -25,7 +25,6 @@
 #include "extension/status_functions.hpp"
 #include "placement/client_function_pullup.hpp"
 #include "placement/folded_labels.hpp"
-#include "placement/in_list_filters.hpp"
 #include "placement/local_statistics.hpp"
 #include "placement/placement.hpp"
 #include "plan/pass_runner.hpp"
@@ -133,14 +132,10 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     const PassRunner runner(input.context);
     runner.RunPass("enable_file_cache_recording", plan, [&] { EnableFileCacheRecording(*plan); });
-    PlacementOptions options{.can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
+    PlacementOptions options{.has_default_budget = GetMaxDownloadBytes(input.context) == 0,
+                             .can_upload_values = GetUploadPolicy(input.context) != UploadPolicy::kKeysOnly};
     if (ConnectionState::Get(input.context)->can_fold_enum_labels) {
         options.possible_labels = CollectConstantStrings(*plan);
-    }
-    // A moved predicate would send its constants, which can be ENUM labels.
-    if (options.possible_labels.empty()) {
-        runner.RunPass("push_filters_below_client_in_lists", plan,
-                       [&] { PushFiltersBelowClientInLists(input.context, *plan); });
     }
     bool has_bridge = false;
     // DESCRIBE, for example, looks a table up without scanning it, and the optimizer can remove a scan.

@@ -14,8 +14,11 @@
 #include <array>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "placement/deferred_steps.hpp"
+#include "placement/download_reduction.hpp"
+#include "placement/raw_downloads.hpp"
 #include "placement/subtree_copies.hpp"
 #include "plan/column_references.hpp"
 #include "plan/deferred_errors.hpp"
@@ -51,15 +54,20 @@ bool HasFallibleStringCast(duckdb::Expression& expression) {
 
 /// Removes the predicates that the client must evaluate from `predicates`, and returns them. If an earlier predicate
 /// can guard a cast, as in `is_number(code) AND code::INTEGER > 5`, the client repeats the cast and alone raises its
-/// errors. `is_guarded` is true if a client predicate precedes all of `predicates`.
-ExpressionList TakeClientPredicates(ExpressionList& predicates, bool is_guarded,
+/// errors. `steps` precede all of `predicates`. DuckDB tests an IN list first, so it guards every kind of error.
+ExpressionList TakeClientPredicates(ExpressionList& predicates, const DeferredSteps& steps,
                                     const std::function<bool(duckdb::Expression&)>& needs_client) {
+    const bool follows_in_list =
+        std::ranges::any_of(steps, [](const auto& step) { return step.in_list_join != nullptr; });
+    bool is_guarded = HasPredicate(steps);
     ExpressionList client_predicates;
     for (auto& predicate : std::exchange(predicates, {})) {
-        if (needs_client(*predicate)) {
+        if (needs_client(*predicate) ||
+            (follows_in_list && (IsVolatile(*predicate) || !IsSafeToPushDown(*predicate)))) {
             client_predicates.push_back(std::move(predicate));
             is_guarded = true;
-        } else if (is_guarded && HasFallibleStringCast(*predicate) && !IsVolatile(*predicate)) {
+        } else if (follows_in_list ? NeedsTry(*predicate)
+                                   : is_guarded && HasFallibleStringCast(*predicate) && !IsVolatile(*predicate)) {
             predicates.push_back(MakeTrueOrFailedTest(*predicate));
             client_predicates.push_back(std::move(predicate));
         } else {
@@ -113,8 +121,8 @@ bool CanGuardSteps(const DeferredSteps& steps) {
 /// needs their results.
 class FunctionPullup {
 public:
-    FunctionPullup(duckdb::Binder& binder, LogicalOperator& plan, bool can_upload_values)
-        : binder_(binder), editor_(binder), can_upload_values_(can_upload_values) {
+    FunctionPullup(duckdb::Binder& binder, LogicalOperator& plan, const PlacementOptions& options)
+        : binder_(binder), editor_(binder), options_(options) {
         FindClientColumns(plan);
     }
 
@@ -156,6 +164,23 @@ private:
         return ReadsDeferredColumn(expression, rows.steps) || FindClientOnlyFunction(binder_.context, expression);
     }
 
+    /// Returns true for an IN list on a client column that can become a step. The predicates that then run in the
+    /// cluster must not need labels or values that the options forbid.
+    bool IsClientInList(LogicalOperator& node) const {
+        if (!IsInListJoin(node) || !options_.possible_labels.empty() ||
+            !HasExpression(node, [&](duckdb::Expression& operand) { return DependsOnClient(operand); })) {
+            return false;
+        }
+        std::set<std::string> sites;
+        VisitOperators(node, [&](LogicalOperator& input) {
+            if (input.children.empty() && input.type != LOGICAL_CHUNK_GET) {
+                const auto* table = FindRemoteTable(input);
+                sites.insert(table != nullptr ? table->catalog_name : "");
+            }
+        });
+        return options_.can_upload_values || (sites.size() == 1 && !sites.contains(""));
+    }
+
     void FindClientColumns(LogicalOperator& node) {
         for (auto& child : node.children) {
             FindClientColumns(*child);
@@ -165,6 +190,9 @@ private:
                     client_columns_.emplace_back(node.GetTableIndex()[0], index);
                 }
             }
+        }
+        if (IsClientInList(node)) {
+            client_columns_.emplace_back(node.Cast<duckdb::LogicalJoin>().mark_index, 0);
         }
         for (size_t index = 0; node.type == LOGICAL_PROJECTION && index < node.expressions.size(); ++index) {
             if (DependsOnClient(*node.expressions[index])) {
@@ -197,8 +225,7 @@ private:
     }
 
     Rows RewriteOperator(Plan& plan, Consumers consumers) {
-        const bool reduces_raw_rows = plan->type == LOGICAL_AGGREGATE_AND_GROUP_BY || plan->type == LOGICAL_DISTINCT ||
-                                      plan->type == LOGICAL_LIMIT || plan->type == LOGICAL_TOP_N;
+        const bool reduces_raw_rows = EndsRawRows(*plan);
         const bool is_reducer =
             reduces_raw_rows ||
             ((plan->type == LOGICAL_FILTER || IsJoin(*plan)) &&
@@ -216,6 +243,9 @@ private:
         }
         const bool depends_on_client =
             HasExpression(*plan, [&](duckdb::Expression& expression) { return DependsOnClient(expression); });
+        if (IsClientInList(*plan)) {
+            return RewriteInList(plan, consumers);
+        }
         consumers.has_limit &= !depends_on_client;
         if (plan->type == LOGICAL_FILTER) {
             return RewriteFilter(plan, consumers);
@@ -295,12 +325,28 @@ private:
         const auto needs_client = [&](duckdb::Expression& predicate) {
             return rows.is_remote && NeedsClient(predicate, rows);
         };
-        for (auto& predicate : TakeClientPredicates(filter->expressions, HasPredicate(rows.steps), needs_client)) {
+        for (auto& predicate : TakeClientPredicates(filter->expressions, rows.steps, needs_client)) {
             rows.steps.push_back({.expression = std::move(predicate)});
         }
         if (filter->expressions.empty()) {
             filter = std::move(filter->children[0]);
         }
+        return rows;
+    }
+
+    Rows RewriteInList(Plan& plan, Consumers consumers) {
+        auto& join = plan->Cast<duckdb::LogicalComparisonJoin>();
+        Rows rows = RewriteChild(join, 0, consumers);
+        if (!rows.is_remote) {
+            return rows;
+        }
+        DeferJoinOperands(join, 0, rows);
+        join.join_stats.clear();
+        join.filter_pushdown.reset();
+        Plan input = std::move(join.children[0]);
+        rows.steps.push_back({.expression = std::move(join.conditions[0].left),
+                              .column = duckdb::ColumnBinding(join.mark_index, 0),
+                              .in_list_join = std::exchange(plan, std::move(input))});
         return rows;
     }
 
@@ -409,7 +455,7 @@ private:
     /// keeps ReduceDownloads from copying them for a semi-join.
     bool ShouldStayOnGroups(LogicalOperator& join, size_t side, const std::array<Rows, 2>& sides,
                             Consumers consumers) const {
-        if (!can_upload_values_ || sides[side].has_raw_rows || !sides[1 - side].has_raw_rows ||
+        if (!options_.can_upload_values || sides[side].has_raw_rows || !sides[1 - side].has_raw_rows ||
             !sides[1 - side].is_remote || !sides[1 - side].steps.empty() || consumers.joins_client_calls) {
             return false;
         }
@@ -501,7 +547,7 @@ private:
 
     duckdb::Binder& binder_;
     StepEditor editor_;
-    bool can_upload_values_;
+    const PlacementOptions& options_;
     /// The visited operator or one above it is an aggregate, DISTINCT or LIMIT, or has a condition on a client column.
     bool is_below_reducer_ = false;
     BindingList client_columns_;  ///< The columns that depend on a client-only function, by their original bindings.
@@ -521,7 +567,7 @@ void BlockClientFilterPushdown(duckdb::ClientContext& context, LogicalOperator& 
         };
         auto remote_filter = duckdb::make_uniq<duckdb::LogicalFilter>();
         remote_filter->expressions = std::move(node.expressions);
-        node.expressions = TakeClientPredicates(remote_filter->expressions, false, [&](duckdb::Expression& predicate) {
+        node.expressions = TakeClientPredicates(remote_filter->expressions, {}, [&](duckdb::Expression& predicate) {
             return FindClientOnlyFunction(context, predicate).has_value();
         });
         if (!remote_filter->expressions.empty()) {
@@ -540,8 +586,8 @@ void RemovePushdownBarriers(Plan& plan) {
     }
 }
 
-void PullUpClientFunctions(duckdb::Binder& binder, Plan& plan, bool can_upload_values) {
-    FunctionPullup(binder, *plan, can_upload_values).RewritePlan(plan);
+void PullUpClientFunctions(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options) {
+    FunctionPullup(binder, *plan, options).RewritePlan(plan);
 }
 
 }  // namespace splitplan

@@ -5,6 +5,7 @@
 #include <duckdb/planner/operator/logical_cteref.hpp>
 
 #include "plan/column_references.hpp"
+#include "plan/portability.hpp"
 #include "plan/remote_table.hpp"
 
 namespace splitplan {
@@ -19,7 +20,7 @@ constexpr ColumnOrigin kUnknown{.is_local = true, .is_remote = true};
 }  // namespace
 
 ColumnOrigin ColumnOrigins::GetOrigin(const duckdb::Expression& expression) const {
-    ColumnOrigin origin;
+    ColumnOrigin origin{.is_local = client_ != nullptr && FindClientOnlyFunction(*client_, *expression.Copy())};
     for (const auto& column : ListReferences(expression)) {
         const auto entry = origins_.find(column);
         origin.Merge(entry != origins_.end() ? entry->second : kUnknown);

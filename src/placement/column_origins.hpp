@@ -23,7 +23,10 @@ struct ColumnOrigin {
 /// Describes a plan before it is cut. A reader of a CTE that the plan does not define counts as local.
 class ColumnOrigins {
 public:
-    explicit ColumnOrigins(duckdb::LogicalOperator& plan) { AddOperator(plan); }
+    /// With `client`, the result of one of its client-only functions counts as local too.
+    explicit ColumnOrigins(duckdb::LogicalOperator& plan, duckdb::ClientContext* client = nullptr) : client_(client) {
+        AddOperator(plan);
+    }
 
     /// Returns the combined origin of the columns that `expression` reads.
     [[nodiscard]] ColumnOrigin GetOrigin(const duckdb::Expression& expression) const;
@@ -34,6 +37,7 @@ private:
     void AddDefinitions(duckdb::idx_t table_index, const ExpressionList& definitions, ColumnOrigin row_origin);
     void AddDerivedColumns(duckdb::LogicalOperator& node);
 
+    duckdb::ClientContext* client_;
     duckdb::column_binding_map_t<ColumnOrigin> origins_;
     /// The output columns of each CTE with remote rows, by index. They are unknown in a recursive CTE.
     std::map<duckdb::idx_t, BindingList> remote_ctes_;

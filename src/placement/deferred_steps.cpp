@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 
 #include <algorithm>
@@ -63,7 +64,7 @@ void StepEditor::ForwardOperands(DeferredSteps& steps, ExpressionList& outputs, 
 
 ExpressionPointer StepEditor::GuardSteps(OperatorPointer& plan, DeferredSteps& steps) {
     auto has_row = MakeIsNotNull(AppendColumn(plan, MakeConstant(duckdb::Value::BOOLEAN(true))));
-    for (auto& [expression, column] : steps) {
+    for (auto& [expression, column, in_list_join] : steps) {
         auto fallback = MakeConstant(column ? duckdb::Value(expression->return_type) : duckdb::Value::BOOLEAN(true));
         expression =
             duckdb::make_uniq<duckdb::BoundCaseExpression>(has_row->Copy(), std::move(expression), std::move(fallback));
@@ -74,9 +75,18 @@ ExpressionPointer StepEditor::GuardSteps(OperatorPointer& plan, DeferredSteps& s
 void StepEditor::ApplySteps(OperatorPointer& plan, DeferredSteps& steps) {
     // Consecutive independent columns share a projection, because each projection has a vector for every column.
     BindingList forwarded_columns;
-    for (auto& [expression, column] : std::exchange(steps, {})) {
+    // So does each filter. The first ones are separate, because DuckDB can reorder the predicates of one filter.
+    constexpr size_t kMaxFilterCount = 16;
+    size_t filter_count = 0;
+    for (auto& [expression, column, in_list_join] : std::exchange(steps, {})) {
         UpdateReferences(expression);
-        if (column && ReadsOnly(*expression, forwarded_columns)) {
+        if (in_list_join) {
+            forwarded_columns.clear();
+            in_list_join->Cast<duckdb::LogicalComparisonJoin>().conditions[0].left = std::move(expression);
+            in_list_join->children[0] = std::move(plan);
+            plan = std::move(in_list_join);
+        } else if (column && !forwarded_columns.empty() &&
+                   (ReadsOnly(*expression, forwarded_columns) || ListReferences(*expression).empty())) {
             plan->expressions.push_back(ReplaceReferences(*expression, [&](const Reference& reference) {
                 return plan->expressions[reference.binding.column_index]->Copy();
             }));
@@ -85,7 +95,10 @@ void StepEditor::ApplySteps(OperatorPointer& plan, DeferredSteps& steps) {
             replacements_[*column] = AppendColumn(plan, std::move(expression))->Cast<Reference>().binding;
             forwarded_columns = plan->GetColumnBindings();
             forwarded_columns.pop_back();
+        } else if (filter_count >= kMaxFilterCount && plan->type == duckdb::LogicalOperatorType::LOGICAL_FILTER) {
+            plan->expressions.push_back(std::move(expression));
         } else {
+            ++filter_count;
             forwarded_columns.clear();
             auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(std::move(expression));
             filter->AddChild(std::move(plan));

@@ -12,6 +12,8 @@ namespace splitplan {
 struct DeferredStep {
     ExpressionPointer expression;
     std::optional<duckdb::ColumnBinding> column;  ///< Unset for a predicate.
+    /// If set, `column` is the mark of this join to an IN list, which lacks its left child and operand, `expression`.
+    OperatorPointer in_list_join;
 };
 
 /// In evaluation order.

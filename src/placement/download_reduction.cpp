@@ -42,6 +42,47 @@ struct Download {
     Keys keys;
 };
 
+/// Like InlineDefinitions, but returns nullptr if the result grows past a node limit. Each projection can multiply its
+/// size.
+ExpressionPointer InlineWithinLimit(const Expression& expression, const ExpressionList& definitions) {
+    constexpr size_t kMaxNodeCount = 256;
+    const auto count_nodes = [](Expression& root) {
+        size_t node_count = 0;
+        ForEachSubexpression(root, [&](Expression&) { ++node_count; });
+        return node_count;
+    };
+    auto result = InlineDefinitions(expression, definitions);
+    return count_nodes(*result) <= std::max(kMaxNodeCount, count_nodes(*expression.Copy())) ? std::move(result)
+                                                                                            : nullptr;
+}
+
+/// Returns true if one of the output `columns` of `node` can depend on a column that is uploaded to `site`.
+bool CanReadUpload(const SiteAssignment& sites, const Site& site, LogicalOperator& node, const BindingList& columns) {
+    if (sites.GetSite(node) != site) {
+        return true;
+    }
+    duckdb::column_binding_set_t unresolved_columns;
+    for (const auto& column : columns) {
+        const auto sources = node.type == LOGICAL_PROJECTION ? ListReferences(*node.expressions[column.column_index])
+                                                             : BindingList{column};
+        unresolved_columns.insert(sources.begin(), sources.end());
+    }
+    for (auto& child : node.children) {
+        BindingList child_columns;
+        for (const auto& column : child->GetColumnBindings()) {
+            if (unresolved_columns.erase(column) > 0) {
+                child_columns.push_back(column);
+            }
+        }
+        if (!child_columns.empty() && CanReadUpload(sites, site, *child, child_columns)) {
+            return true;
+        }
+    }
+    return !unresolved_columns.empty() && ContainsOperator(node, [&](LogicalOperator& input) {
+        return sites.GetSite(input) != site || input.type == LOGICAL_CTE_REF || input.type == LOGICAL_DELIM_GET;
+    });
+}
+
 /// Returns true if `key` has one value in each group of rows with equal `groups`.
 bool IsConstantInGroups(const Expression& key, const ExpressionList& groups) {
     BindingList columns;
@@ -309,44 +350,6 @@ bool IsSafeToPushDown(const Expression& predicate) {
     bool has_enum = false;
     ForEachSubexpression(*test, [&](Expression& node) { has_enum |= ContainsEnum(node.return_type); });
     return !has_enum && !FindFallibleFunction(*test);
-}
-
-ExpressionPointer InlineWithinLimit(const Expression& expression, const ExpressionList& definitions) {
-    constexpr size_t kMaxNodeCount = 256;
-    const auto count_nodes = [](Expression& root) {
-        size_t node_count = 0;
-        ForEachSubexpression(root, [&](Expression&) { ++node_count; });
-        return node_count;
-    };
-    auto result = InlineDefinitions(expression, definitions);
-    return count_nodes(*result) <= std::max(kMaxNodeCount, count_nodes(*expression.Copy())) ? std::move(result)
-                                                                                            : nullptr;
-}
-
-bool CanReadUpload(const SiteAssignment& sites, const Site& site, LogicalOperator& node, const BindingList& columns) {
-    if (sites.GetSite(node) != site) {
-        return true;
-    }
-    duckdb::column_binding_set_t unresolved_columns;
-    for (const auto& column : columns) {
-        const auto sources = node.type == LOGICAL_PROJECTION ? ListReferences(*node.expressions[column.column_index])
-                                                             : BindingList{column};
-        unresolved_columns.insert(sources.begin(), sources.end());
-    }
-    for (auto& child : node.children) {
-        BindingList child_columns;
-        for (const auto& column : child->GetColumnBindings()) {
-            if (unresolved_columns.erase(column) > 0) {
-                child_columns.push_back(column);
-            }
-        }
-        if (!child_columns.empty() && CanReadUpload(sites, site, *child, child_columns)) {
-            return true;
-        }
-    }
-    return !unresolved_columns.empty() && ContainsOperator(node, [&](LogicalOperator& input) {
-        return sites.GetSite(input) != site || input.type == LOGICAL_CTE_REF || input.type == LOGICAL_DELIM_GET;
-    });
 }
 
 void ReduceDownloads(duckdb::Binder& binder, OperatorPointer& plan, bool has_label_constants) {

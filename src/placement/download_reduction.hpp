@@ -21,14 +21,6 @@ bool NeedsTry(duckdb::Expression& predicate);
 /// of an unknown time zone or date part, for example.
 bool IsSafeToPushDown(const duckdb::Expression& predicate);
 
-/// Like InlineDefinitions, but returns nullptr if the result grows past a node limit. Each projection can multiply its
-/// size.
-ExpressionPointer InlineWithinLimit(const duckdb::Expression& expression, const ExpressionList& definitions);
-
-/// Returns true if one of the output `columns` of `node` can depend on a column that is uploaded to `site`.
-bool CanReadUpload(const SiteAssignment& sites, const Site& site, duckdb::LogicalOperator& node,
-                   const BindingList& columns);
-
 /// Where a join drops the unmatched rows of a side that contains a download, adds a semi-join with a copy of the other
 /// side below that download. Repeats there the predicates on remote columns that follow a lateral call, or a
 /// lateral join with a client-only function unless `has_label_constants` (constants can derive from ENUM labels).

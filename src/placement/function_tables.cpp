@@ -1,18 +1,19 @@
 #include "placement/function_tables.hpp"
 
-#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/list.hpp>
-#include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_cteref.hpp>
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
 
 #include <algorithm>
 #include <ranges>
 
+#include "placement/client_calls.hpp"
+#include "placement/distinct_estimates.hpp"
+#include "placement/raw_downloads.hpp"
 #include "placement/site_assignment.hpp"
 #include "placement/subtree_copies.hpp"
-#include "placement/value_domains.hpp"
 #include "plan/column_references.hpp"
 #include "plan/deferred_errors.hpp"
 #include "plan/determinism.hpp"
@@ -21,6 +22,7 @@
 #include "plan/portability.hpp"
 #include "plan/projection_map.hpp"
 #include "plan/remote_table.hpp"
+#include "plan/subexpressions.hpp"
 #include "plan/validation/allow_list.hpp"
 
 namespace splitplan {
@@ -29,20 +31,13 @@ namespace {
 using duckdb::Expression;
 using duckdb::ExpressionType;
 using duckdb::LogicalOperator;
-using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
-using Reference = duckdb::BoundColumnRefExpression;
 using enum duckdb::LogicalOperatorType;
 
 constexpr auto kMaterializeAlways = duckdb::CTEMaterialize::CTE_MATERIALIZE_ALWAYS;
 
-/// Returns true if the cluster can group and join values of `type` by their ids, and never merges different ones.
-bool IsComparedById(const LogicalType& type) { return HasBinaryEquality(type) && !type.IsNested(); }
-
-bool HasAmbiguousText(const LogicalType& type) {
-    return duckdb::TypeVisitor::Contains(type, LogicalTypeId::UNION) ||
-           duckdb::TypeVisitor::Contains(type, LogicalTypeId::VARIANT);
-}
+/// Each table costs a remote call and a scan.
+constexpr size_t kMaxRemoteCallCount = 16;
 
 /// Returns a value that identifies that of `argument`. Text separates 0.0 from -0.0, and 1 month from 30 days.
 ExpressionPointer MakeKey(duckdb::ClientContext& context, ExpressionPointer argument) {
@@ -54,108 +49,26 @@ ExpressionPointer MakeKey(duckdb::ClientContext& context, ExpressionPointer argu
     return BindScalarCall(context, "||", MakeExpressionList(std::move(text), MakeConstant(duckdb::Value(""))));
 }
 
-ExpressionList ListArguments(const Expression& call) {
-    ExpressionList arguments;
-    duckdb::ExpressionIterator::VisitExpression<Reference>(call, [&](const Reference& reference) {
-        if (std::ranges::none_of(arguments, [&](const auto& argument) { return argument->Equals(reference); })) {
-            arguments.push_back(reference.Copy());
-        }
-    });
-    return arguments;
+/// Returns `value` where all `guards` hold, and NULL elsewhere.
+ExpressionPointer ApplyGuards(const ExpressionList& guards, ExpressionPointer value) {
+    for (const auto& guard : guards) {
+        value = MakeValueOrNull(guard->Copy(), std::move(value));
+    }
+    return value;
 }
 
-ExpressionPointer MakeIsNotTrue(const Expression& condition) {
-    return duckdb::make_uniq<duckdb::BoundCaseExpression>(condition.Copy(), MakeConstant(duckdb::Value::BOOLEAN(false)),
-                                                          MakeConstant(duckdb::Value::BOOLEAN(true)));
+OperatorPointer FilterRows(OperatorPointer rows, ExpressionPointer predicate) {
+    auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(std::move(predicate));
+    filter->AddChild(std::move(rows));
+    return filter;
 }
 
-/// Returns the condition under which DuckDB evaluates `operand` after `earlier`, or nullptr if it always does. Both are
-/// children of `parent`.
-ExpressionPointer MakeGuard(const Expression& parent, bool is_condition, const Expression& earlier,
-                            const Expression& operand) {
-    if (const auto* choice = dynamic_cast<const duckdb::BoundCaseExpression*>(&parent)) {
-        for (const auto& check : choice->case_checks) {
-            if (check.when_expr.get() == &earlier) {
-                return check.then_expr.get() == &operand ? earlier.Copy() : MakeIsNotTrue(earlier);
-            }
-        }
-    } else if (parent.type == ExpressionType::OPERATOR_COALESCE) {
-        return MakeIsNotTrue(*MakeIsNotNull(earlier.Copy()));
-    } else if (is_condition && IsConjunction(parent)) {
-        return parent.type == ExpressionType::CONJUNCTION_AND ? earlier.Copy() : MakeIsNotTrue(earlier);
-    }
-    return nullptr;
+/// Returns true if two evaluations of the expressions of `node` on one row agree.
+bool HasRepeatableExpressions(LogicalOperator& node) {
+    bool reads_clock = false;
+    ForEachSubexpression(node, [&](Expression& expression) { reads_clock |= ReadsCurrentTime(expression); });
+    return !reads_clock && !HasVolatileExpression(node);
 }
-
-/// A largest subexpression that calls a client-only function and reads only local columns.
-struct LocalCall {
-    ExpressionPointer* expression = nullptr;
-    bool is_condition = false;
-    ExpressionList guards;  ///< The conditions under which it is evaluated, the last one first.
-};
-
-class CallFinder {
-public:
-    CallFinder(duckdb::ClientContext& context, const ColumnOrigins& origins) : context_(context), origins_(origins) {}
-
-    [[nodiscard]] bool IsLocalCall(Expression& expression) const {
-        const ColumnOrigin origin = origins_.GetOrigin(expression);
-        return origin.is_local && !origin.is_remote && !expression.IsAggregate() && !expression.IsWindow() &&
-               expression.type != ExpressionType::BOUND_UNNEST && FindClientOnlyFunction(context_, expression) &&
-               std::ranges::none_of(ListArguments(expression), HasAmbiguousText, &Expression::return_type);
-    }
-
-    /// Returns the first call in evaluation order, so its guards contain no other.
-    std::optional<LocalCall> FindCall(ExpressionPointer& expression, bool is_condition) const {
-        if (IsLocalCall(*expression)) {
-            return LocalCall{.expression = &expression, .is_condition = is_condition};
-        }
-        // The error of a call would escape from the TRY.
-        if (expression->type == ExpressionType::OPERATOR_TRY || !FindClientOnlyFunction(context_, *expression)) {
-            return std::nullopt;
-        }
-        std::vector<ExpressionPointer*> operands;
-        duckdb::ExpressionIterator::EnumerateChildren(*expression,
-                                                      [&](ExpressionPointer& child) { operands.push_back(&child); });
-        for (size_t index = 0; index < operands.size(); ++index) {
-            auto& operand = *operands[index];
-            if (IsRangeOperand(*expression, *operand)) {
-                continue;
-            }
-            if (auto call = FindCall(operand, IsCondition(*operand, *expression, is_condition))) {
-                for (const auto* earlier : operands | std::views::take(index) | std::views::reverse) {
-                    if (auto guard = MakeGuard(*expression, is_condition, **earlier, *operand)) {
-                        call->guards.push_back(std::move(guard));
-                    }
-                }
-                return call;
-            }
-        }
-        return std::nullopt;
-    }
-
-    std::optional<LocalCall> FindCall(LogicalOperator& node) const {
-        const bool is_filter = node.type == LOGICAL_FILTER;
-        std::optional<LocalCall> call;
-        ExpressionList predicates;
-        duckdb::LogicalOperatorVisitor::EnumerateExpressions(node, [&](ExpressionPointer* expression) {
-            if (!call) {
-                call = FindCall(*expression, is_filter);
-            }
-            if (!call && is_filter) {
-                predicates.push_back((*expression)->Copy());
-            }
-        });
-        if (call) {
-            std::ranges::move(predicates | std::views::reverse, std::back_inserter(call->guards));
-        }
-        return call;
-    }
-
-private:
-    duckdb::ClientContext& context_;
-    const ColumnOrigins& origins_;
-};
 
 /// A join would lose the order of such rows, on which an aggregate such as list can rely.
 bool IsSorted(const LogicalOperator& node) {
@@ -177,19 +90,32 @@ std::vector<OperatorPointer*> ListDelimScans(OperatorPointer& plan) {
 
 class FunctionTabulator {
 public:
-    FunctionTabulator(duckdb::Binder& binder, OperatorPointer& plan, bool can_upload_values)
-        : binder_(binder), plan_(plan), origins_(*plan), can_upload_values_(can_upload_values) {}
+    FunctionTabulator(duckdb::Binder& binder, OperatorPointer& plan, const PlacementOptions& options)
+        : binder_(binder),
+          plan_(plan),
+          origins_(*plan),
+          private_origins_(*plan, &binder.context),
+          options_(options),
+          // An operator that moves to the cluster would send its constants.
+          includes_remote_columns_(options.possible_labels.empty() &&
+                                   CountClientCalls(binder.context, *plan) <= kMaxRemoteCallCount) {}
 
-    void RewritePlan() {
+    ArgumentDownloads RewritePlan() {
+        FindBudgets();
         RewriteSubtree(plan_, {});
         DefineTables(plan_, 0);
+        return std::move(argument_downloads_);
     }
 
 private:
+    /// Set if the download budget applies to some rows.
+    using Budget = std::optional<RawDownload>;
+
     /// Describes the operators that can run in the cluster once a subtree does.
     struct Consumers {
         bool drops_rows = false;
         bool can_need_values = false;
+        Budget budget;  ///< That of the outer rows, in a subquery whose delim join has been replaced.
     };
 
     struct FunctionTable {
@@ -198,40 +124,91 @@ private:
         OperatorPointer definition;  ///< nullptr if only the CTEs of `copier` need a definition.
     };
 
-    bool IsPortableAfterTabulation(LogicalOperator& node) const {
+    [[nodiscard]] CallFinder MakeFinder(bool includes_remote_columns = true) const {
+        return {binder_.context, origins_, includes_remote_columns && includes_remote_columns_};
+    }
+
+    void FindBudgets() {
+        const SiteAssignment sites(binder_.context, *plan_);
+        const auto downloads = FindRawDownloads(binder_, *plan_, sites, !options_.possible_labels.empty());
+        VisitOperators(*plan_, [&](LogicalOperator& node) {
+            for (const auto& child : node.children) {
+                // A LIMIT that can end the download of rows early cannot end that of arguments.
+                if (const auto download = downloads.find(child.get());
+                    sites.GetSite(node).empty() && download != downloads.end() && download->second &&
+                    !download->second->feeds_limit) {
+                    budgets_[&node] = download->second;
+                }
+            }
+        });
+    }
+
+    bool IsPortableAfterTabulation(LogicalOperator& node, const CallFinder& finder) const {
         return IsAllowedOperator(node.type) && !HasExpression(node, [&](auto& expression) {
-                   return !CanTabulateFunctions(binder_.context, origins_, expression) ||
-                          (node.children.size() != 1 && FindClientOnlyFunction(binder_.context, expression));
+                   return FindClientOnlyFunction(binder_.context, expression) &&
+                          (node.children.size() != 1 || IsVolatile(expression) ||
+                           !finder.CanRemoveFunctions(expression));
                });
     }
 
-    void RewriteSubtree(OperatorPointer& node, Consumers consumers) {
-        const bool is_portable = IsPortableAfterTabulation(*node);
-        if (node->type == LOGICAL_DELIM_JOIN && is_portable && consumers.drops_rows && can_upload_values_) {
-            ReplaceDelimJoin(node->Cast<duckdb::LogicalComparisonJoin>());
+    /// Returns the budget of the rows that the subtree would download without its tables.
+    Budget RewriteSubtree(OperatorPointer& node, Consumers consumers) {
+        Budget budget = budgets_.contains(node.get()) ? budgets_.at(node.get()) : consumers.budget;
+        const bool is_portable = IsPortableAfterTabulation(*node, MakeFinder());
+        if (node->type == LOGICAL_DELIM_JOIN && is_portable && consumers.drops_rows && options_.can_upload_values &&
+            ReplaceDelimJoin(node->Cast<duckdb::LogicalComparisonJoin>(),
+                             MakeFinder(budget && options_.has_default_budget))) {
+            consumers.budget = budget;
         }
-        consumers = is_portable ? Consumers{.drops_rows = consumers.drops_rows || CanDropRows(*node),
-                                            .can_need_values = consumers.can_need_values || CanNeedValues(*node)}
-                                : Consumers();
+        consumers.drops_rows |= CanDropRows(*node);
+        consumers.can_need_values = consumers.can_need_values || (!options_.can_upload_values && CanNeedValues(*node));
+        consumers = is_portable ? consumers : Consumers();
         const size_t child_count = node->type == LOGICAL_RECURSIVE_CTE ? 1 : node->children.size();
         for (auto& child : node->children | std::views::take(child_count)) {
             const size_t outer_table_count = tables_.size();
-            RewriteSubtree(child, consumers);
+            const Budget child_budget = RewriteSubtree(child, consumers);
+            budget = budget ? budget : child_budget;
             // The tables are defined as high as possible, so that no copy of an input contains their definitions.
             if (!is_portable || node->type == LOGICAL_MATERIALIZED_CTE || node->type == LOGICAL_RECURSIVE_CTE) {
                 DefineTables(child, outer_table_count);
             }
         }
-        if (consumers.drops_rows && (can_upload_values_ || !consumers.can_need_values) &&
-            FindLocalReason(binder_.context, *node) && !HasVolatileExpression(*node) &&
-            CanCopyRows(*node->children[0], 1)) {
-            TabulateCalls(node);
+        const bool ends_raw_rows = EndsRawRows(*node);
+        if (consumers.drops_rows && !consumers.can_need_values && FindLocalReason(binder_.context, *node) &&
+            HasRepeatableExpressions(*node) && CanCopyRows(*node->children[0], 1) && ShouldTabulate(*node, budget)) {
+            TabulateCalls(node, budget);
         }
+        return ends_raw_rows ? std::nullopt : budget;
+    }
+
+    /// Returns false if a download of the input of `node` is expected to be no worse than one of its calls' arguments.
+    bool ShouldTabulate(LogicalOperator& node, const Budget& budget) const {
+        constexpr double kMinRowsPerArgument = 10;
+        constexpr double kMaxArgumentCount = 100'000;
+        if (budget && options_.has_default_budget) {
+            return true;
+        }
+        LogicalOperator& input = *node.children[0];
+        const double max_argument_count = std::min(
+            kMaxArgumentCount, static_cast<double>(input.EstimateCardinality(binder_.context)) / kMinRowsPerArgument);
+        return !HasExpression(node, [&](Expression& expression) {
+            auto remainder = expression.Copy();
+            while (const auto call = MakeFinder().FindCall(remainder, false)) {
+                const auto arguments = MakeFinder().ListArguments(**call->expression);
+                if (origins_.GetOrigin(**call->expression).is_remote &&
+                    (budget ? HasUniqueColumn(input, arguments)
+                            : EstimateDistinctRows(input, arguments) > max_argument_count)) {
+                    return true;
+                }
+                *call->expression = MakeConstant(duckdb::Value((*call->expression)->return_type));
+            }
+            return false;
+        });
     }
 
     /// Returns true if `subquery` has calls above its DELIM_GET operators, and only those keep it on the client.
     /// It then has no delim join of its own.
-    bool CanTabulateSubquery(OperatorPointer& subquery) const {
+    bool CanTabulateSubquery(OperatorPointer& subquery, const CallFinder& finder) const {
         bool has_call = false;
         for (auto* subtree : ListSubtrees(subquery)) {
             auto& node = **subtree;
@@ -246,7 +223,7 @@ private:
                                        !ContainsOperator(*node.children[0], [](LogicalOperator& input) {
                                            return input.type != LOGICAL_GET && !IsDeterministicOperator(input);
                                        });
-            if (!is_repeatable || HasVolatileExpression(node) || !IsPortableAfterTabulation(node)) {
+            if (!is_repeatable || !HasRepeatableExpressions(node) || !IsPortableAfterTabulation(node, finder)) {
                 return false;
             }
             has_call = true;
@@ -255,17 +232,17 @@ private:
     }
 
     /// A DELIM_GET cannot be copied out of its join. If that prevents the tabulation of a call, replaces each with the
-    /// distinct keys of a copy of the outer rows, which makes `join` a plain one.
-    void ReplaceDelimJoin(duckdb::LogicalComparisonJoin& join) {
+    /// distinct keys of a copy of the outer rows, which makes `join` a plain one, and returns true.
+    bool ReplaceDelimJoin(duckdb::LogicalComparisonJoin& join, const CallFinder& finder) {
         auto& outer_rows = join.children[join.delim_flipped ? 1 : 0];
         auto& subquery = join.children[join.delim_flipped ? 0 : 1];
-        if (join.join_type == duckdb::JoinType::MARK || !CanTabulateSubquery(subquery)) {
-            return;
+        if (join.join_type == duckdb::JoinType::MARK || !CanTabulateSubquery(subquery, finder)) {
+            return false;
         }
         const auto scans = ListDelimScans(subquery);
         // The table of a call copies each replacement again.
         if (!CanCopyRows(*outer_rows, 4 * scans.size())) {
-            return;
+            return false;
         }
         tables_.push_back({.copier = SubtreeCopier(binder_, *plan_, outer_rows)});
         for (auto* scan : scans) {
@@ -283,16 +260,24 @@ private:
         join.duplicate_eliminated_columns.clear();
         join.delim_flipped = false;
         origins_ = ColumnOrigins(*plan_);
+        return true;
     }
 
-    /// Returns false only if opaque ids certainly suffice for `node`.
+    /// Returns false only if opaque ids and join keys certainly suffice for `node`.
     bool CanNeedValues(LogicalOperator& node) const {
+        const auto is_private = [&](const Expression& value) { return private_origins_.GetOrigin(value).is_local; };
+        const auto is_id = [&](const ExpressionPointer& argument) {
+            return !is_private(*argument) || (GetReferencedBinding(*argument) && IsComparedById(argument->return_type));
+        };
         const auto needs_values = [&](Expression& expression) {
-            const bool is_id =
-                (GetReferencedBinding(expression) || CallFinder(binder_.context, origins_).IsLocalCall(expression)) &&
-                std::ranges::all_of(ListArguments(expression), IsComparedById, &Expression::return_type);
-            return origins_.GetOrigin(expression).is_local &&
-                   (!is_id || !IsComparedById(expression.return_type) || node.type == LOGICAL_FILTER);
+            if (!is_private(expression)) {
+                return false;
+            }
+            const bool is_call = MakeFinder().IsCall(expression);
+            // A predicate that is a call becomes a semi-join.
+            return (!is_call && !GetReferencedBinding(expression)) ||
+                   !std::ranges::all_of(MakeFinder().ListArguments(expression), is_id) ||
+                   (node.type == LOGICAL_FILTER ? !is_call : !IsComparedById(expression.return_type));
         };
         return (node.children.size() > 1 && node.type != LOGICAL_MATERIALIZED_CTE) || node.type == LOGICAL_PIVOT ||
                HasExpression(node, needs_values);
@@ -304,16 +289,19 @@ private:
                SubtreeCopier::CanCopy(input, copy_count);
     }
 
-    void TabulateCalls(OperatorPointer& node) {
+    void TabulateCalls(OperatorPointer& node, const Budget& budget) {
         const size_t input_column_count = node->children[0]->GetColumnBindings().size();
-        while (CallFinder(binder_.context, origins_).FindCall(*node) && SubtreeCopier::CanCopy(*node->children[0], 1)) {
+        while (MakeFinder().FindCall(*node) && SubtreeCopier::CanCopy(*node->children[0], 1)) {
             // This changes the bindings of the local columns.
             SubtreeCopier copier(binder_, *plan_, node->children[0]);
             origins_ = ColumnOrigins(*plan_);
-            if (auto call = CallFinder(binder_.context, origins_).FindCall(*node)) {
-                tables_.push_back({.copier = std::move(copier), .cte_index = binder_.GenerateTableIndex()});
-                tables_.back().definition = MakeTable(*node->children[0], tables_.back().copier.MakeCopy(), *call);
-                JoinTable(node->children[0], tables_.back(), *call->expression);
+            tables_.push_back({.copier = std::move(copier), .cte_index = binder_.GenerateTableIndex()});
+            if (auto call = MakeFinder().FindCall(*node)) {
+                const bool is_predicate =
+                    node->type == LOGICAL_FILTER && std::ranges::count(node->expressions, *call->expression) > 0;
+                FunctionTable& table = tables_.back();
+                table.definition = MakeTable(*node->children[0], table.copier.MakeCopy(), *call, is_predicate, budget);
+                JoinTable(node->children[0], table, *call, is_predicate);
                 origins_ = ColumnOrigins(*plan_);
             }
         }
@@ -326,74 +314,105 @@ private:
         SelectOutputColumns(node, outputs);
     }
 
-    /// Returns a plan with one row for each distinct list of arguments of `call`: their keys, and then its result.
-    OperatorPointer MakeTable(LogicalOperator& input, OperatorPointer rows, const LocalCall& call) {
+    /// Returns a plan with one row for each distinct list of arguments of `call`: their keys, and then its result. With
+    /// `is_predicate`, it has only the keys for which `call` is true. `rows` is a copy of `input`.
+    OperatorPointer MakeTable(LogicalOperator& input, OperatorPointer rows, const ClientCall& call, bool is_predicate,
+                              const Budget& budget) {
         const BindingList columns = input.GetColumnBindings();
         const ExpressionList copied_columns = MakeOutputReferences(*rows);
         if (!call.guards.empty()) {
-            auto is_evaluated = MakeConstant(duckdb::Value::BOOLEAN(true));
-            for (const auto& guard : call.guards) {
-                is_evaluated =
-                    MakeValueOrNull(SubstituteColumns(*guard, columns, copied_columns), std::move(is_evaluated));
-            }
-            auto filter = duckdb::make_uniq<duckdb::LogicalFilter>(std::move(is_evaluated));
-            filter->AddChild(std::move(rows));
-            rows = std::move(filter);
+            const auto is_evaluated = ApplyGuards(call.guards, MakeConstant(duckdb::Value::BOOLEAN(true)));
+            rows = FilterRows(std::move(rows), SubstituteColumns(*is_evaluated, columns, copied_columns));
         }
         const auto group_index = binder_.GenerateTableIndex();
         const auto aggregate_index = binder_.GenerateTableIndex();
+        const ExpressionList arguments = MakeFinder().ListArguments(**call.expression);
         ExpressionList keys;
         ExpressionList aggregates;
         ExpressionList outputs;
-        BindingList arguments;
         ExpressionList values;
-        for (const auto& argument : ListArguments(**call.expression)) {
-            auto column = SubstituteColumns(*argument, columns, copied_columns);
-            keys.push_back(MakeKey(binder_.context, column->Copy()));
+        duckdb::vector<duckdb::BoundOrderByNode> orders;
+        for (const auto& argument : arguments) {
+            auto value = SubstituteColumns(*argument, columns, copied_columns);
+            keys.push_back(MakeKey(binder_.context, value->Copy()));
             outputs.push_back(MakeColumnReference(keys.back()->return_type, {group_index, keys.size() - 1}));
-            arguments.push_back(argument->Cast<Reference>().binding);
             values.push_back(IsComparedById(argument->return_type)
                                  ? outputs.back()->Copy()
                                  : AddOutputColumn(aggregates, aggregate_index,
                                                    BindAggregateCall(binder_.context, "first",
-                                                                     MakeExpressionList(std::move(column)))));
+                                                                     MakeExpressionList(std::move(value)))));
+            // Sorted keys compress well, and give a repeated query the same upload. A local key would need ranks.
+            if (!origins_.GetOrigin(*argument).is_local) {
+                orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST,
+                                    outputs.back()->Copy());
+            }
         }
-        auto result = SubstituteColumns(**call.expression, arguments, values);
-        outputs.push_back(call.is_condition && IsConjunction(*result)
-                              ? MakeValueOrNull(std::move(result), MakeConstant(duckdb::Value::BOOLEAN(true)))
-                              : std::move(result));
-        auto grouping = MakeGrouping(group_index, aggregate_index, std::move(keys));
-        grouping->expressions = std::move(aggregates);
-        grouping->AddChild(std::move(rows));
-        return MakeProjection(binder_.GenerateTableIndex(), std::move(outputs), std::move(grouping));
+        if (budget && origins_.GetOrigin(**call.expression).is_remote) {
+            argument_downloads_[group_index] = *budget;
+        }
+        auto result = (*call.expression)->Copy();
+        MakeFinder().VisitArguments(result, [&](ExpressionPointer& operand) {
+            const auto argument = std::ranges::find_if(
+                arguments, [&](const auto& candidate) { return AreIdentical(*candidate, *operand); });
+            operand = values[argument - arguments.begin()]->Copy();
+        });
+        auto table = MakeGrouping(group_index, aggregate_index, std::move(keys));
+        table->expressions = std::move(aggregates);
+        table->AddChild(std::move(rows));
+        if (!orders.empty()) {
+            auto sort = duckdb::make_uniq<duckdb::LogicalOrder>(std::move(orders));
+            sort->AddChild(std::move(table));
+            table = std::move(sort);
+        }
+        if (is_predicate) {
+            table = FilterRows(std::move(table), std::move(result));
+        } else if (call.is_condition && IsConjunction(*result)) {
+            outputs.push_back(MakeValueOrNull(std::move(result), MakeConstant(duckdb::Value::BOOLEAN(true))));
+        } else {
+            outputs.push_back(std::move(result));
+        }
+        return MakeProjection(binder_.GenerateTableIndex(), std::move(outputs), std::move(table));
     }
 
-    /// Appends the result of `call` to the columns of `input`, and replaces `call` with a reference to it.
-    void JoinTable(OperatorPointer& input, const FunctionTable& table, ExpressionPointer& call) {
-        ExpressionList arguments = ListArguments(*call);
+    /// Appends the result of `call` to the columns of `input`, and replaces `call` with a reference to it. With
+    /// `is_predicate`, it instead drops the rows whose keys are not in `table`.
+    void JoinTable(OperatorPointer& input, const FunctionTable& table, const ClientCall& call, bool is_predicate) {
+        ExpressionPointer& expression = *call.expression;
+        ExpressionList arguments = MakeFinder().ListArguments(*expression);
         duckdb::vector<std::string> names;
         for (const auto& argument : arguments) {
             names.push_back(argument->GetName());
         }
-        names.push_back(call->GetName());
+        if (!is_predicate) {
+            names.push_back(expression->GetName());
+        }
         table.definition->ResolveOperatorTypes();
         auto reader = duckdb::make_uniq<duckdb::LogicalCTERef>(binder_.GenerateTableIndex(), table.cte_index,
                                                                table.definition->types, names, kMaterializeAlways);
         ExpressionList columns = MakeOutputReferences(*reader);
 
-        auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(duckdb::JoinType::LEFT);
+        auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(is_predicate ? duckdb::JoinType::SEMI
+                                                                                  : duckdb::JoinType::LEFT);
         for (size_t index = 0; index < arguments.size(); ++index) {
+            auto& argument = arguments[index];
+            if (!GetReferencedBinding(*argument)) {
+                argument = ApplyGuards(call.guards, std::move(argument));  // It can fail on an excluded row.
+            }
             join->conditions.push_back(MakeJoinCondition(ExpressionType::COMPARE_NOT_DISTINCT_FROM,
-                                                         MakeKey(binder_.context, std::move(arguments[index])),
+                                                         MakeKey(binder_.context, std::move(argument)),
                                                          std::move(columns[index])));
         }
-        join->right_projection_map = {arguments.size()};
+        if (is_predicate) {
+            expression = MakeConstant(duckdb::Value::BOOLEAN(true));
+        } else {
+            join->right_projection_map = {arguments.size()};
+            expression = std::move(columns.back());
+            expression->alias = names.back();
+        }
         join->SetEstimatedCardinality(input->EstimateCardinality(binder_.context));
         join->AddChild(std::move(input));
         join->AddChild(std::move(reader));
         input = std::move(join);
-        call = std::move(columns.back());
-        call->alias = names.back();
     }
 
     /// Defines all but the first `outer_table_count` tables above `scope`. A table can read the earlier ones.
@@ -413,22 +432,19 @@ private:
     duckdb::Binder& binder_;
     OperatorPointer& plan_;
     ColumnOrigins origins_;
-    bool can_upload_values_;
-    std::vector<FunctionTable> tables_;  ///< Those that have a reader but no definition in the plan yet.
+    ColumnOrigins private_origins_;  ///< Of the original plan. A client-only function's result counts as local.
+    const PlacementOptions& options_;
+    bool includes_remote_columns_;
+    std::map<const LogicalOperator*, Budget> budgets_;  ///< By the operator that consumes the download.
+    std::vector<FunctionTable> tables_;                 ///< Those that have a reader but no definition in the plan yet.
+    ArgumentDownloads argument_downloads_;
 };
 
 }  // namespace
 
-bool CanTabulateFunctions(duckdb::ClientContext& context, const ColumnOrigins& origins, const Expression& expression) {
-    auto remainder = expression.Copy();
-    while (const auto call = CallFinder(context, origins).FindCall(remainder, false)) {
-        *call->expression = MakeConstant(duckdb::Value((*call->expression)->return_type));
-    }
-    return !FindClientOnlyFunction(context, *remainder);
-}
-
-void TabulateClientFunctions(duckdb::Binder& binder, OperatorPointer& plan, bool can_upload_values) {
-    FunctionTabulator(binder, plan, can_upload_values).RewritePlan();
+ArgumentDownloads TabulateClientFunctions(duckdb::Binder& binder, OperatorPointer& plan,
+                                          const PlacementOptions& options) {
+    return FunctionTabulator(binder, plan, options).RewritePlan();
 }
 
 }  // namespace splitplan

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "placement/function_tables.hpp"
+#include "placement/client_calls.hpp"
 #include "plan/deferred_errors.hpp"
 #include "plan/determinism.hpp"
 #include "plan/portability.hpp"
@@ -113,7 +113,8 @@ void FilterMergeInput(duckdb::ClientContext& context, duckdb::LogicalMergeInto& 
               }));
     // This filter is separate because it runs on the client if its input cannot be copied.
     auto test = MakeRowTest(context, merge, [&](duckdb::Expression& condition) {
-        return can_upload_values && !IsVolatile(condition) && CanTabulateFunctions(context, origins, condition);
+        return can_upload_values && !IsVolatile(condition) &&
+               CallFinder(context, origins, false).CanRemoveFunctions(condition);
     });
     if (FindClientOnlyFunction(context, *test)) {
         AddFilter(merge.children[0], std::move(test));

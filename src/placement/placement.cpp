@@ -103,7 +103,8 @@ bool HasJoinedLocalCall(duckdb::ClientContext& context, duckdb::LogicalOperator&
 }
 
 /// Rewrites `plan` so that its client operators keep as little work as possible from the cluster.
-void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options) {
+ArgumentDownloads MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const PlacementOptions& options) {
+    ArgumentDownloads argument_downloads;
     const bool has_client_function = CallsClientFunction(binder.context, *plan);
     NarrowCteScopes(plan);
     bool has_copies = false;
@@ -117,16 +118,19 @@ void MinimizeDownloads(duckdb::Binder& binder, Plan& plan, const PlacementOption
         PruneUnusedColumns(binder.context, *plan);
     }
     if (has_client_function) {
-        PullUpClientFunctions(binder, plan, options.can_upload_values);
+        PullUpClientFunctions(binder, plan, options);
         ReduceDownloads(binder, plan, !options.possible_labels.empty());
         // A semi-join can have added a reader below a download.
         while (InlineDownloadedCte(binder, plan)) {
         }
-        TabulateClientFunctions(binder, plan, options.can_upload_values);
+        PassRunner(binder.context).RunPass("tabulate_client_functions", plan, [&] {
+            argument_downloads = TabulateClientFunctions(binder, plan, options);
+        });
     }
     if (has_client_function || has_copies) {
         PruneUnusedColumns(binder.context, *plan);
     }
+    return argument_downloads;
 }
 
 /// A join or a top-N operator resets its filter on a scan when it starts. A scan that feeds an upload or has moved into
@@ -149,10 +153,11 @@ void RemoveUnorderedDynamicFilter(duckdb::LogicalOperator& node) {
 class PlanCutter {
 public:
     PlanCutter(duckdb::Binder& binder, duckdb::LogicalOperator& plan, const PlacementOptions& options,
-               const BridgeFactory& make_bridge)
+               const ArgumentDownloads& argument_downloads, const BridgeFactory& make_bridge)
         : binder_(binder),
           sites_(binder.context, plan),
           raw_downloads_(FindRawDownloads(binder, plan, sites_, !options.possible_labels.empty())),
+          argument_downloads_(argument_downloads),
           names_(plan),
           options_(options),
           make_bridge_(make_bridge) {}
@@ -206,6 +211,11 @@ private:
             parts.fragment.has_raw_rows = true;
             parts.fragment.raw_download = raw->second;
         }
+        for (const auto& column : plan->GetColumnBindings()) {
+            if (const auto budget = argument_downloads_.find(column.table_index); budget != argument_downloads_.end()) {
+                parts.fragment.raw_download = budget->second;
+            }
+        }
         parts.fragment.downloads = ListColumns<DownloadColumn>(*plan);
         ExtractFragment(plan, parts);
         parts.fragment.plan = is_deduplicated ? MakeDistinctRows(std::move(plan)) : std::move(plan);
@@ -250,6 +260,7 @@ private:
     duckdb::Binder& binder_;
     SiteAssignment sites_;
     RawDownloads raw_downloads_;
+    const ArgumentDownloads& argument_downloads_;
     ColumnNames names_;
     const PlacementOptions& options_;
     const BridgeFactory& make_bridge_;
@@ -270,7 +281,8 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& 
     run_pass("defer_local_joins", [&] { DeferLocalJoins(binder, plan); });
     run_pass("filter_merge_inputs", [&] { FilterMergeInputs(binder.context, *plan, options.can_upload_values); });
     run_pass("deduplicate_enum_definitions", [&] { DeduplicateEnumDefinitions(binder.context, *plan); });
-    run_pass("minimize_downloads", [&] { MinimizeDownloads(binder, plan, options); });
+    ArgumentDownloads argument_downloads;
+    run_pass("minimize_downloads", [&] { argument_downloads = MinimizeDownloads(binder, plan, options); });
     run_pass("compute_join_keys_locally", [&] { ComputeJoinKeysLocally(binder, *plan); });
     run_pass("estimate_cardinalities", [&] {
         plan->ResolveOperatorTypes();
@@ -278,7 +290,8 @@ void PlaceOperators(duckdb::Binder& binder, Plan& plan, const PlacementOptions& 
                        [&](auto& node) { node.estimated_cardinality = node.EstimateCardinality(binder.context); });
     });
     run_pass("remove_unordered_dynamic_filters", [&] { VisitOperators(*plan, RemoveUnorderedDynamicFilter); });
-    run_pass("insert_bridges", [&] { PlanCutter(binder, *plan, options, make_bridge).CutSubtree(plan, nullptr); });
+    run_pass("insert_bridges",
+             [&] { PlanCutter(binder, *plan, options, argument_downloads, make_bridge).CutSubtree(plan, nullptr); });
 }
 
 }  // namespace splitplan

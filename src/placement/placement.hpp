@@ -15,6 +15,8 @@ using BridgeFactory = std::function<duckdb::unique_ptr<duckdb::LogicalOperator>(
     RemoteFragment fragment, duckdb::vector<duckdb::unique_ptr<duckdb::LogicalOperator>> local_inputs)>;
 
 struct PlacementOptions {
+    /// False if the user has replaced the budget for raw rows and function arguments with a limit for the statement.
+    bool has_default_budget = true;
     /// If false, a download is not reduced where the cluster would have to compute on a local column.
     bool can_upload_values = true;
     std::set<std::string> possible_labels;  ///< See RemoteFragment.

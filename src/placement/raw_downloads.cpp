@@ -70,23 +70,9 @@ bool IsSelectivePredicate(LogicalOperator& node, const ExpressionPointer& predic
                                        [](const auto& term) { return term->type == COMPARE_EQUAL; });
         case BOUND_COLUMN_REF:
             return IsInListMark(node, *predicate);
-        case COMPARE_BETWEEN:
-        case COMPARE_GREATERTHAN:
-        case COMPARE_GREATERTHANOREQUALTO:
-        case COMPARE_LESSTHAN:
-        case COMPARE_LESSTHANOREQUALTO:
-            return ContainsOperator(node, IsLateralCall);
         default:
             return false;
     }
-}
-
-/// Returns true if `node` is a filter with an equality, or with a range above a lateral call, which blocks its
-/// pushdown.
-bool IsSelectiveFilter(LogicalOperator& node) {
-    return node.type == LOGICAL_FILTER && std::ranges::any_of(node.expressions, [&](const auto& predicate) {
-               return IsSelectivePredicate(node, predicate);
-           });
 }
 
 /// Returns true if `node` is a filter whose selective predicates have no constant operand, as `clean(note) = note`.
@@ -122,17 +108,6 @@ bool IsValueFilter(LogicalOperator& node) {
 
 bool ExpandsRows(LogicalOperator& node) {
     return node.type == LOGICAL_UNNEST || (node.type == LOGICAL_GET && !node.children.empty());
-}
-
-/// Returns true for a lateral join, window or sort. A count of the rows that a filter keeps of its output would follow
-/// the whole download.
-bool PreventsRowCounting(LogicalOperator& node) {
-    if (node.type == LOGICAL_DELIM_JOIN) {
-        return std::ranges::any_of(node.children, [&](const auto& child) {
-            return IsDelimReaderChild(node, *child) && ContainsOperator(*child, ExpandsRows);
-        });
-    }
-    return node.type == LOGICAL_WINDOW || node.type == LOGICAL_ORDER_BY || IsLateralCall(node);
 }
 
 bool IsDistinctOn(const LogicalOperator& node) {
@@ -172,8 +147,7 @@ bool CanJoinDropRows(LogicalOperator& join, size_t child_index) {
     if (join.type == LOGICAL_DELIM_JOIN && type == JoinType::INNER &&
         IsDelimReaderChild(join, *join.children[1 - child_index])) {
         auto& lateral_side = *join.children[1 - child_index];
-        return !ContainsOperator(lateral_side, ExpandsRows) || ContainsOperator(lateral_side, IsSelectiveFilter) ||
-               ContainsOperator(lateral_side, IsValueFilter);
+        return !ContainsOperator(lateral_side, ExpandsRows) || ContainsOperator(lateral_side, IsValueFilter);
     }
     return type == JoinType::ANTI || type == JoinType::RIGHT_ANTI || !PreservesUnmatchedRows(type, child_index);
 }
@@ -198,7 +172,7 @@ bool CanReduceRows(LogicalOperator& node, size_t child_index) {
         case LOGICAL_DELIM_JOIN:
             return CanJoinDropRows(node, child_index);
         default:
-            return IsSelectiveFilter(node);
+            return IsValueFilter(node);
     }
 }
 
@@ -235,6 +209,13 @@ public:
             if (node.type == LOGICAL_MATERIALIZED_CTE) {
                 cte_definitions_[node.Cast<duckdb::LogicalCTE>().table_index] = node.children[0].get();
             }
+            // FilterMergeInputs adds these filters, which often keep every row.
+            for (auto* input = &node; node.type == LOGICAL_MERGE_INTO && input->children.size() == 1;) {
+                input = input->children[0].get();
+                if (input->type == LOGICAL_FILTER && HasUnknownSelectivity(*input)) {
+                    implicit_reducers_.insert(input);
+                }
+            }
         });
         FindUpsertDeduplications(plan_, CountUpsertKeys(binder_.context, plan_));
         VisitOperator(plan_, {}, false);
@@ -247,15 +228,13 @@ private:
         std::vector<const LogicalOperator*> reduced_downloads;  ///< The cluster has applied its condition to these.
         /// The client counts the rows that it keeps of the visited operator, and limits that download during execution.
         bool is_measured = false;
-        /// A filter whose form is not selective. It counts only below an operator that PreventsRowCounting.
-        bool is_deferred = false;
     };
     using Reducers = std::vector<Reducer>;  ///< Outermost first.
 
     /// Collects the `key_count` outermost deduplications of an upsert's source on each path from `node`.
     void FindUpsertDeduplications(LogicalOperator& node, size_t key_count) {
         if (key_count > 0 && DeduplicatesExcludedRows(node)) {
-            upsert_deduplications_.insert(&node);
+            implicit_reducers_.insert(&node);
             --key_count;
         }
         for (auto& child : node.children) {
@@ -284,7 +263,7 @@ private:
     void VisitOperator(LogicalOperator& node, const Reducers& reducers, bool feeds_limit) {
         const auto reducer = std::ranges::find_if(reducers | std::views::reverse, [&](const Reducer& candidate) {
             return std::ranges::count(candidate.reduced_downloads, &node) == 0 && !candidate.is_measured &&
-                   !candidate.is_deferred && (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
+                   (!feeds_limit || candidate.node->type != LOGICAL_LIMIT);
         });
         if (HasRawRows(node)) {
             auto& download = downloads_[&node];
@@ -294,11 +273,9 @@ private:
         }
         if (node.type == LOGICAL_CTE_REF) {
             // A reader that keeps all rows relates the size of the definition to that of the result.
-            Reducers reader_reducers = reducers;
-            std::erase_if(reader_reducers, [](const Reducer& candidate) { return candidate.is_deferred; });
             auto& cte_reducers =
-                cte_reducers_.try_emplace(node.Cast<duckdb::LogicalCTERef>().cte_index, reader_reducers).first->second;
-            if (reader_reducers.empty()) {
+                cte_reducers_.try_emplace(node.Cast<duckdb::LogicalCTERef>().cte_index, reducers).first->second;
+            if (reducers.empty()) {
                 cte_reducers.clear();
             }
         }
@@ -308,16 +285,12 @@ private:
             const bool is_definition = node.type == LOGICAL_MATERIALIZED_CTE && index == 0;
             Reducers child_reducers =
                 is_definition ? cte_reducers_[node.Cast<duckdb::LogicalCTE>().table_index] : reducers;
-            const bool can_reduce = CanReduceRows(node, index) && !upsert_deduplications_.contains(&node);
-            if (can_reduce || IsValueFilter(node)) {
+            if (CanReduceRows(node, index) && !implicit_reducers_.contains(&node)) {
                 child_reducers.push_back({.node = &node,
                                           .reduced_downloads = ListExemptDownloads(node, index),
-                                          .is_measured = HasUnknownSelectivity(node),
-                                          .is_deferred = !can_reduce});
+                                          .is_measured = HasUnknownSelectivity(node)});
             }
-            const bool prevents_counting = PreventsRowCounting(node);
             for (auto& child_reducer : child_reducers) {
-                child_reducer.is_deferred &= !prevents_counting;
                 child_reducer.is_measured &= index == 0 && IsUnbufferedOperator(node);
             }
             VisitOperator(child, child_reducers,
@@ -330,9 +303,7 @@ private:
         if (const auto known = has_raw_rows_.find(&node); known != has_raw_rows_.end()) {
             return known->second;
         }
-        const bool is_reduced = node.type == LOGICAL_AGGREGATE_AND_GROUP_BY || node.type == LOGICAL_DISTINCT ||
-                                node.type == LOGICAL_LIMIT || node.type == LOGICAL_TOP_N;
-        return has_raw_rows_[&node] = !sites_.GetSite(node).empty() && !is_reduced && ReadsRawRows(node);
+        return has_raw_rows_[&node] = !sites_.GetSite(node).empty() && !EndsRawRows(node) && ReadsRawRows(node);
     }
 
     bool ReadsRawRows(LogicalOperator& node) {
@@ -355,7 +326,7 @@ private:
     std::map<duckdb::idx_t, LogicalOperator*> cte_definitions_;
     std::map<duckdb::idx_t, Reducers> cte_reducers_;  ///< Those of a reader, by CTE index.
     std::unordered_map<const LogicalOperator*, bool> has_raw_rows_;
-    std::set<const LogicalOperator*> upsert_deduplications_;
+    std::set<const LogicalOperator*> implicit_reducers_;  ///< Those that an upsert or a MERGE has without naming them.
     RawDownloads downloads_;
 };
 
@@ -363,10 +334,18 @@ private:
 
 bool IsUnbufferedOperator(const LogicalOperator& node) {
     // Any other join can spill its probe side.
-    const bool is_in_list = node.type == LOGICAL_COMPARISON_JOIN &&
-                            node.Cast<duckdb::LogicalJoin>().join_type == JoinType::MARK &&
-                            node.children[1]->type == LOGICAL_CHUNK_GET;
-    return node.type == LOGICAL_FILTER || node.type == LOGICAL_PROJECTION || node.type == LOGICAL_UNNEST || is_in_list;
+    return node.type == LOGICAL_FILTER || node.type == LOGICAL_PROJECTION || node.type == LOGICAL_UNNEST ||
+           IsInListJoin(node);
+}
+
+bool EndsRawRows(const LogicalOperator& node) {
+    return node.type == LOGICAL_AGGREGATE_AND_GROUP_BY || node.type == LOGICAL_DISTINCT || node.type == LOGICAL_LIMIT ||
+           node.type == LOGICAL_TOP_N;
+}
+
+bool IsInListJoin(const LogicalOperator& node) {
+    return node.type == LOGICAL_COMPARISON_JOIN && node.Cast<duckdb::LogicalJoin>().join_type == JoinType::MARK &&
+           node.children[1]->type == LOGICAL_CHUNK_GET;
 }
 
 RawDownloads FindRawDownloads(duckdb::Binder& binder, LogicalOperator& plan, const SiteAssignment& sites,

@@ -60,7 +60,7 @@ struct DownloadColumn {
     std::optional<duckdb::Value> opaque_constant;
 };
 
-/// A download of a table's rows that an operator then filters or aggregates.
+/// A download of a table's rows, or of a function's arguments on them, that an operator then filters or aggregates.
 struct RawDownload {
     std::string reducer_name;  ///< Of that operator.
     bool feeds_limit = false;  ///< A LIMIT can end the download early.

@@ -70,7 +70,9 @@ void PruneSubtree(const SiteAssignment& sites, LogicalOperator& node, const Bind
                 : IntersectColumns(child->GetColumnBindings(), ListReadInputs(node, index, used_outputs));
         auto* map = FindProjectionMap(node, index);
         const auto forwarded_inputs = IntersectColumns(node.GetColumnBindings(), used_outputs);
-        PruneSubtree(sites, *child, used_inputs);
+        // A projection need not compute the column that only keeps its rows.
+        PruneSubtree(sites, *child,
+                     child->type == LOGICAL_PROJECTION ? ListReadInputs(node, index, used_outputs) : used_inputs);
         if (!keeps_width && !sites.GetSite(*child).empty() && sites.GetSite(node).empty() &&
             used_inputs != child->GetColumnBindings()) {
             auto selection = duckdb::make_uniq<duckdb::LogicalFilter>(MakeConstant(duckdb::Value::BOOLEAN(true)));

@@ -28,6 +28,7 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "move_one_sided_predicates",
     // placement
     "defer_local_joins",
+    "tabulate_client_functions",
     // staging
     "answer_from_metadata",
     "decorrelate_exists",

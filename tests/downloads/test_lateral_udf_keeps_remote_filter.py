@@ -31,7 +31,8 @@ def test_only_filtered_rows_are_downloaded(parcels_cluster, query_name, predicat
     expected_rows = prepare_connection(parcels_cluster.connect_oracle()).execute(sql).fetchall()
     connection = prepare_connection(parcels_cluster.connect())
     assert sorted(connection.execute(sql).fetchall()) == sorted(expected_rows)
-    assert get_last_query(connection)["rows_downloaded"] == row_count
+    # The subquery gets a lookup table, so its arguments and then its results are downloaded.
+    assert get_last_query(connection)["rows_downloaded"] == row_count * (2 if query_name == "lateral_subquery" else 1)
 
 
 def assert_equal_to_duckdb(cluster, sql):
@@ -67,6 +68,7 @@ def test_predicate_on_null_extended_side_is_not_repeated(labels_cluster):
 
 def test_volatile_predicate_is_not_repeated(labels_cluster):
     connection = prepare_connection(labels_cluster.connect())
+    connection.execute("SET splitplan_disabled_passes = 'tabulate_client_functions'")  # The client then filters.
     connection.execute(QUERIES["lateral_unnest"].replace("parcels", "labels").format("id < random() * 2")).fetchall()
     assert get_last_query(connection)["rows_downloaded"] == 70
 

@@ -22,6 +22,15 @@ def prepare_connection(connection):
     return connection.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
 
 
+def check_downloaded_rows(connection, oracle, sql):
+    """The other predicates leave 100 rows. With a lookup table, the download has their arguments and the result."""
+    expected_rows = sorted(oracle.execute(sql).fetchall())
+    for disabled_passes, max_row_count in [("tabulate_client_functions", 100), ("", 100 + len(expected_rows))]:
+        connection.execute(f"SET splitplan_disabled_passes = '{disabled_passes}'")
+        assert sorted(connection.execute(sql).fetchall()) == expected_rows
+        assert get_last_query(connection)["rows_downloaded"] <= max_row_count
+
+
 @pytest.mark.parametrize("operator", ["IN", "NOT IN"])
 @pytest.mark.parametrize("in_list", IN_LISTS)
 def test_query_on_hundred_rows_is_answered(parcels_cluster, operator, in_list):
@@ -33,8 +42,8 @@ def test_query_on_hundred_rows_is_answered(parcels_cluster, operator, in_list):
 @pytest.mark.parametrize("in_list", IN_LISTS)
 def test_only_filtered_rows_are_downloaded(parcels_cluster, in_list):
     connection = prepare_connection(parcels_cluster.connect()).execute("SET splitplan_max_download_bytes = 1e9")
-    connection.execute(f"FROM wh.parcels WHERE id < 100 AND copy_text(depot) IN {in_list}").fetchall()
-    assert get_last_query(connection)["rows_downloaded"] == 100
+    rows = connection.execute(f"FROM wh.parcels WHERE id < 100 AND copy_text(depot) IN {in_list}").fetchall()
+    assert get_last_query(connection)["rows_downloaded"] == 10 + len(rows)  # The depots, and the result.
 
 
 @pytest.mark.parametrize("in_list", IN_LISTS)
@@ -79,9 +88,7 @@ def test_cluster_applies_other_predicates(parcels_cluster, predicate):
     connection = prepare_connection(parcels_cluster.connect())
     oracle = prepare_connection(parcels_cluster.connect_oracle())
     for columns in ["*", "note", "count(*)"]:
-        sql = f"SELECT {columns} FROM wh.parcels WHERE {predicate} ORDER BY ALL"
-        assert connection.execute(sql).fetchall() == oracle.execute(sql).fetchall()
-        assert get_last_query(connection)["rows_downloaded"] <= 100
+        check_downloaded_rows(connection, oracle, f"SELECT {columns} FROM wh.parcels WHERE {predicate} ORDER BY ALL")
 
 
 @pytest.mark.parametrize(
@@ -91,23 +98,15 @@ def test_cluster_applies_other_predicates(parcels_cluster, predicate):
         f"FROM (SELECT id + 1 AS number, copy_text(depot) IN {LONG_LIST} FROM wh.parcels) WHERE number % 1000 = 3",
         f"FROM (SELECT note[1]::INTEGER AS digit FROM wh.parcels WHERE id < 100 AND copy_text(note[1]) IN {LONG_LIST}) "
         "WHERE digit % 2 = 1",
-        pytest.param(
-            f"SELECT id, copy_text(depot) IN {LONG_LIST} FROM wh.parcels ORDER BY id LIMIT 5",
-            marks=pytest.mark.xfail(reason="long_in_list_blocks_remote_filter", strict=True),
-        ),
-        pytest.param(
-            "WITH shared AS MATERIALIZED (FROM wh.parcels) SELECT id FROM shared WHERE id > 99990 UNION ALL "
-            f"SELECT id FROM shared WHERE id < 50 AND copy_text(depot) IN {LONG_LIST}",
-            marks=pytest.mark.xfail(reason="long_in_list_blocks_remote_filter", strict=True),
-        ),
+        f"SELECT id, copy_text(depot) IN {LONG_LIST} FROM wh.parcels ORDER BY id LIMIT 5",
+        "WITH shared AS MATERIALIZED (FROM wh.parcels) SELECT id FROM shared WHERE id > 99990 UNION ALL "
+        f"SELECT id FROM shared WHERE id < 50 AND copy_text(depot) IN {LONG_LIST}",
     ],
     ids=["subquery", "select_list", "guarded_cast", "limit", "shared_cte"],
 )
 def test_cluster_applies_outer_operators(parcels_cluster, sql):
     connection = prepare_connection(parcels_cluster.connect())
-    expected_rows = prepare_connection(parcels_cluster.connect_oracle()).execute(sql).fetchall()
-    assert sorted(connection.execute(sql).fetchall()) == sorted(expected_rows)
-    assert get_last_query(connection)["rows_downloaded"] <= 100
+    check_downloaded_rows(connection, prepare_connection(parcels_cluster.connect_oracle()), sql)
 
 
 @pytest.mark.parametrize("predicate", ["(label > '3' OR id < 9)", f"label || depot NOT IN {LONG_LIST}"])

@@ -1,6 +1,5 @@
 """Hundreds of UDF predicates or calls on ten remote rows must not exhaust the client's memory (A2, W3)."""
 
-import duckdb
 import pytest
 
 COLUMN_COUNT = 400
@@ -30,7 +29,6 @@ def count_rows(cluster, sql):
         return len(connection.execute(sql).fetchall())
 
 
-@pytest.mark.xfail(reason="many_udf_predicates_exhaust_client_memory", strict=True, raises=duckdb.OutOfMemoryException)
 @STATEMENTS
 def test_remote_table(small_cluster, path, sql):
     assert count_rows(small_cluster, sql.format(table="wh.wide")) == 10

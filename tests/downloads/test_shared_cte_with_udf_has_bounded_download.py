@@ -22,7 +22,6 @@ def test_inlined_cte_control(check_statement, name):
     check_statement(f"WITH s AS NOT MATERIALIZED {DEFINITION} {BODIES[name]}")
 
 
-@pytest.mark.xfail(reason="shared_cte_with_udf_downloads_table", strict=True)
 def test_row_count_of_cte_whose_first_column_is_a_call(check_statement):
     check_statement("""
         WITH s AS (SELECT clean(note) AS note, id FROM wh.shipments)

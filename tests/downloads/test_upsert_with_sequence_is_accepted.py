@@ -91,12 +91,11 @@ def test_selective_filter_above_lateral_join_is_refused(parcels_cluster, source)
         connect_client(parcels_cluster).execute(f"SELECT note FROM wh.parcels, {source}").fetchall()
 
 
-@OPEN_MARK
 @pytest.mark.parametrize(
     "source",
     [
         "LEFT JOIN (VALUES ('a', 'b')) t(code, name) ON copy_text(note) = code WHERE name LIKE 'x%' OR note > 'z'",
-        ", unnest([nullif(copy_text(note), note)]) t(word) WHERE word IS NOT NULL",
+        pytest.param(", unnest([nullif(copy_text(note), note)]) t(word) WHERE word IS NOT NULL", marks=OPEN_MARK),
     ],
     ids=["outer_join", "missing_value"],
 )

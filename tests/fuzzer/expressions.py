@@ -141,8 +141,10 @@ def normalize_collated_value(sql, collation):
 class ExpressionGenerator:
     """Each method takes `columns`, a dict from column name to kind."""
 
-    def __init__(self, generator):
+    def __init__(self, generator, udf_probability=0):
+        """`udf_probability` is the share of the integer and string scalars that pass through the UDF copy_text."""
         self.random = generator
+        self.udf_probability = udf_probability
 
     def choose_column(self, columns, kinds=None):
         names = [name for name, kind in columns.items() if kinds is None or kind in kinds]
@@ -155,6 +157,8 @@ class ExpressionGenerator:
         while self.random.random() < 0.25:
             template, kind = self.random.choice(FUNCTIONS[kind])
             sql = template.format(sql)
+        if self.udf_probability and kind in ("integer", "string") and self.random.random() < self.udf_probability:
+            sql = f"copy_text({sql}::VARCHAR)" + ("::HUGEINT" if kind == "integer" else "")
         if kind == "time" and self.random.random() < 0.15:
             time_zone = self.random.choice(TIME_ZONES)
             type_name = self.random.choice(["TIMESTAMP", "TIMESTAMPTZ"])

@@ -39,11 +39,11 @@ class Query:
 
 
 class QueryGenerator:
-    def __init__(self, generator, tables, max_row_pairs=MAX_ROW_PAIRS):
+    def __init__(self, generator, tables, max_row_pairs=MAX_ROW_PAIRS, udf_probability=0):
         self.max_row_pairs = max_row_pairs
         self.random = generator
         self.tables = tables
-        self.expressions = ExpressionGenerator(generator)
+        self.expressions = ExpressionGenerator(generator, udf_probability)
         self.name_indexes = itertools.count()
         self.visible_ctes = []
 

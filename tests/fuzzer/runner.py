@@ -22,7 +22,7 @@ from pathlib import Path
 import duckdb
 
 from fuzzer.expressions import TIME_ZONES
-from fuzzer.fast_paths import count_fast_path_uses
+from fuzzer.fast_paths import OUTCOME_PREFIX, count_fast_path_uses
 from fuzzer.oracles import TIMEOUT_SECONDS, Oracles, fetch_with_timeout
 from fuzzer.queries import QueryGenerator
 from fuzzer.schema import generate_tables
@@ -32,7 +32,8 @@ from harness.results import DOWNLOAD_ALLOWANCE_BYTES, compute_download_bound
 
 CLUSTER_TIMEOUT_SECONDS = 120
 RESULT_CACHE_COUNTS_SQL = "SELECT sum(result_cache_hit_count), sum(result_cache_miss_count) FROM splitplan_last_query()"
-SCORE_MACRO_SQL = "CREATE MACRO compute_score(digest) AS ('0x' || digest[:4])::BIGINT"
+UDF_MACROS_SQL = """CREATE MACRO compute_score(digest) AS ('0x' || digest[:4])::BIGINT;
+                    CREATE MACRO copy_text(text) AS text || ''"""
 
 
 def compute_score(digest):
@@ -87,7 +88,8 @@ class FuzzDatabase:
             remote_sql += f"CREATE TABLE wh.{table.name} AS FROM {self.get_file_literal(table, '*')};"
         self.client = connect_warehouse(self.proxy.endpoint, self.cluster.token, uses_result_cache=True, threads=2)
         self.client.create_function("compute_score", compute_score, ["VARCHAR"], "BIGINT").execute(local_sql)
-        self.oracles = Oracles(local_sql + remote_sql + SCORE_MACRO_SQL, self.directory)
+        self.client.create_function("copy_text", lambda text: text, ["VARCHAR"], "VARCHAR")
+        self.oracles = Oracles(local_sql + remote_sql + UDF_MACROS_SQL, self.directory)
         self.exit_stack.callback(self.oracles.close)
 
     def close(self):
@@ -95,7 +97,8 @@ class FuzzDatabase:
 
     def check_download_bound(self, query, actual):
         bytes_downloaded = self.proxy.bytes_downloaded
-        if bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES:
+        # The size of the arguments of copy_text is unknown.
+        if bytes_downloaded <= DOWNLOAD_ALLOWANCE_BYTES or "copy_text" in query.sql:
             return
         bound = compute_download_bound(actual)
         if query.udf_input_sql:
@@ -103,6 +106,11 @@ class FuzzDatabase:
             assert udf_input, f"plain DuckDB failed on udf_input_sql={query.udf_input_sql}"
             bound = max(bound, compute_download_bound(udf_input))
         assert bytes_downloaded <= bound, f"bytes_downloaded={bytes_downloaded}, bound={bound}"
+
+    def uses_function_table(self, query):
+        if "copy_text" not in query.sql and not query.udf_input_sql:
+            return False
+        return "function_results" in self.client.execute(f"EXPLAIN (FORMAT json) {query.sql}").fetchone()[1]
 
     def check_query(self, query):
         """Returns the outcome's name. Raises AssertionError or duckdb.Error if split execution is at fault."""
@@ -154,8 +162,8 @@ def create_fuzz_database(generator, large_row_count=None, has_deleted_rows=False
         yield stack.enter_context(closing(FuzzDatabase(generator, tables, cluster, proxy, directory, has_deleted_rows)))
 
 
-def generate_distinct_queries(seed, tables, query_count, excluded_patterns):
-    queries, generator = {}, QueryGenerator(random.Random(f"{seed}/queries"), tables)
+def generate_distinct_queries(seed, tables, query_count, excluded_patterns, udf_probability=0):
+    queries, generator = {}, QueryGenerator(random.Random(f"{seed}/queries"), tables, udf_probability=udf_probability)
     while len(queries) < query_count:
         query = generator.generate_query()
         sql = query.render_standalone_sql()
@@ -164,7 +172,7 @@ def generate_distinct_queries(seed, tables, query_count, excluded_patterns):
     return list(queries.values())
 
 
-def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
+def run_seed(seed, query_indexes, append_count=0, excluded_patterns=(), udf_probability=0):
     """Returns the count of each outcome and a description of each failure."""
     outcomes, failures = Counter(), []
 
@@ -186,11 +194,14 @@ def run_seed(seed, query_indexes, append_count=0, excluded_patterns=()):
             return False
         hit_count, miss_count = database.client.execute(RESULT_CACHE_COUNTS_SQL).fetchone()
         outcomes["equal, of which with cached partial results"] += bool(hit_count)
+        outcomes[f"{OUTCOME_PREFIX}tabulate_client_functions"] += database.uses_function_table(queries[query_index])
         return hit_count or miss_count
 
     generator = random.Random(seed)
     with create_fuzz_database(generator, has_deleted_rows=seed % 2 == 1) as database:
-        queries = generate_distinct_queries(seed, database.tables, max(query_indexes) + 1, excluded_patterns)
+        queries = generate_distinct_queries(
+            seed, database.tables, max(query_indexes) + 1, excluded_patterns, udf_probability
+        )
         cached_query_indexes = list(filter(run_query, query_indexes))
         for append_index in range(append_count):
             database.append_rows(generator, append_index)
@@ -221,12 +232,14 @@ def main():
     parser.add_argument("--append-count", type=int, default=1, help="appends after which cached queries are repeated")
     parser.add_argument("--process-count", type=int, default=max(1, os.cpu_count() // 2))
     parser.add_argument("--exclude", nargs="+", default=[], help="generate no SQL that matches one of these patterns")
+    parser.add_argument("--udf-probability", type=float, default=0, help="share of scalars that call a Python UDF")
     options = parser.parse_args()
     run_queries = functools.partial(
         run_seed,
         query_indexes=options.query_index or range(options.query_count),
         append_count=options.append_count,
         excluded_patterns=options.exclude,
+        udf_probability=options.udf_probability,
     )
     run_seeds(run_queries, options)
 

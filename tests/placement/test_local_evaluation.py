@@ -80,16 +80,18 @@ def test_remote_guard_covers_a_local_subexpression(connections, expression):
 def test_cast_after_a_client_function_downloads_only_matching_and_invalid_rows(connections, predicate, downloaded_rows):
     client, reference = connections
     client.create_function("is_number", lambda text: text.isdigit(), ["VARCHAR"], "BOOLEAN")
-    actual = fetch_result(client, f"SELECT tag FROM wh.events WHERE is_number(tag) AND {predicate}")
     expected = fetch_result(reference, f"SELECT tag FROM wh.events WHERE if(tag = 'none', false, {predicate})")
-    assert_results_equal(actual, expected, is_ordered=False)
+    for disabled_passes in ("", "tabulate_client_functions"):  # The second downloads the rows.
+        client.execute(f"SET splitplan_disabled_passes = '{disabled_passes}'")
+        actual = fetch_result(client, f"SELECT tag FROM wh.events WHERE is_number(tag) AND {predicate}")
+        assert_results_equal(actual, expected, is_ordered=False)
     ((row_count,),) = reference.execute(f"SELECT count(*) FROM wh.events WHERE {downloaded_rows}").fetchall()
     assert get_last_query(client)["rows_downloaded"] == row_count
 
 
 def test_cast_fails_on_a_row_that_the_client_function_accepts(client):
     client.create_function("is_text", lambda text: True, ["VARCHAR"], "BOOLEAN")
-    with pytest.raises(duckdb.ConversionException):
+    with pytest.raises(duckdb.Error, match="Conversion Error: Could not convert string 'none'"):
         client.execute("SELECT tag FROM wh.events WHERE is_text(tag) AND tag::INTEGER = 8").fetchall()
 
 

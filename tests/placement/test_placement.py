@@ -176,7 +176,7 @@ def test_explain_analyze_shows_only_measured_row_counts(hybrid, tmp_path):
 def test_download_limit_names_the_local_operator(hybrid):
     hybrid.execute("SET splitplan_max_download_bytes = 10000")
     with pytest.raises(duckdb.Error, match=r"DOWNLOAD_LIMIT_EXCEEDED.*client_hash"):
-        hybrid.execute("SELECT max(code), sum(client_hash(site_id)) FROM wh.events").fetchall()
+        hybrid.execute("SELECT max(code), sum(client_hash((hash(code) % 1e9)::BIGINT)) FROM wh.events").fetchall()
 
 
 @pytest.mark.parametrize(

@@ -33,6 +33,12 @@ def test_random_queries_reach_every_fast_path():
     assert not unreached_names
 
 
+def test_random_queries_with_udfs_equal_plain_duckdb():
+    outcomes, failures = run_seed(61000, range(150), udf_probability=0.2)
+    assert not failures, "\n".join(failures)
+    assert outcomes["fast path tabulate_client_functions"] > 20
+
+
 def test_queries_repeated_after_appends_equal_plain_duckdb():
     outcomes, failures = run_seed(22000, range(100), append_count=2)
     assert not failures, "\n".join(failures)

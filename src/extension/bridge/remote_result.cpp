@@ -83,9 +83,8 @@ void CountDownloadedBytes(duckdb::ClientContext& context, uint64_t byte_count, u
 void ThrowRawDownloadError(const RemoteFragment& fragment, const RawDownload& download) {
     throw Error(
         ErrorCode::kDownloadLimitExceeded,
-        "the statement would download over {} bytes of raw rows for {} to filter or aggregate, because {:.200}; "
-        "filter or aggregate those rows first in a subquery without client-only functions, call a function on "
-        "local columns in a subquery on the local table, and use TRY_CAST behind a client-only function; or "
+        "the statement would download over {} bytes of function arguments or raw rows for {} to filter or aggregate, "
+        "because {:.200}; filter or aggregate those rows first in a subquery without client-only functions, or "
         "permit the download with SET splitplan_max_download_bytes = 1_000_000_000, up to the cluster's "
         "max_download_bytes",
         kMaxRawDownloadBytes, download.reducer_name, fragment.local_reason);

@@ -41,7 +41,8 @@ def check_download(connection, day_count):
     days = ", ".join(f"'2024-01-{day:02}'" for day in range(1, day_count + 1))
     notes = "SELECT DISTINCT day, normalize_note(note) AS note FROM wh.shipments"
     row_count = len(connection.execute(f"FROM ({notes}) WHERE day IN ({days})").fetchall())
-    assert get_last_query(connection)["rows_downloaded"] == row_count == 10_000 * day_count
+    assert row_count == 10_000 * day_count
+    assert get_last_query(connection)["rows_downloaded"] == 2 * row_count  # The arguments, and the result.
 
 
 def test_five_dates_are_filtered_below_udf(connection):
