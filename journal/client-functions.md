@@ -72,3 +72,15 @@ order would not fit where their rows did.
 
 Two mechanisms went with it. The mark join of a long `IN` list is now a step of the pull-up, which replaces a separate pass and also
 lets it follow a limit. Every filter outside the download's pipeline now has the budget, whatever its form and the operator below it.
+
+A million rows with 1,001 depots, beside 60 tables of 100 columns; two workers on a loaded machine, the second of two runs, bytes on the socket.
+The old figures include 181 KB of schemas where the statement reads every column.
+
+| Statement | 6fb4b1f8 | With the rule |
+|---|---|---|
+| Anti join on `clean(depot)` | 2,388,181 bytes, 0.73 s of client CPU | 1,588 bytes, 0.016 s |
+| `GROUP BY clean(depot)` | Refused | 1,412 bytes, 0.009 s |
+
+With `--udf-probability 0.2`, 327 of 800 fuzzer queries from seed 61000 used a lookup table, and none differed from DuckDB.
+
+**Cost.** One more scan, remote call and pin. Nearly unique arguments that fit the budget cross the link three times: down, up, and in the result.

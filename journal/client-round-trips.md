@@ -11,6 +11,18 @@ comes too late to change the result's columns.
 | Cache, and fail on a mismatch | 1 | `count(*)` would fail once after every added column |
 | Cache, and on a mismatch bind the text again | 1 | Chosen. If the new binding reads no new column, the old plan is equivalent and is sent again with the new schema; otherwise the error is retryable |
 
+### Schemas per table
+
+Each check of the schemas described every table: 181 KB for a one-row `SELECT *` beside 60 tables of 100 columns, and now 437 bytes.
+
+| Option | Outcome |
+|---|---|
+| One version for the database, and all schemas when it changes | Not built. Any new table would cost every client every schema |
+| The tables that a statement names, with the checksum of each cached schema | Chosen. A prepared statement keeps those checksums in place of DuckDB's catalog version |
+
+A table's first use costs a round trip, so `ATTACH` prefetches 16 KiB. The coordinator still walks its list of tables for each call.
+The call is a new method, so a client of 0.2.0 keeps the old one.
+
 ## Waiting
 
 The first download operator blocked inside `GetData`. The profile showed client CPU above wall time: DuckDB's calling

@@ -104,3 +104,6 @@ output, which every dot command that prints or redirects could defeat.
 
 Its output equals the shell's byte for byte in a test of 19 kinds of value. The exceptions are `chr(0)`, the banner of `EXPLAIN`, and
 a decimal such as `.50`, which was not valid JSON.
+
+A million rows of two columns took 0.27 s of CPU time as CSV and 0.33 s as JSON, against the shell's 1.24 s and 1.34 s, with equal output
+(medians of three alternating runs on a loaded machine).

@@ -14,10 +14,11 @@ list can be its guard. The mark join stays, so a list of thousands of values is 
 **Failed attempt.** The first version also moved predicates that read local columns. They then uploaded values, and `keys_only` refused
 queries that it had answered. Those predicates stay on the client.
 
-**Second fix.** That join is now a step of `PullUpClientFunctions`, so it also follows `ORDER BY ... LIMIT` and the filters of a shared CTE's reader.
+**Second fix.** That join is now a step of `PullUpClientFunctions`, so it also follows `ORDER BY ... LIMIT`.
 Under `keys_only` it does so only above the tables of one warehouse.
 
-**Open.** A predicate that is not provably safe in the cluster also stays on the client: see [in_list_guard_skips_casts](in_list_guard_skips_casts.md).
+**Open.** DuckDB copies the readers' filters into a shared CTE as one `OR`, where the call gets the arguments of every row.
+A predicate that is not provably safe in the cluster also stays on the client: see [in_list_guard_skips_casts](in_list_guard_skips_casts.md).
 
 **Cost.** A fallible predicate, or one above a projection, is evaluated in the cluster and again on the downloaded rows.
 
