@@ -11,10 +11,8 @@
 #include "extension/catalog/pivot_labels.hpp"
 #include "extension/catalog/remote_transaction.hpp"
 #include "extension/catalog/schema_validation.hpp"
-#include "extension/csv_diagnostics/error_hints.hpp"
-#include "extension/csv_fallback/date_casts.hpp"
+#include "extension/csv/csv_function.hpp"
 #include "extension/equal_parameters.hpp"
-#include "extension/file_cache/pipe_registry.hpp"
 
 namespace splitplan {
 namespace {
@@ -25,7 +23,6 @@ public:
         ConnectionState::Get(context)->SetOpenContext(context.shared_from_this());
         StatementPins::Get(context);
         PivotLabels::Get(context);
-        PipeRegistry::Get(context).EndPlanning();
     }
     void OnConnectionClosed(duckdb::ClientContext& context) override {
         ConnectionState::Get(context)->SetOpenContext({});
@@ -125,21 +122,15 @@ duckdb::RebindQueryInfo ConnectionState::OnPlanningError(duckdb::ClientContext& 
     const auto cause = Error::Parse(error.RawMessage());
     const bool has_stale_schema = !VerifyCachedSchemas(context);
     if (has_stale_schema || is_logical_plan || (cause && cause->GetCode() == ErrorCode::kSchemaChanged) ||
-        HandleCsvBinderError(context, error) || IsHandlingRepeatedGroupKey()) {
-        KeepViewTypes(context, statement);
+        IsHandlingRepeatedGroupKey()) {
         PivotLabels::Get(context)->InspectStatement(context, statement);
-        if (has_stale_schema && error.Type() == duckdb::ExceptionType::BINDER) {
-            // A failure of the rebind would be final.
-            DetectCsvBinderError(context, statement, EqualParameters::Get(context)->GetFailedBindingParameters());
-            KeepViewTypes(context, statement);
-            PivotLabels::Get(context)->InspectStatement(context, statement);  // The CSV reader can have changed.
-        }
         if (MergeRepeatedGroupKeys(context, statement)) {
             EqualParameters::Get(context)->OnPlanningError(context, statement, error);  // Renews its copy.
         }
         remote_lookup_count = 0;
         return duckdb::RebindQueryInfo::ATTEMPT_TO_REBIND;
     }
+    ThrowWithCsvHints(context, error);
     return duckdb::RebindQueryInfo::DO_NOT_REBIND;
 }
 
@@ -173,7 +164,6 @@ void RegisterConnectionState(duckdb::DatabaseInstance& database) {
         ConnectionState::Get(*context)->SetOpenContext(context);
         StatementPins::Get(*context);
         PivotLabels::Get(*context);
-        PipeRegistry::Get(*context);
     }
 }
 

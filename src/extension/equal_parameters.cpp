@@ -89,7 +89,6 @@ duckdb::RebindQueryInfo EqualParameters::OnPlanningError(duckdb::ClientContext& 
 void EqualParameters::QueryEnd() {
     statement_.reset();
     planning_error_ = nullptr;
-    failed_binding_parameters_.clear();
     is_interrupted_ = false;
 }
 
@@ -103,7 +102,6 @@ void EqualParameters::InterruptBinding() {
 
 duckdb::BoundStatement EqualParameters::BindStatement(duckdb::ClientContext& context, duckdb::Binder& binder) {
     if (!std::exchange(is_interrupted_, false)) {
-        failed_binding_parameters_ = binder.parameters ? binder.parameters->GetParameterData() : ParameterValues();
         return {};
     }
     duckdb::Planner planner(context);

@@ -24,8 +24,6 @@ public:
     void InterruptBinding();
     /// Completes that attempt with the separated parameters of `binder`. Returns no plan after any other error.
     duckdb::BoundStatement BindStatement(duckdb::ClientContext& context, duckdb::Binder& binder);
-    /// Returns the parameters of the statement's latest binding that failed.
-    [[nodiscard]] const ParameterValues& GetFailedBindingParameters() const { return failed_binding_parameters_; }
 
     duckdb::RebindQueryInfo OnPlanningError(duckdb::ClientContext& context, duckdb::SQLStatement& statement,
                                             duckdb::ErrorData& error) override;
@@ -35,7 +33,6 @@ public:
 private:
     bool is_interrupted_ = false;
     std::exception_ptr planning_error_;
-    ParameterValues failed_binding_parameters_;
     duckdb::unique_ptr<duckdb::SQLStatement> statement_;
 };
 

@@ -17,8 +17,7 @@
 #include "extension/catalog/statement_pins.hpp"
 #include "extension/catalog/statement_text.hpp"
 #include "extension/connection_state.hpp"
-#include "extension/csv_diagnostics/date_order.hpp"
-#include "extension/csv_fallback/date_casts.hpp"
+#include "extension/csv/date_order.hpp"
 #include "extension/equal_parameters.hpp"
 #include "extension/file_cache/file_cache.hpp"
 #include "extension/settings.hpp"
@@ -98,23 +97,9 @@ void PrepareBoundPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     }
 }
 
-/// The errors that request a rebind leave `plan` intact, and precede the inspection of its date casts.
-void PrepareBoundPlanOrRebind(duckdb::OptimizerExtensionInput& input, Plan& plan) {
-    try {
-        PrepareBoundPlan(input, plan);
-    } catch (const RepeatedGroupKeyError&) {
-        EnableDateFormats(input.context, *plan);
-        throw;
-    } catch (const Error& error) {
-        if (error.GetCode() == ErrorCode::kSchemaChanged) {
-            EnableDateFormats(input.context, *plan);
-        }
-        throw;
-    }
-}
-
 void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     PivotLabels::Get(input.context)->InspectPlan(input.context, *plan);
+    RejectAmbiguousDates(input.context, *plan);
     if (!ContainsRemoteTable(*plan)) {
         if (ConnectionState::Get(input.context)->is_bound_to_remote_table) {
             for (const auto phase : {PlanPhase::kOptimized, PlanPhase::kExecutable, PlanPhase::kFinal}) {
@@ -128,7 +113,6 @@ void SplitOptimizedPlan(duckdb::OptimizerExtensionInput& input, Plan& plan) {
     if (InvalidateParameters(*plan)) {
         return;
     }
-    RejectAmbiguousDates(input.context, *plan);
     PreparePlan(PlanPhase::kOptimized, {.client = input.context}, plan);
     const PassRunner runner(input.context);
     runner.RunPass("enable_file_cache_recording", plan, [&] { EnableFileCacheRecording(*plan); });
@@ -175,7 +159,7 @@ void RegisterHybridOptimizer(duckdb::DatabaseInstance& database) {
     ObserveReplacementScans(database);
     RegisterCollationTags(database);
     duckdb::OptimizerExtension extension;
-    extension.pre_optimize_function = PrepareBoundPlanOrRebind;
+    extension.pre_optimize_function = PrepareBoundPlan;
     extension.optimize_function = SplitOptimizedPlan;
     duckdb::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

@@ -34,7 +34,7 @@ bool IsNullPartition(const InputFile& file, const std::string& name, const std::
         return false;
     }
     // A CSV file does not name its writer, but DuckDB calls its files data_N.csv.
-    if (file.is_csv && !std::filesystem::path(file.original_path).filename().string().starts_with("data_")) {
+    if (file.is_csv && !std::filesystem::path(file.path).filename().string().starts_with("data_")) {
         throw Error(ErrorCode::kInvalidInput,
                     "file '{0}', column '{1}': directory '{1}=NULL' is ambiguous; for NULL, pass --null-text NULL; for "
                     "the text, rename it to '{1}=%4EULL'",

@@ -10,7 +10,6 @@
 #include "ingest/csv_inspection.hpp"
 #include "ingest/parquet_inspection.hpp"
 #include "ingest/summary_rows.hpp"
-#include "ingest/transcoding.hpp"
 
 namespace splitplan {
 namespace {
@@ -71,50 +70,31 @@ bool IsEvidentUtf8File(IngestSession& session, const std::string& path) {
     return has_evidence && duckdb::Utf8Proc::IsValid(text.data(), byte_count);
 }
 
-/// Takes the order from the first line end.
-std::string DetectUtf16ByteOrder(IngestSession& session, const std::string& path) {
-    std::string text(size_t{64} << 10, '\0');
-    text.resize(session.OpenDecompressedFile(path)->Read(text.data(), text.size()));
-    for (size_t offset = 0; offset + 1 < text.size(); offset += 2) {
-        const char character = text[offset] == 0 ? text[offset + 1] : text[offset];
-        if ((text[offset] == 0 || text[offset + 1] == 0) && (character == '\n' || character == '\r')) {
-            return text[offset] == 0 ? "utf-16be" : "utf-16le";
-        }
-    }
-    if (!text.empty() && text.find('\0') == std::string::npos) {
-        throw Error(ErrorCode::kInvalidInput, "the text is not UTF-16; pass another --encoding");
-    }
-    return "utf-16le";
-}
-
 /// Only a byte-order mark overrides the option.
-std::string ChooseEncoding(IngestSession& session, const std::string& path, const CsvOptions& options) {
-    std::string mark(3, '\0');
-    session.OpenDecompressedFile(path)->Read(mark.data(), mark.size());
-    if (mark.starts_with("\xfe\xff")) {
-        return "utf-16be";
-    }
-    if (mark.starts_with("\xff\xfe")) {
-        return "utf-16le";
-    }
-    if (mark == "\xef\xbb\xbf" || options.encoding == "utf-8") {
-        return "utf-8";
+void RejectWrongEncoding(IngestSession& session, const std::string& path, const CsvOptions& options) {
+    std::string text(size_t{64} << 10, '\0');
+    text.resize(options.encoding == "utf-8" ? 0 : session.OpenDecompressedFile(path)->Read(text.data(), text.size()));
+    if (text.empty() || text.starts_with("\xfe\xff") || text.starts_with("\xff\xfe") || text.starts_with("\uFEFF")) {
+        return;
     }
     if (IsEvidentUtf8File(session, path)) {
         throw Error(ErrorCode::kInvalidInput,
                     "the text is UTF-8, which --encoding {} would alter; load this file without --encoding",
                     options.encoding);
     }
-    return options.encoding == "utf-16" ? DetectUtf16ByteOrder(session, path) : options.encoding;
+    if (options.encoding == "utf-16" && text.find('\0') == std::string::npos) {
+        throw Error(ErrorCode::kInvalidInput, "the text is not UTF-16; pass another --encoding");
+    }
 }
 
-/// Replaces `path` with that of a copy if the file is not in UTF-8.
-InputFile InspectEncodedCsvFile(IngestSession& session, std::string& path, const CsvOptions& options) {
+InputFile InspectEncodedCsvFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
     try {
-        if (const std::string encoding = ChooseEncoding(session, path, options); encoding != "utf-8") {
-            path = TranscodeFile(session, path, encoding);
+        RejectWrongEncoding(session, path, options);
+        InputFile file = InspectCsvFile(session, path, options);
+        if (!options.keeps_summary_rows) {
+            RejectTrailingTotals(session, file, options);
         }
-        return InspectCsvFile(session, path, options);
+        return file;
     } catch (const duckdb::Exception& exception) {
         throw ConvertIngestError(duckdb::ErrorData(exception));
     }
@@ -126,7 +106,7 @@ std::string GetInputColumnAlias(size_t column_index) { return std::format("input
 
 std::string InputFile::BuildReaderSql(const std::vector<std::string>& paths) const {
     if (is_csv) {
-        return BuildCsvReaderSql(paths, dialect);
+        return BuildCsvReaderSql(paths);
     }
     std::vector<std::string> aliases;
     aliases.reserve(column_names.size());
@@ -140,22 +120,16 @@ std::string InputFile::BuildReaderSql(const std::vector<std::string>& paths) con
 }
 
 InputFile InspectInputFile(IngestSession& session, const std::string& path, const CsvOptions& options) {
-    std::string normalized_path = path;
     try {
         if (!IsParquetFile(path)) {
             RejectOtherFormats(path);
-            InputFile file = InspectEncodedCsvFile(session, normalized_path, options);
-            file.original_path = path;
-            if (!options.keeps_summary_rows) {
-                RejectTrailingTotals(session, file, options);
-            }
-            return file;
+            return InspectEncodedCsvFile(session, path, options);
         }
         return InspectParquetFile(session, path);
     } catch (const Error& error) {
-        const std::string prefix = error.GetMessage().starts_with("file '") ? "" : std::format("file '{}': ", path);
-        throw RestoreOriginalPaths({error.GetCode(), "{}{}", prefix, error.GetMessage()},
-                                   {{.path = normalized_path, .original_path = path}});
+        const bool has_subject = error.GetMessage().starts_with("file '") || error.GetMessage().starts_with("format '");
+        const std::string prefix = has_subject ? "" : std::format("file '{}': ", path);
+        throw Error(error.GetCode(), "{}{}", prefix, error.GetMessage());
     }
 }
 

@@ -26,17 +26,17 @@ struct InputColumn {
 
 struct InputFile {
     std::string path;
-    std::string original_path;  ///< Set if `path` can be a copy, in UTF-8 or with another Parquet codec.
+    std::string original_path;  ///< Set if `path` can be a copy with another Parquet codec.
     bool is_csv = false;
     bool has_column_names = true;  ///< If false, columns are matched by position.
     bool is_written_by_duckdb = false;
     std::vector<std::string> column_names;  ///< Of the columns in the file.
     std::vector<InputColumn> columns;       ///< Those in the file, and then one for each of `partition_values`.
     std::vector<duckdb::Value> partition_values;
-    CsvDialect dialect;
+    std::shared_ptr<const CsvInput> csv;         ///< Set if `is_csv`.
     std::map<size_t, std::string> date_formats;  ///< By column index. See DetectDateFormats.
 
-    /// Returns a FROM item that reads `paths`, which must have this file's dialect and columns. Its columns are named
+    /// Returns a FROM item that reads `paths`, which must have this file's format and columns. Its columns are named
     /// by GetInputColumnAlias, followed by `file_path` and `file_index`, which is an index into `paths`.
     [[nodiscard]] std::string BuildReaderSql(const std::vector<std::string>& paths) const;
 };

@@ -20,7 +20,7 @@ struct FileGroup {
 
 std::vector<FileGroup> GroupFiles(const std::vector<InputFile>& files) {
     const auto get_layout = [](const InputFile& file) {
-        return std::tie(file.dialect, file.column_names, file.columns, file.date_formats);
+        return std::tie(file.is_csv, file.has_column_names, file.column_names, file.columns, file.date_formats);
     };
     std::vector<FileGroup> groups;
     for (const auto& file : files) {
@@ -57,7 +57,7 @@ std::map<uint32_t, size_t> MatchColumns(const proto::TableSchema& table, const I
         if (!allows_missing_columns && !indexes.contains(column.column_id())) {
             throw Error(ErrorCode::kSchemaMismatch,
                         "file '{}' lacks column '{}' of table '{}'; add the column, or pass --allow-missing-columns to "
-                        "load NULL",
+                        "load NULL, or with --merge-on to keep the stored values",
                         file.path, column.name(), table.name());
         }
     }
@@ -129,7 +129,10 @@ std::pair<std::string, duckdb::LogicalType> BuildInputValue(const FileGroup& gro
     if (output_type.id() == duckdb::LogicalTypeId::BLOB && column.default_type.id() == duckdb::LogicalTypeId::VARCHAR) {
         return {std::format("encode({})", value), output_type};
     }
-    return {value, column.type};
+    // Only text and binary data can be empty.
+    const bool is_null_if_empty = group.first_file->is_csv && output_type.id() != duckdb::LogicalTypeId::BLOB &&
+                                  output_type != duckdb::LogicalType::VARCHAR;
+    return {is_null_if_empty ? std::format("nullif({}, '')", value) : value, column.type};
 }
 
 /// Returns the options that describe the text of an input column.
@@ -231,6 +234,14 @@ std::string BuildInputQuery(IngestSession& session, const proto::TableSchema& ta
                              .declared_types = declared_types,
                              .allows_missing_columns = allows_missing_columns}
         .BuildQuery(files);
+}
+
+std::vector<uint32_t> ListInputColumnIds(const proto::TableSchema& table, const InputFile& file) {
+    std::vector<uint32_t> column_ids;
+    for (const auto& [column_id, index] : MatchColumns(table, file, true)) {
+        column_ids.push_back(column_id);
+    }
+    return column_ids;
 }
 
 bool IsInexactValueError(const Error& error) {

@@ -15,6 +15,9 @@ std::string BuildInputQuery(IngestSession& session, const proto::TableSchema& ta
                             const std::vector<InputFile>& files, const CsvOptions& options, bool allows_missing_columns,
                             const DeclaredTypes& declared_types = {});
 
+/// Returns the ids of the columns of `table` that `file` has.
+std::vector<uint32_t> ListInputColumnIds(const proto::TableSchema& table, const InputFile& file);
+
 /// Returns true if `error` is the failure of BuildInputQuery's query on such a value.
 bool IsInexactValueError(const Error& error);
 

@@ -3,6 +3,8 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <duckdb/planner/expression_binder.hpp>
 
+#include <ranges>
+
 #include "ingest/csv_inspection.hpp"
 #include "ingest/summary_rows.hpp"
 #include "ingest/table_definition.hpp"
@@ -10,53 +12,20 @@
 namespace splitplan {
 namespace {
 
-constexpr size_t kSampleFileCount = 10;
-
-std::vector<duckdb::LogicalType> SampleCsvTypes(IngestSession& session, const TableOptions& options,
-                                                const InputFile& file, const CsvOptions& csv_options) {
-    auto types = DetectCsvTypes(session, file, csv_options);
-    std::vector<size_t> text_indexes;
-    for (size_t index = 0; index < types.size(); ++index) {
-        if (types[index].id() == duckdb::LogicalTypeId::VARCHAR &&
-            !options.column_types.contains(file.column_names.at(index))) {
-            text_indexes.push_back(index);
+void RejectSummaryRows(IngestSession& session, const TableOptions& options, const std::vector<InputFile>& files,
+                       const CsvOptions& csv_options) {
+    constexpr size_t kMaxFileCount = 10;
+    for (const InputFile& file : files | std::views::filter(&InputFile::is_csv) | std::views::take(kMaxFileCount)) {
+        std::vector<size_t> text_indexes;
+        for (size_t index = 0; const ColumnProfile& profile : file.csv->file.profile.columns) {
+            if (profile.ChooseReading().type.id() == duckdb::LogicalTypeId::VARCHAR &&
+                !options.column_types.contains(file.column_names[index])) {
+                text_indexes.push_back(index);
+            }
+            ++index;
         }
-    }
-    RejectAmbiguousText(session, file, text_indexes);
-    if (!csv_options.keeps_summary_rows) {
         RejectTextOutliers(session, file, text_indexes);
         RejectColumnSums(session, file, csv_options);
-    }
-    return types;
-}
-
-/// Makes a detected BOOLEAN column VARCHAR if its values, in all rows of all CSV files, mix several spellings of true
-/// and false. Such values are codes, which the cast would merge.
-void DetectMixedBooleans(IngestSession& session, const TableOptions& options, std::vector<InputFile> files,
-                         const CsvOptions& csv_options, proto::TableSchema& table) {
-    std::erase_if(files, [](const InputFile& file) { return !file.is_csv; });
-    proto::TableSchema text_table = table;
-    std::vector<std::string> indexes;
-    for (int index = 0; index < table.columns_size(); ++index) {
-        text_table.mutable_columns(index)->set_type("VARCHAR");
-        if (table.columns(index).type() == "BOOLEAN" && !options.column_types.contains(table.columns(index).name())) {
-            const std::string spelling_index = std::format(
-                "(list_position(['true', 'false', 'yes', 'no', 't', 'f', 'T', 'F', 'y', 'n', 'Y', 'N', '1', '0'], "
-                "if(length({0}) = 1, {0}, lower({0}))) - 1) // 2",
-                std::format("trim(#{})", index + 1));
-            indexes.push_back(std::format("if(min({0}) < max({0}), {1}, NULL)", spelling_index, index));
-        }
-    }
-    if (files.empty() || indexes.empty()) {
-        return;
-    }
-    const duckdb::Value code_indexes =
-        session
-            .RunQuery(std::format("SELECT list_distinct([{}]) FROM ({})", JoinSqlList(indexes),
-                                  BuildInputQuery(session, text_table, files, csv_options, true)))
-            ->GetValue(0, 0);
-    for (const auto& index : duckdb::ListValue::GetChildren(code_indexes)) {
-        table.mutable_columns(index.GetValue<int>())->set_type("VARCHAR");
     }
 }
 
@@ -117,16 +86,17 @@ void ApplyTableOptions(IngestSession& session, const TableOptions& options, prot
 proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& options,
                                     const std::vector<InputFile>& files, const CsvOptions& csv_options) {
     duckdb::case_insensitive_map_t<duckdb::LogicalType> common_types;
-    for (size_t file_index = 0; const auto& file : files) {
-        std::vector<duckdb::LogicalType> types;
-        std::ranges::transform(file.columns, std::back_inserter(types), &InputColumn::default_type);
-        if (file_index++ < kSampleFileCount && file.is_csv) {
-            std::ranges::copy(SampleCsvTypes(session, options, file, csv_options), types.begin());
+    for (const auto& file : files) {
+        for (const InputColumn& column : file.columns) {
+            const auto [entry, is_new] = common_types.try_emplace(column.name, column.default_type);
+            if (is_new && !options.column_types.contains(column.name)) {
+                entry->second = DetectCsvType(files, column.name);
+            }
+            entry->second = duckdb::LogicalType::ForceMaxLogicalType(entry->second, column.default_type);
         }
-        for (size_t index = 0; const auto& type : types) {
-            auto& common_type = common_types.try_emplace(file.columns[index++].name, type).first->second;
-            common_type = duckdb::LogicalType::ForceMaxLogicalType(common_type, type);
-        }
+    }
+    if (!csv_options.keeps_summary_rows) {
+        RejectSummaryRows(session, options, files, csv_options);
     }
     for (const auto& file : files) {
         for (const InputColumn& column : file.columns) {
@@ -142,6 +112,12 @@ proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& 
                               ? input.type
                               : duckdb::ExpressionBinder::ExchangeNullType(common_type);
         if (!options.column_types.contains(input.name)) {
+            if (common_type.id() == duckdb::LogicalTypeId::SQLNULL) {
+                throw Error(ErrorCode::kInvalidInput,
+                            "file '{0}', column '{1}' has no value, so its type is unknown; pass it, as in "
+                            "--column-type '{1}=VARCHAR'",
+                            files[0].path, input.name);
+            }
             RequireStorableType(input.name, type);
         }
         auto& column = *table.add_columns();
@@ -149,7 +125,6 @@ proto::TableSchema InferTableSchema(IngestSession& session, const TableOptions& 
         column.set_name(input.name);
         column.set_type(type.ToString());
     }
-    DetectMixedBooleans(session, options, files, csv_options, table);
     ApplyTableOptions(session, options, table);
     return table;
 }

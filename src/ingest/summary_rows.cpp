@@ -1,17 +1,12 @@
 #include "ingest/summary_rows.hpp"
 
-#include <absl/strings/str_split.h>
-
 #include <ranges>
-#include <regex>
 
-#include "ingest/csv_inspection.hpp"
-#include "ingest/text_notation.hpp"
+#include "ingest/csv/totals_label.hpp"
 
 namespace splitplan {
 namespace {
 
-constexpr uint64_t kTailBytes = 64 << 10;
 /// With fewer, sequences such as 1, 2, 3 would end in a sum.
 constexpr int kMinAddendCount = 3;
 constexpr size_t kMaxSparseLineCount = 4;
@@ -23,40 +18,22 @@ constexpr size_t kMaxSparseLineCount = 4;
                 file.path, evidence);
 }
 
-/// Returns the last kTailBytes or more of the decompressed content.
-std::string ReadTail(IngestSession& session, const std::string& path) {
-    try {
-        const auto handle = session.OpenDecompressedFile(path);
-        if (handle->CanSeek()) {
-            handle->Seek(std::max<uint64_t>(handle->GetFileSize(), kTailBytes) - kTailBytes);
-        }
-        std::string tail;
-        std::string buffer(kTailBytes, '\0');
-        while (const int64_t byte_count = handle->Read(buffer.data(), buffer.size())) {
-            tail.erase(0, std::max(tail.size(), kTailBytes) - kTailBytes).append(buffer, 0, byte_count);
-        }
-        return tail;
-    } catch (const duckdb::Exception& exception) {
-        throw ConvertIngestError(duckdb::ErrorData(exception));
-    }
+/// Returns a FROM item with the first rows, in which totals and units are sought.
+std::string BuildSampleSql(const InputFile& file) {
+    constexpr uint64_t kMaxRowCount = 100'000;
+    constexpr uint64_t kMaxValueCount = 2'000'000;
+    return std::format("(FROM {} LIMIT {})", file.BuildReaderSql({file.path}),
+                       std::min(kMaxRowCount, kMaxValueCount / file.column_names.size()));
 }
 
-/// The result is approximate, because every possible delimiter separates fields, even within quotes.
-std::vector<std::string_view> SplitNonEmptyFields(std::string_view line) {
-    return absl::StrSplit(line, absl::ByAnyChar(",;|\t\""), absl::SkipWhitespace());
-}
-
-/// Returns an empty string if no field of `line` is a label of totals.
-std::string FindTotalsLabel(std::string_view line) {
-    static const std::regex kLabelPattern(
-        " {0,9}((grand |sub-?)?total(s|e|es)?|sum|summe|gesamt(summe|ergebnis)?|totaal|somme|合计|合計|итого)[: ]{0,9}",
-        std::regex::icase);
-    for (const std::string_view field : SplitNonEmptyFields(line)) {
-        if (std::regex_match(field.begin(), field.end(), kLabelPattern)) {
-            return std::string(field);
-        }
-    }
-    return {};
+/// Returns an aggregate that yields the only value of the VARCHAR `column_sql` that is not a number or date. It yields
+/// NULL unless there is exactly one, and at least two others.
+std::string BuildTextOutlierSql(const std::string& column_sql) {
+    // Digits with a leading zero are an identifier, not a number.
+    const std::string pattern = R"(\s*[-+]?(0|[1-9]\d*|\d*[-.,/:]\d[-+\d.,/: TZeE]*)\s*)";
+    const std::string text_sql =
+        std::format("CASE WHEN NOT regexp_full_match({0}, {1}) THEN {0} END", column_sql, QuoteSqlString(pattern));
+    return std::format("CASE WHEN count({0}) > 2 AND count({1}) = 1 THEN min({1}) END", column_sql, text_sql);
 }
 
 /// The aggregates can order the rows of the FROM item `rows_sql` by `row_index`.
@@ -102,15 +79,12 @@ std::vector<std::string_view> FindSparseLines(const std::vector<std::string_view
 }  // namespace
 
 void RejectTrailingTotals(IngestSession& session, const InputFile& file, const CsvOptions& options) {
-    const std::string tail = ReadTail(session, file.path);
-    std::vector<std::string_view> lines = absl::StrSplit(tail, absl::ByAnyChar("\r\n"));
-    std::erase_if(lines,
-                  [](std::string_view line) { return line.find_first_of("0123456789") == std::string_view::npos; });
+    std::string buffer;
+    const auto lines = ReadLastNumberLines(file.csv->file.source, buffer);
     if (lines.size() < 2) {
         return;
     }
-    if (const auto label = FindTotalsLabel(lines.back());
-        !label.empty() && FindTotalsLabel(lines[lines.size() - 2]).empty()) {
+    if (const auto label = FindLastTotalsLabel(lines); !label.empty()) {
         ThrowSummaryRow(file, std::format("the last row with a number has the label '{}'", label));
     }
     for (const auto line : FindSparseLines(lines)) {

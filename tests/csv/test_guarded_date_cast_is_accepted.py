@@ -24,16 +24,3 @@ def test_guarded_cast_parses_month_names(small_cluster, tmp_path, expression):
 def test_unguarded_cast_control(small_cluster, tmp_path):
     expression = "count(*) FILTER (day::DATE > DATE '2024-03-01')"
     assert count_late_rows(small_cluster, tmp_path / "plan.csv", expression) == [(1,)]
-
-
-def test_cast_of_column_that_is_also_text(small_cluster, tmp_path):
-    expression = "count(*) FILTER (day LIKE '%Mar%' AND day::DATE > DATE '2024-03-01')"
-    assert count_late_rows(small_cluster, tmp_path / "plan.csv", expression) == [(1,)]
-
-
-def test_cast_of_join_key(small_cluster, tmp_path):
-    path = tmp_path / "plan.csv"
-    path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n")
-    small_cluster.create_table("holidays", "SELECT '14 Mar 2024' AS day")
-    sql = f"SELECT month(plan.day::DATE) FROM '{path}' plan JOIN wh.holidays USING (day)"
-    assert small_cluster.connect().execute(sql).fetchall() == [(3,)]

@@ -77,6 +77,8 @@ def test_complete_row_in_last_line_is_not_dropped(small_cluster, tmp_path):
     path.write_text(f"{rows}\t  #12\t9\n")
     connection = small_cluster.connect()
     with pytest.raises(duckdb.InvalidInputException, match=r"line 30005 .*quote that value"):
+        connection.execute(f"FROM read_csv('{path}', sample_size = 20480)").fetchall()
+    with pytest.raises(duckdb.InvalidInputException):
         connection.execute(f"FROM '{path}'").fetchall()
     path.write_text(f'{rows}\t"  #12"\t9\n')
     assert connection.execute(f"FROM read_csv('{path}', quote = '\"')").fetchall()[-1] == (None, "  #12", 9)

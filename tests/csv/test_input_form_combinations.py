@@ -33,10 +33,11 @@ def test_query_of_unmarked_file(small_cluster, tmp_path, encoding):
 
 
 @pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
-def test_error_names_byte_order(small_cluster, tmp_path, line_end):
-    sql = f"FROM read_csv('{write_file(tmp_path, 'utf-16be', line_end)}', encoding = 'utf-16')"
+def test_byte_order_is_detected_or_named(small_cluster, tmp_path, line_end):
+    sql = f"FROM read_csv('{write_file(tmp_path, 'utf-16be', line_end)}', encoding = 'utf-16', ignore_errors = ?)"
+    assert small_cluster.connect().execute(sql, [False]).fetchall() == [(1, "Lyon")]
     with pytest.raises(duckdb.InvalidInputException, match="big-endian"):
-        small_cluster.connect().execute(sql)
+        small_cluster.connect().execute(sql, [True])
 
 
 def test_little_endian_character_with_bytes_of_big_endian_line_end(small_cluster, tmp_path):

@@ -1,24 +1,23 @@
 """A statement that casts dates such as 14 Mar 2024 must not also compare them as text (C9, docs/csv-files.md)."""
 
-import duckdb
 import pytest
 
-TRIMMED_SQL = "SELECT id, year(day::DATE) FROM (SELECT id, day, trim(day) AS trimmed FROM '{path}')"
+TEXT_SQL = "SELECT id, year(day::DATE) FROM (SELECT id, day, day::VARCHAR AS day_text FROM '{path}')"
 JOIN_SQL = "SELECT id, year(day::DATE), rate FROM '{path}' p LEFT JOIN wh.rates r ON "
 JOINED_ROWS = [(1, 2024, None), (2, 2024, 10), (3, 2025, None)]
 CASES = {
-    "alias": (TRIMMED_SQL + " WHERE trimmed < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
-    "sort": ("SELECT id, year(day::DATE) FROM '{path}' ORDER BY trim(day)", [(1, 2024), (2, 2024), (3, 2025)]),
+    "alias": (TEXT_SQL + " WHERE day_text < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
+    "sort": ("SELECT id, year(day::DATE) FROM '{path}' ORDER BY day::VARCHAR", [(1, 2024), (2, 2024), (3, 2025)]),
     "equality_join": (JOIN_SQL + "p.day = r.valid_on ORDER BY id", JOINED_ROWS),
     "inner_join_with_filter": (
         "SELECT id FROM '{path}' p JOIN wh.rates r ON p.day = r.valid_on WHERE day::DATE > DATE '2024-01-01'",
         [(2,)],
     ),
     "not_in": (
-        "SELECT id, year(day::DATE) FROM '{path}' WHERE day NOT IN (SELECT valid_on FROM wh.rates) ORDER BY id",
+        "SELECT id, year(day::DATE) FROM '{path}' WHERE day NOT IN (SELECT valid_on::DATE FROM wh.rates) ORDER BY id",
         [(1, 2024), (3, 2025)],
     ),
-    "no_alias_control": (TRIMMED_SQL + " WHERE trim(day) < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
+    "no_alias_control": (TEXT_SQL + " WHERE day::VARCHAR < '2025-01-01' ORDER BY id", [(1, 2024), (2, 2024)]),
     "cast_join_control": (JOIN_SQL + "p.day::DATE = r.valid_on::DATE ORDER BY id", JOINED_ROWS),
 }
 
@@ -34,12 +33,7 @@ def test_text_comparison(warehouse, tmp_path, case_name):
     path = tmp_path / "plan.csv"
     path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n3,1 Jan 2025\n")
     sql, expected_rows = CASES[case_name]
-    try:
-        rows = warehouse.connect().execute(sql.format(path=path)).fetchall()
-    except duckdb.Error as error:
-        assert "Conversion Error: invalid date field format" in str(error)  # noqa: PT017 (success is correct too)
-        return
-    assert rows == expected_rows
+    assert warehouse.connect().execute(sql.format(path=path)).fetchall() == expected_rows
 
 
 def test_outer_join_of_files_with_one_format(warehouse, tmp_path):

@@ -1,16 +1,11 @@
-"""A statement that DuckDB fails on dates such as 14 Mar 2024 must treat them as dates or fail, as in c996b9a (C9)."""
+"""A statement that DuckDB fails on dates such as 14 Mar 2024 must treat them as dates (C9)."""
 
-import duckdb
 import pytest
 
 
 def check_rows(cluster, path, sql, expected_rows):
     path.write_text("id,day\n1,2 Feb 2024\n2,14 Mar 2024\n3,1 Jan 2025\n")
-    try:
-        rows = cluster.connect().execute(sql.format(path)).fetchall()
-    except duckdb.ConversionException:
-        return
-    assert rows == expected_rows
+    assert cluster.connect().execute(sql.format(path)).fetchall() == expected_rows
 
 
 @pytest.mark.parametrize(
@@ -20,15 +15,15 @@ def check_rows(cluster, path, sql, expected_rows):
         ("SELECT id FROM '{}' WHERE day >= '2024-03-01' ORDER BY day::DATE", [(2,), (3,)]),
         ("SELECT id, CASE WHEN id > 0 THEN year(day::DATE) END FROM '{}' ORDER BY day LIMIT 1", [(1, 2024)]),
         (
-            "SELECT id, year(day::DATE) FROM (SELECT *, trim(day) AS d FROM '{}') WHERE d < '2025-01-01' ORDER BY id",
+            "SELECT id, year(day::DATE) FROM (SELECT *, day::TEXT AS d FROM '{}') WHERE d < '2025-01-01' ORDER BY id",
             [(1, 2024), (2, 2024)],
         ),
         (
-            "WITH p AS (SELECT *, trim(day) AS d FROM '{}') SELECT month(day::DATE) FROM p ORDER BY d",
+            "WITH p AS (SELECT *, day::VARCHAR AS d FROM '{}') SELECT month(day::DATE) FROM p ORDER BY d",
             [(2,), (3,), (1,)],
         ),
         (
-            "SELECT id FROM (SELECT id, day FROM '{}' WHERE day::DATE IS NOT NULL AND day <> '' "
+            "SELECT id FROM (SELECT id, day FROM '{}' WHERE day::DATE IS NOT NULL "
             "UNION ALL SELECT 4, NULL) ORDER BY day",
             [(1,), (2,), (3,), (4,)],
         ),

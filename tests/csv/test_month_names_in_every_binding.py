@@ -2,7 +2,6 @@
 
 import datetime
 
-import duckdb
 import pytest
 
 DAYS = [datetime.date(2026, 3, 14), datetime.date(2026, 4, 15)]
@@ -112,11 +111,11 @@ def test_returned_column_and_cast_of_other_column(connection, tmp_path, rate):
 
 @pytest.mark.parametrize("rate", [10.0, 11.0])
 @pytest.mark.parametrize("kind", ["VIEW", "TEMP VIEW"])
-def test_view_keeps_its_text_column(connection, path, kind, rate):
+def test_view_has_date_column(connection, path, kind, rate):
     connection.execute(f"CREATE {kind} plan AS FROM '{path}'")
     sql = PARAMETER_QUERY.replace("'{path}'", "plan").format(order="")
     rows = connection.execute(sql, {"rate": rate, "start": datetime.date(2026, 4, 1)}).fetchall()
-    assert rows == [("15 Apr 2026", 25 * rate)]
+    assert rows == [(DAYS[1], 25 * rate)]
 
 
 def test_view_that_hides_the_column_sorts_dates(connection, tmp_path):
@@ -141,7 +140,6 @@ def test_unused_view_does_not_change_the_type(connection, path):
     )
 
 
-@pytest.mark.xfail(reason="month_names_depend_on_rebind", strict=True, raises=duckdb.Error)
 @pytest.mark.parametrize(
     "clause", ["WHERE due > DATE '2026-01-01'", "WHERE due::DATE > DATE '2026-01-01' ORDER BY due"]
 )

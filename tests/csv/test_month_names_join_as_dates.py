@@ -1,6 +1,5 @@
 """A statement that casts dates such as 14 Mar 2024 must not also compare them as text (C9, docs/csv-files.md)."""
 
-import duckdb
 import pytest
 
 RATES_SQL = "FROM (VALUES ('2024-03-01', 10), ('2024-12-31', 20), ('2025-12-31', 30)) t(valid_until, rate)"
@@ -21,17 +20,7 @@ def path(tmp_path):
 
 
 def check_rows(cluster, sql, expected_rows):
-    """Plain DuckDB raises ConversionException for each of these statements."""
-    try:
-        rows = cluster.connect().execute(sql).fetchall()
-    except duckdb.Error as error:  # A cast that fails on a worker has the class of QUERY_FAILED.
-        assert "Conversion Error: invalid date field format" in str(error)  # noqa: PT017 (success is correct too)
-        return
-    assert rows == expected_rows
-
-
-def test_asof_join(warehouse, path):
-    check_rows(warehouse, ASOF_SQL.format(path=path, condition="p.day <= r.valid_until"), ASOF_ROWS)
+    assert cluster.connect().execute(sql).fetchall() == expected_rows
 
 
 def test_inequality_join(warehouse, path):

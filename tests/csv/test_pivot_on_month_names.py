@@ -149,25 +149,19 @@ def test_prepared_pivot_is_executed_twice(connection, tmp_path):
 
 
 @pytest.mark.parametrize("day_count", [6, 24])
-def test_unused_cast_keeps_labels_of_duckdb(connection, tmp_path, day_count):
+def test_labels_are_dates_without_cast(connection, tmp_path, day_count):
     source = write_source(tmp_path, "%d %b %Y", day_count)
     result = connection.execute(f"PIVOT {LATE.format(source=source)} ON due USING count(*) GROUP BY mode")
-    assert [column[0] for column in result.description[1:]] == sorted(f"{day:%d %b %Y}" for day in DAYS[:day_count])
+    assert [column[0] for column in result.description[1:]] == [str(day) for day in DAYS[:day_count]]
     assert result.fetchall() == [("air", *[5] * day_count)]
 
 
-@pytest.mark.parametrize("label_format", ["%d %b %Y", "%Y-%m-%d"])
 @pytest.mark.parametrize("day_count", [6, 24])
 @pytest.mark.parametrize("aggregate", ["max(due::DATE - shipped)", "max(date_diff('day', shipped, due))"])
-def test_listed_labels_match_or_fail(connection, tmp_path, aggregate, day_count, label_format):
-    labels = ", ".join(f"'{day:{label_format}}'" for day in DAYS[:day_count])
+def test_listed_labels_match(connection, tmp_path, aggregate, day_count):
+    labels = ", ".join(f"'{day}'" for day in DAYS[:day_count])
     source = write_source(tmp_path, "%d %b %Y", day_count)
-    try:
-        rows = connection.execute(
-            f"PIVOT (FROM {source}) ON due IN ({labels}) USING {aggregate} GROUP BY mode"
-        ).fetchall()
-    except duckdb.Error:
-        return  # Plain DuckDB fails too.
+    rows = connection.execute(f"PIVOT (FROM {source}) ON due IN ({labels}) USING {aggregate} GROUP BY mode").fetchall()
     assert rows == [("air", *range(1, 9 * day_count, 9))]
 
 
@@ -183,7 +177,6 @@ def test_source_with_temporary_table(small_cluster, connection, tmp_path, script
 
 
 SHELL_TABLES = {"prefix": "wh.shipments", "no_prefix": "shipments", "local": TABLES["local"]}
-OPEN_MARK = pytest.mark.xfail(reason="pivot_on_month_names_is_null", strict=True, raises=RuntimeError)
 
 
 def check_shell_pivot(cluster, directory, name, table_kind, first_statement=""):
@@ -200,8 +193,8 @@ def check_shell_pivot(cluster, directory, name, table_kind, first_statement=""):
     [
         *(("cast_in_source", table_kind) for table_kind in SHELL_TABLES),
         ("binder_error", "prefix"),
-        pytest.param("binder_error", "no_prefix", marks=OPEN_MARK),
-        pytest.param("binder_error", "local", marks=OPEN_MARK),
+        ("binder_error", "no_prefix"),
+        ("binder_error", "local"),
     ],
 )
 def test_first_statement_of_shell(small_cluster, connection, tmp_path, name, table_kind):

@@ -10,7 +10,6 @@ import threading
 from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 
-import duckdb
 import polars as pl
 import pytest
 import pytz
@@ -50,7 +49,7 @@ def generate_field(generator, delimiter):
         text = generator.choice(["", "a", " b ", "é", '5" pipe'])
         return text, text or None
     text = "".join(generator.choices(["a", "🚚", " ", '"', "\n", "\r\n", "\r", delimiter], k=generator.randint(0, 4)))
-    return '"' + text.replace('"', '""') + '"', text or None
+    return '"' + text.replace('"', '""') + '"', text
 
 
 def generate_file(generator, boundaries, delimiter, line_end):
@@ -84,6 +83,11 @@ def write_content(generator, path, content):
     return path
 
 
+def replace_empty_text(rows):
+    """`load` keeps a quoted empty field beside unquoted ones. In a query both are NULL, as in DuckDB."""
+    return [tuple(None if value == "" else value for value in row) for row in rows]
+
+
 def query_file(client, source):
     return client.execute(f"SELECT file.* FROM {source} file JOIN wh.identifiers USING (id) ORDER BY id").fetchall()
 
@@ -102,7 +106,7 @@ def test_rows_survive_block_range_and_buffer_boundaries(cluster, client, table, 
     assert cluster.load_files(table, path, "--create", "--threads", 3)["row_count"] == len(rows)
     assert read_stored_rows(cluster, table) == rows
     for _ in range(2):  # The second run can use the file cache.
-        assert query_file(client, f"'{path}'") == rows
+        assert query_file(client, f"'{path}'") == replace_empty_text(rows)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -118,7 +122,7 @@ def test_rows_survive_small_buffers(cluster, client, table, tmp_path, seed, deli
             columns = {{first: 'VARCHAR', id: 'BIGINT', last: 'VARCHAR'}}, buffer_size = {buffer_bytes},
             max_line_size = 200"""
         paths = generator.choice([f"'{path}'", f"['{path}']"])
-        assert query_file(client, f"read_csv({paths}, {options})") == rows
+        assert query_file(client, f"read_csv({paths}, {options})") == replace_empty_text(rows)
     cluster.load_files(table, path, "--create", "--delimiter", delimiter)
     assert read_stored_rows(cluster, table) == rows
 
@@ -140,7 +144,7 @@ def test_file_of_many_buffers_can_be_scanned_repeatedly(client, plain_duckdb, tm
     assert client.execute(recursive_sql).fetchall() == [(0,), (1,), (2,), (3,)]
 
 
-def test_second_scan_of_a_large_pipe_is_refused(client, tmp_path):
+def test_large_pipe_can_be_scanned_repeatedly(client, tmp_path):
     path = tmp_path / "input.csv"
     os.mkfifo(path)
     threading.Thread(target=path.write_text, args=("id\n" + "1\n" * 100_000,), daemon=True).start()
@@ -148,8 +152,7 @@ def test_second_scan_of_a_large_pipe_is_refused(client, tmp_path):
         SELECT 0 UNION ALL
         SELECT step + 1 FROM steps, (SELECT sum(id) AS total FROM read_csv('{path}', buffer_size = 10000))
         WHERE step < total AND step < 3) FROM steps"""
-    with pytest.raises(duckdb.InvalidInputException, match="cannot be read twice"):
-        client.execute(sql).fetchall()
+    assert client.execute(sql).fetchall() == [(0,), (1,), (2,), (3,)]
 
 
 def spell_decimal(generator, number, decimal_separator, thousands_separator):

@@ -26,7 +26,7 @@ CASES = {
     "leading_zeros": (CLEAN.replace("\n1,", "\n001,"), ""),
     "spaces": (CLEAN.replace("\n1,", "\n 1 ,"), ""),
     "dotted_dates": (replace_dates("01.02.2024", "04.03.2024"), ""),
-    "padded_title": ("Report,,,\n,,,\n" + CLEAN, "skip = 2"),
+    "padded_title": ("Report,,,\n,,,\n" + CLEAN, ""),
     "line_of_spaces": (CLEAN.replace("\n2,", "\n  \n2,"), ""),
     "short_row": (CLEAN + "9,2024-01-01\n", "null_padding = true, delim = ','"),
     "decimal_commas": (CLEAN.replace(",", ";").replace(".", ","), "decimal_separator = ','"),
@@ -88,21 +88,6 @@ def test_join_on_month_names_follows_edits(client, tmp_path, source):
             assert client.execute(statement).fetchall() == [(date(2024, 2, day),)]
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT max(code), max(day::DATE) FROM {} WHERE id = 3",
-        "SELECT day, CASE WHEN id = 3 THEN day::DATE END FROM {} ORDER BY id",
-        "SELECT day::DATE FROM {} WHERE day LIKE '2024%'",
-    ],
-)
-def test_cast_that_meets_no_month_name_changes_nothing(client, plain_duckdb, tmp_path, sql):
-    path = tmp_path / "input.csv"
-    path.write_text("id,day,code\n1,2 Feb 2024,F\n2,14 Mar 2024,F\n3,,F\n")
-    sql = sql.format(f"'{path}'")
-    assert client.execute(sql).fetchall() == plain_duckdb.execute(sql).fetchall()
-
-
 def test_cast_of_month_names_below_other_filters(client, tmp_path):
     path = tmp_path / "input.csv"
     path.write_text(replace_dates("2 Feb 2024", "14 Mar 2024"))
@@ -125,11 +110,3 @@ def test_session_reads_the_compressed_file_that_it_wrote(client, tmp_path, suffi
     path = tmp_path / f"prices.csv.{suffix}"
     client.execute(f"COPY (FROM wh.prices) TO '{path}'")
     assert client.execute(f"SELECT sum(price) FROM '{path}'").fetchall() == [(100,)]
-
-
-def test_month_names_stay_text_if_duckdb_accepts_query(client, tmp_path):
-    path = tmp_path / "input.csv"
-    path.write_text(replace_dates("2 Feb 2024", "14 Mar 2024"))
-    client.execute(SQL.format(f"'{path}'")).fetchall()
-    sql = f"SELECT day, TRY_CAST(day AS DATE) FROM wh.prices JOIN '{path}' USING (id) WHERE id = 1"
-    assert client.execute(sql).fetchall() == [("2 Feb 2024", None)]

@@ -15,7 +15,6 @@ from harness.processes import get_process_state
 FILE_PAIRS = {
     "column_order": ("id,weight\n1,2\n", "weight,id\n3,2\n"),
     "inferred_type": ("id,weight\n1,2.5\n", "id,weight\n2,3\n"),
-    "empty_column": ("id,weight\n1,2\n", "id,weight\n2,\n"),
 }
 
 

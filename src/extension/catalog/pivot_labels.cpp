@@ -10,13 +10,9 @@
 #include <duckdb/main/relation/insert_relation.hpp>
 #include <duckdb/main/relation/write_csv_relation.hpp>
 #include <duckdb/main/relation/write_parquet_relation.hpp>
-#include <duckdb/parser/expression/cast_expression.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
-#include <duckdb/parser/query_node/cte_node.hpp>
-#include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/parser/statement/relation_statement.hpp>
-#include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/planner/operator/logical_prepare.hpp>
 #include <duckdb/planner/planner.hpp>
 
@@ -80,19 +76,6 @@ const duckdb::LogicalType& GetEnumType(duckdb::ClientContext& context, const std
     return duckdb::Catalog::GetEntry<duckdb::TypeCatalogEntry>(context, TEMP_CATALOG, DEFAULT_SCHEMA, name).user_type;
 }
 
-/// Without a subquery after IN, DuckDB selects a cast of the key to VARCHAR that has no location in the statement.
-bool HasLabelSubquery(const duckdb::CreateStatement& definition) {
-    const auto& query = definition.info->Cast<duckdb::CreateTypeInfo>().query->Cast<duckdb::SelectStatement>();
-    const duckdb::QueryNode* body = query.node.get();
-    while (body->type == duckdb::QueryNodeType::CTE_NODE) {
-        body = body->Cast<duckdb::CTENode>().child.get();
-    }
-    const auto* node = dynamic_cast<const duckdb::SelectNode*>(body);
-    const auto* cast =
-        node != nullptr ? dynamic_cast<const duckdb::CastExpression*>(node->select_list[0].get()) : nullptr;
-    return cast == nullptr || cast->query_location.IsValid() || cast->cast_type != duckdb::LogicalType::VARCHAR;
-}
-
 /// Runs the query of the CREATE TYPE `definition` under the pins of `context`, which is planning another statement.
 duckdb::LogicalType ComputeEnumType(duckdb::ClientContext& context, const duckdb::SQLStatement& definition) {
     duckdb::Planner planner(context);
@@ -127,7 +110,6 @@ duckdb::shared_ptr<PivotLabels> PivotLabels::Get(duckdb::ClientContext& context)
 }
 
 void PivotLabels::InspectBoundPlan(duckdb::ClientContext& context, duckdb::LogicalOperator& plan) {
-    labels_read_csv_file_ = CreatesPivotEnum(plan) && CsvFallback::CanApply(context, plan);
     can_contain_pivot_ = !enums_.empty() && CanContainPivot(plan);
     if (*can_contain_pivot_ && plan.type == duckdb::LogicalOperatorType::LOGICAL_PREPARE) {
         plan.Cast<duckdb::LogicalPrepare>().prepared->properties.always_require_rebind = true;
@@ -139,7 +121,7 @@ void PivotLabels::InspectPlan(duckdb::ClientContext& context, const duckdb::Logi
     if (!is_executing || !ConnectionState::Get(context)->CanRebind()) {
         return;
     }
-    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) || labels_read_csv_file_ ||
+    if ((CreatesPivotEnum(plan) && ConnectionState::Get(context)->is_bound_to_remote_table) ||
         can_contain_pivot_.value_or(false) ||
         std::ranges::any_of(FindEnums(context, context.GetCurrentQuery() + '\n' + replacement_sql_),
                             [&](size_t index) { return CanUseEnum(context, enums_[index]); })) {
@@ -193,7 +175,6 @@ void PivotLabels::QueryBegin(duckdb::ClientContext& context) {
 bool PivotLabels::CanRequestRebind() {
     replacement_sql_.clear();
     can_contain_pivot_.reset();
-    labels_read_csv_file_ = false;
     return false;
 }
 
@@ -243,22 +224,13 @@ bool PivotLabels::CanUseEnum(duckdb::ClientContext& context, const PivotEnum& pi
 }
 
 void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement) {
-    const auto reader_changes = CsvFallback::Get(context).GetReaderChanges();
-    PivotEnum pivot_enum{
-        .name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
-        .definition = statement.Copy(),
-        .statement = statement_,
-        // A statement that is not yet bound can read any file.
-        .reads_csv_file = labels_read_csv_file_ || !can_contain_pivot_ || !reader_changes.copied_patterns.empty(),
-        .reader_changes = reader_changes,
-        .subquery_changes = HasLabelSubquery(statement) ? reader_changes : CsvFallback::ReaderChanges()};
-    // The search path opens a warehouse even for a local query, which must not need the cluster.
-    if (!labels_read_csv_file_ || ConnectionState::Get(context)->is_bound_to_remote_table) {
-        for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
-            pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
-        }
+    PivotEnum pivot_enum{.name = statement.info->Cast<duckdb::CreateTypeInfo>().name,
+                         .definition = statement.Copy(),
+                         .statement = statement_};
+    for (RemoteCatalog* catalog : ListOpenWarehouses(context)) {
+        pivot_enum.snapshots[catalog->GetName()] = RemoteTransaction::Get(context, *catalog).PinSnapshot(context);
     }
-    if (pivot_enum.snapshots.empty() && !pivot_enum.reads_csv_file) {
+    if (pivot_enum.snapshots.empty()) {
         return;
     }
     std::erase_if(enums_, [&](const PivotEnum& other) { return other.name == pivot_enum.name; });
@@ -268,10 +240,7 @@ void PivotLabels::RecordEnum(duckdb::ClientContext& context, const duckdb::Creat
 void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement) {
     auto indexes = FindEnums(context, GetStatementSql(statement) + '\n' + replacement_sql_);
     std::erase_if(indexes, [&](size_t index) { return !CanUseEnum(context, enums_[index]); });
-    for (const size_t index : indexes) {
-        MatchCsvReader(context, statement, enums_[index]);
-    }
-    const auto is_valid = [&](size_t index) { return HasSameLabels(context, statement, enums_[index]); };
+    const auto is_valid = [&](size_t index) { return HasSameLabels(context, enums_[index]); };
     const auto outdated = std::ranges::find_if_not(indexes, is_valid);
     if (outdated == indexes.end()) {
         return;
@@ -294,53 +263,7 @@ void PivotLabels::CheckEnums(duckdb::ClientContext& context, const duckdb::SQLSt
                 "the columns with IN");
 }
 
-void PivotLabels::MatchCsvReader(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
-                                 PivotEnum& pivot_enum) {
-    if (!pivot_enum.reads_csv_file || pivot_enum.reader_changes == CsvFallback::Get(context).GetReaderChanges()) {
-        return;
-    }
-    const auto has_changed = [&](const auto& entry) {
-        return RemoteTransaction::Get(context, entry.first).PinSnapshot(context).manifest_key() !=
-               entry.second.manifest_key();
-    };
-    if (std::ranges::any_of(pivot_enum.snapshots, has_changed)) {
-        return;  // HasSameLabels computes them.
-    }
-    const auto changes = CsvFallback::Get(context).MergeLabelChanges(context, statement, pivot_enum.subquery_changes,
-                                                                     GetEnumType(context, pivot_enum.name));
-    if (pivot_enum.reader_changes == changes) {
-        return;
-    }
-    duckdb::CreateTypeInfo info(pivot_enum.name, ComputeLabels(context, pivot_enum, changes));
-    if (info.type == GetEnumType(context, pivot_enum.name)) {
-        return;
-    }
-    if (statement.type == duckdb::StatementType::RELATION_STATEMENT ||
-        GetStatementSql(statement).find(pivot_enum.name) == std::string::npos) {
-        throw Error(ErrorCode::kInvalidInput,
-                    "the columns of a PIVOT relation were computed with other types for a CSV file than its query "
-                    "uses; pass dateformat or types to read_csv, or run the PIVOT with execute()");
-    }
-    info.catalog = TEMP_CATALOG;
-    info.schema = DEFAULT_SCHEMA;
-    info.temporary = true;
-    info.on_conflict = duckdb::OnCreateConflict::REPLACE_ON_CONFLICT;
-    pivot_enum.reader_changes.reset();
-    duckdb::Catalog::GetCatalog(context, TEMP_CATALOG).CreateType(context, info);
-}
-
-duckdb::LogicalType PivotLabels::ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum,
-                                               const CsvFallback::ReaderChanges& changes) {
-    active_replacements_ = &pivot_enum.statement->replacements;
-    const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
-    duckdb::LogicalType type;
-    CsvFallback::Get(context).RunWithChanges(context, changes,
-                                             [&] { type = ComputeEnumType(context, *pivot_enum.definition); });
-    return type;
-}
-
-bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, const duckdb::SQLStatement& statement,
-                                PivotEnum& pivot_enum) {
+bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum) {
     auto snapshots = pivot_enum.snapshots;
     bool is_same_snapshot = true;
     for (auto& [catalog_name, snapshot] : snapshots) {
@@ -351,13 +274,10 @@ bool PivotLabels::HasSameLabels(duckdb::ClientContext& context, const duckdb::SQ
     if (is_same_snapshot) {
         return true;
     }
-    const auto changes = CsvFallback::Get(context).MergeLabelChanges(context, statement, pivot_enum.subquery_changes,
-                                                                     GetEnumType(context, pivot_enum.name));
-    if (ComputeLabels(context, pivot_enum, changes) != GetEnumType(context, pivot_enum.name)) {
+    active_replacements_ = &pivot_enum.statement->replacements;
+    const absl::Cleanup deactivate_replacements = [&] { active_replacements_ = nullptr; };
+    if (ComputeEnumType(context, *pivot_enum.definition) != GetEnumType(context, pivot_enum.name)) {
         return false;
-    }
-    if (pivot_enum.reader_changes != changes) {
-        pivot_enum.reader_changes.reset();
     }
     pivot_enum.snapshots = std::move(snapshots);
     return true;

@@ -1,4 +1,4 @@
-// Keeps the columns of a PIVOT on the snapshot that its query reads, and on its reading of CSV files.
+// Keeps the columns of a PIVOT on the snapshot that its query reads.
 #pragma once
 
 #include <duckdb/main/client_context_state.hpp>
@@ -6,14 +6,12 @@
 #include <duckdb/parser/tableref.hpp>
 
 #include "extension/catalog/statement_pins.hpp"
-#include "extension/csv_fallback/csv_fallback.hpp"
 
 namespace splitplan {
 
 /// DuckDB stores the labels of a PIVOT without an IN list in a temporary ENUM when it first runs the statement. A lazy
 /// relation or a prepared statement runs the query later, so each execution on another snapshot must check them.
-/// They cannot be replaced, because a relation keeps its column names. The query can also read a CSV file with another
-/// CsvFallback than the labels did. They are then computed again, and replaced unless the query belongs to a relation.
+/// They cannot be replaced, because a relation keeps its column names.
 class PivotLabels final : public duckdb::ClientContextState {
 public:
     static duckdb::shared_ptr<PivotLabels> Get(duckdb::ClientContext& context);
@@ -54,10 +52,6 @@ private:
         duckdb::unique_ptr<duckdb::SQLStatement> definition;
         std::shared_ptr<PivotStatement> statement;
         SnapshotsByCatalog snapshots;  ///< The latest on which its labels are known to be right.
-        bool reads_csv_file = false;
-        /// Those of `definition`. Unknown once the labels were replaced, because a rollback can undo that.
-        std::optional<CsvFallback::ReaderChanges> reader_changes;
-        CsvFallback::ReaderChanges subquery_changes;  ///< Those of `definition` if it is a subquery after IN.
     };
 
     /// Returns the indexes of the ENUMs that `sql` names, directly or through views and macros.
@@ -67,18 +61,13 @@ private:
     void RecordEnum(duckdb::ClientContext& context, const duckdb::CreateStatement& statement);
     /// Pins snapshots on which the ENUMs of `statement` have their labels, or throws SCHEMA_CHANGED.
     void CheckEnums(duckdb::ClientContext& context, const duckdb::SQLStatement& statement);
-    /// Makes the labels agree with how `statement` reads its CSV files, or throws INVALID_INPUT.
-    void MatchCsvReader(duckdb::ClientContext& context, const duckdb::SQLStatement& statement, PivotEnum& pivot_enum);
-    bool HasSameLabels(duckdb::ClientContext& context, const duckdb::SQLStatement& statement, PivotEnum& pivot_enum);
-    duckdb::LogicalType ComputeLabels(duckdb::ClientContext& context, const PivotEnum& pivot_enum,
-                                      const CsvFallback::ReaderChanges& changes);
+    bool HasSameLabels(duckdb::ClientContext& context, PivotEnum& pivot_enum);
 
     std::vector<PivotEnum> enums_;  ///< A definition can refer to earlier ones only.
     std::shared_ptr<PivotStatement> statement_ = std::make_shared<PivotStatement>();
     const Replacements* active_replacements_ = nullptr;
     std::string replacement_sql_;  ///< Of the relations that the statement being planned reads by their variables.
     std::optional<bool> can_contain_pivot_;  ///< Of the statement being planned, once it is bound.
-    bool labels_read_csv_file_ = false;      ///< The statement being planned creates such an ENUM from a CSV file.
     uint64_t transaction_count_ = 0;
 };
 

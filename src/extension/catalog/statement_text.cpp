@@ -18,7 +18,6 @@
 #include <set>
 
 #include "extension/catalog/pivot_labels.hpp"
-#include "extension/file_cache/pipe_registry.hpp"
 
 namespace splitplan {
 namespace {
@@ -139,7 +138,6 @@ duckdb::unique_ptr<duckdb::TableRef> RunObservedScan(duckdb::ClientContext& cont
     }
     if (table && table->type == duckdb::TableReferenceType::SUBQUERY) {
         context.registered_state->GetOrCreate<duckdb::ClientContextState>(kHiddenSqlStateName);
-        PipeRegistry::Get(context).RecordRelationReference(*table);
     }
     return table;
 }

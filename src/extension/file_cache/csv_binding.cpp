@@ -10,7 +10,8 @@
 
 #include "base/digest.hpp"
 #include "base/error.hpp"
-#include "extension/file_cache/dialect_hint.hpp"
+#include "extension/csv/csv_function.hpp"
+#include "extension/csv/csv_table.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "extension/settings.hpp"
 #include "plan/icu_version.hpp"
@@ -24,7 +25,7 @@ constexpr auto kDirectorySetting = "splitplan_file_cache_directory";
 constexpr auto kCapacitySetting = "splitplan_file_cache_bytes";
 constexpr uint64_t kDefaultCapacityBytes = 8ULL << 30;
 /// Increases when a file can give other rows than before, so that no earlier entry or upload of it is used.
-constexpr int kReaderRevision = 7;
+constexpr int kReaderRevision = 8;
 
 /// With these options, the rows depend on the selected columns, the virtual columns differ, or the scan writes tables.
 bool IsUncacheableOption(const duckdb::named_parameter_map_t::value_type& option) {
@@ -116,8 +117,8 @@ duckdb::FunctionData& CsvBindData::BindReader(duckdb::ClientContext& context) {
                                              reader.function_info.get(), nullptr, reader, reference);
         const auto expected_types = std::exchange(types, {});
         const auto expected_names = std::exchange(names, {});
-        reader_data = BindWithDialectHint(context, input, file_path, types, names);
-        reader.get_virtual_columns(context, reader_data.get());  // Stores them in reader_data.
+        reader_data = reader.bind(context, input, types, names);  // It can replace `reader`.
+        reader.get_virtual_columns(context, reader_data.get());   // Stores them in reader_data.
         if (!expected_types.empty() && (types != expected_types || names != expected_names)) {
             throw Error(ErrorCode::kUnavailable, "the columns of path={} changed during the query; run it again",
                         file_path.string());
@@ -162,10 +163,15 @@ duckdb::unique_ptr<CsvBindData> TryBindCacheableCsv(duckdb::ClientContext& conte
         data->schema = data->entry->GetFooter().schema();
         data->types = DeserializeTypes(data->schema.column_types());
         data->names.assign(data->schema.column_names().begin(), data->schema.column_names().end());
+        RecordCsvHints(context, std::vector<std::string>(data->schema.hints().begin(), data->schema.hints().end()));
         return data;
     }
-    data->schema.set_estimated_row_count(
-        data->reader.cardinality(context, &data->BindReader(context))->estimated_cardinality);
+    const duckdb::FunctionData& reader_data = data->BindReader(context);
+    data->schema.set_estimated_row_count(data->reader.cardinality(context, &reader_data)->estimated_cardinality);
+    if (const auto* table = dynamic_cast<const CsvTable*>(&reader_data)) {
+        const auto hints = table->ListHints();
+        data->schema.mutable_hints()->Assign(hints.begin(), hints.end());
+    }
     data->schema.set_column_types(SerializeTypes(data->types));
     data->schema.mutable_column_names()->Assign(data->names.begin(), data->names.end());
     return data;

@@ -1,4 +1,4 @@
-// The two ways to scan a cacheable CSV file: from its cache entry, or through DuckDB's reader.
+// The two ways to scan a cacheable CSV file: from its cache entry, or through the reader.
 #pragma once
 
 #include <duckdb/execution/partition_info.hpp>
@@ -9,13 +9,13 @@
 
 namespace splitplan {
 
-/// A call of DuckDB's CSV reader on one local file.
+/// A call of the CSV reader on one local file.
 struct CsvBindData final : duckdb::TableFunctionData {
     /// A prepared statement must check the file's version on every execution.
     [[nodiscard]] bool SupportStatementCache() const override { return false; }
 
-    /// Binds DuckDB's reader, which sniffs the file, on first use. If `types` is empty, sets it and `names`; otherwise
-    /// throws UNAVAILABLE if they no longer match the file. Not thread-safe.
+    /// Binds the reader, which profiles the whole file, on first use. If `types` is empty, sets it and `names`;
+    /// otherwise throws UNAVAILABLE if they no longer match the file. Not thread-safe.
     duckdb::FunctionData& BindReader(duckdb::ClientContext& context);
 
     duckdb::TableFunction reader;

@@ -1,22 +1,12 @@
 #include "extension/file_cache/file_cache.hpp"
 
-#include <duckdb/catalog/catalog_entry/copy_function_catalog_entry.hpp>
-#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
-#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
 #include <duckdb/common/multi_file/multi_file_reader.hpp>
-#include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include "base/digest.hpp"
-#include "extension/csv_diagnostics/error_hints.hpp"
-#include "extension/csv_fallback/csv_fallback.hpp"
-#include "extension/csv_fallback/date_casts.hpp"
+#include "extension/csv/csv_function.hpp"
 #include "extension/file_cache/csv_binding.hpp"
-#include "extension/file_cache/pipe_replay.hpp"
-#include "extension/file_cache/sequential_reader.hpp"
-#include "extension/file_cache/utf16_byte_order.hpp"
-#include "ingest/compressed_input.hpp"
 #include "pruning/predicate_ranges.hpp"
 
 namespace splitplan {
@@ -106,9 +96,12 @@ duckdb::TableFunction MakeCachingFunction(const duckdb::TableFunction& reader) {
     return function;
 }
 
-duckdb::unique_ptr<duckdb::FunctionData> BindOriginalFile(ClientContext& context, duckdb::TableFunctionBindInput& input,
-                                                          duckdb::vector<duckdb::LogicalType>& types,
-                                                          duckdb::vector<std::string>& names) {
+/// `input.table_function` is the binder's copy, from which it builds the LogicalGet.
+duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb::TableFunctionBindInput& input,
+                                                 duckdb::vector<duckdb::LogicalType>& types,
+                                                 duckdb::vector<std::string>& names) {
+    input.table_function = input.info->Cast<OriginalReader>().function;
+    input.info = input.table_function.function_info.get();
     auto data = TryBindCacheableCsv(context, input);
     if (!data) {
         return input.table_function.bind(context, input, types, names);
@@ -119,54 +112,15 @@ duckdb::unique_ptr<duckdb::FunctionData> BindOriginalFile(ClientContext& context
     return data;
 }
 
-/// `input.table_function` is the binder's copy, from which it builds the LogicalGet.
-duckdb::unique_ptr<duckdb::FunctionData> BindCsv(ClientContext& context, duckdb::TableFunctionBindInput& input,
-                                                 duckdb::vector<duckdb::LogicalType>& types,
-                                                 duckdb::vector<std::string>& names) {
-    input.table_function = input.info->Cast<OriginalReader>().function;
-    input.info = input.table_function.function_info.get();
-    CsvFallback& fallback = CsvFallback::Get(context);
-    if (!fallback.TryRedirect(input)) {
-        RecordCsvCall(context, input);
-        try {
-            return BindOriginalFile(context, input, types, names);
-        } catch (const std::exception& exception) {
-            if (duckdb::ErrorData(exception).Type() != duckdb::ExceptionType::INVALID_INPUT ||
-                !fallback.TryEnable(context, input.inputs[0].ToString(), input.named_parameters)) {
-                throw;
-            }
-        }
-        fallback.TryRedirect(input);
-        types.clear();
-        names.clear();
-    }
-    return input.table_function.bind(context, input, types, names);
-}
-
 }  // namespace
 
 void RegisterFileCache(duckdb::DatabaseInstance& database) {
     RegisterFileCacheSettings(database.config);
-    RegisterDateCastInspection(database);
-    RegisterDecompressors(database.GetFileSystem());
-    RegisterPipeReplay(database);
-    RegisterUtf16ByteOrderCheck(database.config);
-    const auto transaction = duckdb::CatalogTransaction::GetSystemTransaction(database);
-    auto& schema = duckdb::Catalog::GetSystemCatalog(database).GetSchema(transaction, DEFAULT_SCHEMA);
-    MakeCopySequential(schema.GetEntry(transaction, duckdb::CatalogType::COPY_FUNCTION_ENTRY, "csv")
-                           ->Cast<duckdb::CopyFunctionCatalogEntry>()
-                           .function);
-    duckdb::ExtensionLoader loader(database, "splitplan");
-    for (const char* name : {"read_csv", "read_csv_auto"}) {
-        for (duckdb::TableFunction& function : loader.GetTableFunction(name).functions.functions) {
-            MakeReaderSequential(function);
-            if (function.arguments[0] == duckdb::LogicalType::VARCHAR) {
-                function.function_info = duckdb::make_shared_ptr<OriginalReader>(function);
-                function.bind = BindCsv;
-                function.bind_replace = [](ClientContext& context, duckdb::TableFunctionBindInput& input) {
-                    return CsvFallback::Get(context).TryApplyDateFormats(input);
-                };
-            }
+    RegisterCsvFunctions(database);
+    for (duckdb::TableFunction* function : ListCsvFunctions(database)) {
+        if (function->arguments[0] == duckdb::LogicalType::VARCHAR) {
+            function->function_info = duckdb::make_shared_ptr<OriginalReader>(*function);
+            function->bind = BindCsv;
         }
     }
 }

@@ -8,13 +8,14 @@
 
 namespace splitplan {
 
-/// Makes read_csv and read_csv_auto consult the cache when they are bound, and adds the cache's settings.
+/// Registers the CSV reader. Makes read_csv and read_csv_auto consult the cache when they are bound, and adds the
+/// cache's settings.
 void RegisterFileCache(duckdb::DatabaseInstance& database);
 
 /// Lets the CSV scans in `plan` add to the cache. Other scans only read it, so local-only queries never pay for it.
 void EnableFileCacheRecording(duckdb::LogicalOperator& plan);
 
-/// Returns the bind data of DuckDB's CSV reader if `get` will parse a file. Otherwise, as for a cache hit, nullptr.
+/// Returns the bind data of the CSV reader of `get`, or nullptr if it has none, as for a cache hit.
 const duckdb::FunctionData* FindCsvReaderData(duckdb::ClientContext& context, duckdb::LogicalGet& get);
 
 struct CsvBindData;

@@ -1,4 +1,4 @@
-// Scans a file through DuckDB's reader and records the parsed columns as a cache entry.
+// Scans a file through the CSV reader and records the parsed columns as a cache entry.
 
 #include "bridge/batch_codec.hpp"
 #include "extension/file_cache/csv_scan.hpp"
@@ -16,8 +16,8 @@ bool TryPrepareRecording(CsvBindData& data, const ColumnIds& column_ids) {
         return false;
     }
     try {
+        // The scan fails if its bytes differ from those of the first pass, and DuckDB's scanner opens the file again.
         if (!std::exchange(data.is_change_detection_armed, true) && ArmChangeDetection(data.file_path)) {
-            data.reader_data.reset();  // It holds the bytes that the sniffer read.
             if (!data.entry) {
                 data.schema.set_file_version(CompleteFileVersion(data.file_path, data.schema.file_version()));
             }
@@ -101,13 +101,7 @@ public:
         reader_state_ = data.reader.init_global(context, reader_input_);
     }
 
-    /// DuckDB frees the file's 32 MB buffers in order, so each further thread that can fall behind adds to the memory.
-    /// A query that records also buffers the rows for upload.
-    [[nodiscard]] duckdb::idx_t MaxThreads() const override {
-        constexpr duckdb::idx_t kMaxRecordingThreadCount = 8;
-        return std::min(reader_state_->MaxThreads(),
-                        data_.is_recording_enabled ? kMaxRecordingThreadCount : MAX_THREADS);
-    }
+    [[nodiscard]] duckdb::idx_t MaxThreads() const override { return reader_state_->MaxThreads(); }
 
     duckdb::unique_ptr<CsvScanCursor> CreateCursor(duckdb::ExecutionContext& context) override {
         ++open_cursor_count_;  // Before the cursor claims a range of the file.

@@ -7,12 +7,10 @@
 
 #include <format>
 #include <fstream>
-#include <random>
 #include <thread>
 
 #include "base/digest.hpp"
 #include "extension/file_cache/cache_entry.hpp"
-#include "extension/file_cache/dialect_hint.hpp"
 #include "extension/file_cache/file_version.hpp"
 #include "ingest/temporary_directory.hpp"
 
@@ -89,56 +87,6 @@ TEST_F(FileCacheTest, DoesNotOpenCachedFileWithTheReader) {
     EXPECT_EQ(count_reads(), 0);
 }
 
-/// Returns a regular table with random value types. Half of the tables then get one irregularity at a random offset.
-std::string GenerateCsvText(std::mt19937& random, size_t line_count) {
-    const auto choose_text = [&](const std::vector<std::string>& texts) { return texts[random() % texts.size()]; };
-    const std::vector<std::string> values = {"",     " ",   "7",          "007",        " 12 ",     "1.5",     "true",
-                                             "NULL", "a b", "2026-01-31", "31/01/2026", "10:30:00", "\xC3\xA9"};
-    const std::string delimiter = choose_text({",", ";", "|", "\t"});
-    const std::string line_ending = choose_text({"\n", "\r\n"});
-    std::vector<std::vector<std::string>> columns(1 + (random() % 4));
-    for (auto& column : columns) {
-        std::ranges::sample(values, std::back_inserter(column), 1 + static_cast<int>(random() % 2), random);
-    }
-    const bool has_header = random() % 2 == 0;
-    std::string text = choose_text({"", "", "\xEF\xBB\xBF"});
-    for (size_t line_index = 0; line_index < line_count; ++line_index) {
-        for (const auto& column : columns) {
-            text += choose_text(has_header && line_index == 0 ? values : column);
-            text += &column == &columns.back() ? line_ending : delimiter;
-        }
-    }
-    text.resize(text.size() - (random() % 4 == 0 ? line_ending.size() : 0));
-    if (random() % 2 == 0) {
-        const size_t offset = random() % (text.size() + 1);
-        text.insert(offset, choose_text({",", ";", "\"", "\"x\"", "'", "\\", "\n#\n", "\r", "\n", "x", "\xFF"}));
-    }
-    return text;
-}
-
-TEST_F(FileCacheTest, DialectHintChangesNoResultOrError) {
-    constexpr int kFileCount = 80;
-    int hinted_file_count = 0;
-    for (int seed = 0; seed < kFileCount; ++seed) {
-        SCOPED_TRACE(seed);
-        std::mt19937 random(seed);
-        const std::string text = GenerateCsvText(random, 1 + (random() % (seed % 16 == 0 ? 60'000 : 12)));
-        std::ofstream(path_) << text;
-        hinted_file_count += FindDialectHint(path_).empty() ? 0 : 1;
-        const std::string sql = "SELECT *, count(*) FROM FILE GROUP BY ALL ORDER BY ALL";
-        if (const std::string result = RunQuery(cached_, sql);
-            RunQuery(plain_, sql).starts_with("Invalid Input Error") && !result.starts_with("Invalid Input Error")) {
-            // Where DuckDB fails on mixed line ends, the fallback reader gives the result for uniform ones.
-            std::ofstream(path_) << duckdb::StringUtil::Replace(text, "\r\n", "\n");
-            EXPECT_EQ(result, RunQuery(plain_, sql));
-        } else {
-            EXPECT_EQ(result, RunQuery(plain_, sql));
-        }
-        ExpectEqualResults(sql);
-    }
-    EXPECT_GT(hinted_file_count, kFileCount / 5);
-}
-
 TEST_F(FileCacheTest, PreservesValuesAndOrderOfParallelScan) {
     WriteRows(500'000);
     ASSERT_GT(fs::file_size(path_), kMaxChecksummedFileBytes);
@@ -207,6 +155,9 @@ TEST_F(FileCacheTest, DetectsEditsThroughMemoryMapping) {
 
 TEST_F(FileCacheTest, MatchesTheReaderForEveryOptionAndSetting) {
     WriteFileAtomically(path_, "a,b,c\n1,1.50,2026-01-01 10:00:00\n\n2,2.10,2026-07-01 10:00:00\nx,3,\n");
+    ExpectEqualResults("SELECT b FROM read_csv(FILE, types = {a: 'INT'})");
+    EXPECT_THAT(RunQuery(cached_, "FROM read_csv(FILE, types = {a: 'INT'})"),
+                HasSubstr("column 'a', line 5: value 'x' cannot be converted to INTEGER"));
     for (const char* sql : {"FROM FILE",
                             "SELECT count(*) FROM FILE",
                             "SELECT filename, a FROM FILE",
@@ -220,7 +171,6 @@ TEST_F(FileCacheTest, MatchesTheReaderForEveryOptionAndSetting) {
                             "SELECT a FROM read_csv(FILE, null_padding = true)",
                             "SELECT count(*) FROM read_csv(FILE, null_padding = true)",
                             "SELECT b FROM read_csv(FILE, types = {a: 'INT'})",
-                            "FROM read_csv(FILE, types = {a: 'INT'})",
                             "FROM read_csv(FILE, types = {a: 'INT'}, ignore_errors = true)",
                             "SELECT b FROM read_csv(FILE, types = {a: 'INT'}, ignore_errors = true)",
                             "CREATE OR REPLACE TABLE text(a TEXT, b TEXT, c TEXT); INSERT INTO text FROM FILE",

@@ -177,6 +177,9 @@ TEST_F(InputTest, DatesWithOneReadingNeedNoOption) {
 }
 
 TEST_F(InputTest, PaddedValuesHaveTheTypesOfUnpaddedOnes) {
+    EXPECT_EQ(LoadCsv("fee , paid , code\n 1.50 , TRUE , 07 \n 2 , false , 08 \n"), "1.5|true|07;2.0|false|08;");
+    table.Clear();
+    csv_options.delimiter = ",";
     EXPECT_EQ(LoadCsv("fee , paid , code\n 1.50 , TRUE , 07 \n 2 , false , 08 \n"), "1.5|true| 07 ;2.0|false| 08 ;");
 }
 
@@ -190,9 +193,11 @@ TEST_F(InputTest, OtherEncodingsAreConverted) {
 }
 
 TEST_F(InputTest, DataThatResemblesTotalsIsLoaded) {
+    DefineTable("SELECT 1 AS q1, 1 AS total");
+    EXPECT_NO_THROW(LoadPaths({WriteTextFile("input.csv", "q1,total\n")}));
     for (const char* content :
          {"id,total\n1,10\n2,20\n3,30\n", "kind,amount\ntotal,1\ntotal,5\n", "id\n007\n008\nA12\n",
-          "name,amount\na,1\nTotal Freight,5\n", "amount\n0\n0\n0\n0\n0\n", "q1,total\n"}) {
+          "name,amount\na,1\nTotal Freight,5\n", "amount\n0\n0\n0\n0\n0\n"}) {
         table.Clear();
         EXPECT_NO_THROW(LoadPaths({WriteTextFile("input.csv", content)})) << content;
     }
