@@ -100,8 +100,10 @@ void RunLoad(LoadArguments arguments) {
         auto resources = ChooseResources(arguments.memory_limit_bytes, directory.GetPath());
         resources.thread_count = std::min(resources.thread_count, arguments.max_thread_count);
         const auto commit = LoadFiles(connection, arguments.load, resources, MakeTerminalObserver());
+        const bool is_correction = arguments.load.replace_where || !arguments.load.merge_on.empty();
         PrintCommitResult(
-            std::format(R"({{"snapshot_id": {}, "row_count": {}}})", commit.snapshot_id(), commit.row_count()),
+            std::format(R"({{"snapshot_id": {}, "row_count": {}{}}})", commit.snapshot_id(), commit.row_count(),
+                        is_correction ? std::format(R"(, "deleted_row_count": {})", commit.deleted_row_count()) : ""),
             arguments.load.batch_id);
     } catch (const Error& error) {
         if (error.IsRetryable()) {
@@ -146,7 +148,8 @@ void AddLoadCommand(CLI::App& app) {
         ->allow_extra_args(false);
     command.add_option("--column-type", arguments->column_types, "NAME=TYPE for a column of a new table; repeatable")
         ->allow_extra_args(false);
-    command.add_flag("--allow-missing-columns", load.allows_missing_columns, "Load NULL for columns that a file lacks");
+    command.add_flag("--allow-missing-columns", load.allows_missing_columns,
+                     "Load NULL for columns that a file lacks; with --merge-on, keep their stored values");
     command.add_flag("!--no-hive-partitioning", load.uses_hive_partitioning,
                      "Do not load directory names of the form NAME=VALUE as columns");
     command.add_option("--batch-id", load.batch_id, "Makes a repeated load take effect once (default: random)");

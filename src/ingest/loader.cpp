@@ -146,6 +146,23 @@ std::vector<uint32_t> ResolveMergeColumns(const proto::TableSchema& table, const
     return column_ids;
 }
 
+/// Returns the columns that a merge updates, or none if it replaces whole rows.
+std::vector<uint32_t> ResolveUpdatedColumns(const proto::TableSchema& table, const std::vector<InputFile>& files,
+                                            const LoadOptions& options) {
+    if (options.merge_on.empty() || !options.allows_missing_columns || files.empty()) {
+        return {};
+    }
+    auto column_ids = ListInputColumnIds(table, files.front());
+    for (const InputFile& file : files) {
+        if (ListInputColumnIds(table, file) != column_ids) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "with --merge-on, files '{}' and '{}' must have the same columns; load them separately",
+                        files.front().path, file.path);
+        }
+    }
+    return std::ssize(column_ids) == table.columns_size() ? std::vector<uint32_t>() : column_ids;
+}
+
 SegmentLimits ChooseSegmentLimits(IngestSession& session, const proto::TableSchema& table) {
     // Row groups are encoded outside the session's memory limit. The default thread count keeps their full size.
     constexpr uint64_t kMemoryBytesPerRowGroupByte = 3;
@@ -221,11 +238,12 @@ proto::CommitRequest StoreRows(IngestSession& session, WriteTransaction& transac
     return request;
 }
 
-/// A new table's types come from a sample. All rows are examined only if a value does not fit.
+/// A new table's types are widened if a value has more digits than its detected type keeps.
 proto::CommitRequest PrepareCommit(IngestSession& session, WriteTransaction& transaction, const LoadOptions& options,
                                    const std::vector<InputFile>& files, const LoadObserver& observer) {
     proto::TableSchema table = ResolveTable(session, options, files, transaction.FindTable());
     ResolveMergeColumns(table, options.merge_on);  // Reports a wrong name before any row is stored.
+    ResolveUpdatedColumns(table, files, options);
     try {
         return StoreRows(session, transaction, options, table, files, observer);
     } catch (const Error& error) {
@@ -283,8 +301,9 @@ proto::CommitResponse LoadFiles(ClusterConnection& connection, const LoadOptions
     }
     change_detector.RequireUnchangedFiles();
     const auto merge_column_ids = ResolveMergeColumns(request.table(), options.merge_on);
+    const auto updated_column_ids = ResolveUpdatedColumns(request.table(), files, options);
     try {
-        return transaction.Commit(std::move(request), merge_column_ids);
+        return transaction.Commit(std::move(request), merge_column_ids, updated_column_ids);
     } catch (const Error& error) {
         if (error.GetCode() != ErrorCode::kSchemaMismatch || transaction.FindTable() != nullptr) {
             throw;

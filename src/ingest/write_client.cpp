@@ -66,11 +66,17 @@ proto::Segment WriteTransaction::PutSegment(const std::filesystem::path& path) {
 }
 
 proto::CommitResponse WriteTransaction::Commit(proto::CommitRequest request,
-                                               const std::vector<uint32_t>& merge_column_ids) {
+                                               const std::vector<uint32_t>& merge_column_ids,
+                                               const std::vector<uint32_t>& updated_column_ids) {
     *request.mutable_lease() = write_.lease();
     proto::MergeRequest merge;
     *merge.mutable_commit() = std::move(request);
     merge.mutable_key_column_ids()->Assign(merge_column_ids.begin(), merge_column_ids.end());
+    if (!updated_column_ids.empty()) {
+        proto::ColumnUpdate& update = *merge.mutable_column_update();
+        update.mutable_key_column_ids()->Swap(merge.mutable_key_column_ids());
+        update.mutable_updated_column_ids()->Assign(updated_column_ids.begin(), updated_column_ids.end());
+    }
     proto::CommitResponse response;
     lease_.EndOnRefusal([&] { response = SendCommit(merge); });
     return response;
@@ -81,8 +87,9 @@ proto::CommitResponse WriteTransaction::SendCommit(const proto::MergeRequest& me
     Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(5));
     for (int attempt_count = 1;; ++attempt_count) {
         try {
-            return merge.key_column_ids().empty() ? lease_.SendRequest(&WriteStub::Commit, merge.commit())
-                                                  : lease_.SendRequest(&WriteStub::Merge, merge);
+            return merge.key_column_ids().empty() && !merge.has_column_update()
+                       ? lease_.SendRequest(&WriteStub::Commit, merge.commit())
+                       : lease_.SendRequest(&WriteStub::Merge, merge);
         } catch (const Error& error) {
             if (error.GetCode() != ErrorCode::kOverloaded || attempt_count == kMaxCommitAttemptCount) {
                 throw;

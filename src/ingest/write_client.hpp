@@ -23,7 +23,8 @@ public:
     proto::Segment PutSegment(const std::filesystem::path& path);
     /// With `merge_column_ids`, the new rows replace the existing rows that have the same values in those columns.
     /// Ends the lease, unless the outcome is unknown.
-    proto::CommitResponse Commit(proto::CommitRequest request, const std::vector<uint32_t>& merge_column_ids = {});
+    proto::CommitResponse Commit(proto::CommitRequest request, const std::vector<uint32_t>& merge_column_ids = {},
+                                 const std::vector<uint32_t>& updated_column_ids = {});
 
 private:
     proto::CommitResponse SendCommit(const proto::MergeRequest& merge);

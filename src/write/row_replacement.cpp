@@ -77,6 +77,24 @@ SegmentGroup FindCandidates(const PinnedSnapshot& head, TableChange& change) {
     return head.FindSegments(table->schema().table_id(), change.replace_ranges).CopySegments();
 }
 
+/// Gives the rows that `change` adds the values that the rows which it deletes have in the columns that are not
+/// updated.
+void CompleteAddedRows(const RewriteClient& rewrites, proto::RewriteSegmentsRequest request, TableChange& change) {
+    Rewrite completion{.input_segments = change.removed_segments};
+    for (const SegmentUpdate& update : change.updated_segments) {
+        completion.input_segments.push_back(update.segment);
+    }
+    if (completion.input_segments.empty()) {
+        return;
+    }
+    request.mutable_partial_segments()->Swap(request.mutable_key_segments());
+    rewrites.RunRewrite(std::move(request), 0, completion);
+    if (completion.error) {
+        std::rethrow_exception(completion.error);
+    }
+    change.added_segments = std::move(completion.output_segments);
+}
+
 /// `request` selects the rows to delete.
 proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
                                        const TableChange& append, proto::RewriteSegmentsRequest request) {
@@ -103,6 +121,12 @@ proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient
                 }
                 completed_rewrites.push_back(std::move(rewrite));
             }
+            for (const Rewrite& rewrite : completed_rewrites) {
+                rewrite.AddToChange(change);
+            }
+            if (!request.updated_column_ids().empty()) {
+                CompleteAddedRows(rewrites, request, change);
+            }
         } catch (const Error& error) {
             // The segments of a merge's keys are collected once the writer's lease has ended, which this reports.
             if (auto record = error.GetCode() == ErrorCode::kObjectNotFound
@@ -112,9 +136,6 @@ proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient
             }
             CheckNotCollected(committer.GetDatabase(), *head, error);
             throw;
-        }
-        for (const Rewrite& rewrite : completed_rewrites) {
-            rewrite.AddToChange(change);
         }
         WaitForCorrectionBarriers(committer.GetDatabase().GetCatalog().GetClient(), change.table.table_id(), rewrites,
                                   remaining_wait);
@@ -139,7 +160,8 @@ proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewri
 }
 
 proto::CommitRecord MergeRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
-                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids) {
+                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids,
+                              const google::protobuf::RepeatedField<uint32_t>& updated_column_ids) {
     if (key_column_ids.empty()) {
         throw Error(ErrorCode::kInvalidArgument, "key_column_ids is empty; a merge needs a key");
     }
@@ -161,6 +183,7 @@ proto::CommitRecord MergeRows(Committer& committer, const RewriteClient& rewrite
     });
     proto::RewriteSegmentsRequest request;
     *request.mutable_key_column_ids() = key_column_ids;
+    *request.mutable_updated_column_ids() = updated_column_ids;
     request.mutable_key_segments()->Assign(append.added_segments.begin(), append.added_segments.end());
     return CommitWithDeletion(committer, rewrites, write, append, std::move(request));
 }

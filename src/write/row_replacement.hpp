@@ -12,8 +12,10 @@ proto::CommitRecord ReplaceRows(Committer& committer, const RewriteClient& rewri
                                 const TableChange& append, const std::string& predicate);
 
 /// Like ReplaceRows, but deletes the rows whose key occurs in `append`. Throws INVALID_INPUT if a key in `append` is
-/// NULL or repeated.
+/// NULL or repeated. With `updated_column_ids`, a row keeps the other columns of the row that it replaces; `append`
+/// then must have no view edits, because its segments are replaced.
 proto::CommitRecord MergeRows(Committer& committer, const RewriteClient& rewrites, const WriteIdentity& write,
-                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids);
+                              TableChange append, const google::protobuf::RepeatedField<uint32_t>& key_column_ids,
+                              const google::protobuf::RepeatedField<uint32_t>& updated_column_ids);
 
 }  // namespace splitplan

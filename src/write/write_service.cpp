@@ -181,9 +181,14 @@ public:
                 *response = MakeCommitResponse(*record);
                 return;
             }
-            AddViewParts(*context, write, change);
+            const proto::ColumnUpdate& update = request->column_update();
+            if (!request->has_column_update()) {
+                AddViewParts(*context, write, change);
+            }
             *response = MakeCommitResponse(
-                MergeRows(committer_, RewriteClient(workers_, context), write, change, request->key_column_ids()));
+                MergeRows(committer_, RewriteClient(workers_, context), write, change,
+                          request->has_column_update() ? update.key_column_ids() : request->key_column_ids(),
+                          update.updated_column_ids()));
         });
     }
 

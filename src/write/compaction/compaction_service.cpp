@@ -52,7 +52,9 @@ grpc::Status CompactionService::RewriteSegments(grpc::ServerContext* context,
     };
     return HandleCall([&] {
         RunJob(*context, request->is_background() ? kBackground : kForeground,
-               CountBytes(request->segments()) + CountBytes(request->key_segments()), rewrite);
+               CountBytes(request->segments()) + CountBytes(request->key_segments()) +
+                   CountBytes(request->partial_segments()),
+               rewrite);
     });
 }
 

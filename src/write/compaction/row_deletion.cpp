@@ -1,8 +1,10 @@
 #include "write/compaction/row_deletion.hpp"
 
 #include "ingest/row_expression.hpp"
+#include "ingest/segment_writer.hpp"
 #include "storage/deletion_vector.hpp"
 #include "storage/segment_store.hpp"
+#include "storage/table_change.hpp"
 #include "write/compaction/segment_merge.hpp"
 #include "write/compaction/segment_source.hpp"
 
@@ -91,6 +93,8 @@ public:
     proto::RewriteSegmentsResponse RunRequest() {
         if (request_.stores_content_files()) {
             StoreContentFiles();
+        } else if (!request_.partial_segments().empty()) {
+            CompletePartialRows();
         } else if (request_.key_segments().empty()) {
             DeleteMatchingRows();
         } else {
@@ -191,6 +195,35 @@ private:
         }
     }
 
+    void CompletePartialRows() {
+        const proto::TableSchema& table = request_.table();
+        const std::vector<std::string> names = ListKeyNames();
+        const std::vector inputs(request_.partial_segments().begin(), request_.partial_segments().end());
+        std::vector<std::string> columns;
+        for (const proto::ColumnSchema& column : table.columns()) {
+            const bool is_updated = std::ranges::count(request_.updated_column_ids(), column.column_id()) > 0;
+            columns.push_back(std::format("{}.{}", is_updated ? "input" : "stored", QuoteSqlIdentifier(column.name())));
+        }
+        SegmentSession reader(resources_, object_store_, stop_token_);
+        const auto store_file = [&](const std::filesystem::path& path) {
+            return StoreSegmentAt(object_store_, GenerateSegmentKey(request_.lease_id()), File(path, O_RDONLY));
+        };
+        const auto outputs = reader.source.RunQueries([&] {
+            const std::string query = std::format(
+                "SELECT {0} FROM ({1}) input LEFT JOIN (FROM ({2}) s SEMI JOIN ({1}) i USING ({3})) stored USING ({3})",
+                JoinSqlList(columns), reader.source.BuildQuery(table, inputs),
+                reader.source.BuildQuery(table, segments_), JoinSqlList(names));
+            return WriteSegments(reader.session, table, query, store_file, stop_token_);
+        });
+        if (SumRowCounts(outputs) != SumRowCounts(inputs)) {
+            throw Error(ErrorCode::kInvalidInput,
+                        "several rows of table '{}' have the same values in the --merge-on columns {}, so the columns "
+                        "that the input lacks have no single value; add those columns, or name a unique key",
+                        table.name(), JoinSqlList(names));
+        }
+        response_.mutable_added_segments()->Assign(outputs.begin(), outputs.end());
+    }
+
     /// Returns the quoted names of the key columns.
     [[nodiscard]] std::vector<std::string> ListKeyNames() const {
         const proto::TableSchema& table = request_.table();
@@ -281,7 +314,8 @@ private:
 }  // namespace
 
 bool IsDeletionRequest(const proto::RewriteSegmentsRequest& request) {
-    return !request.delete_predicate().empty() || !request.key_segments().empty() || request.stores_content_files();
+    return !request.delete_predicate().empty() || !request.key_segments().empty() || request.stores_content_files() ||
+           !request.partial_segments().empty();
 }
 
 proto::RewriteSegmentsResponse DeleteRows(ObjectStore& object_store, const proto::RewriteSegmentsRequest& request,
