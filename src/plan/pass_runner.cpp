@@ -36,6 +36,11 @@ constexpr auto kOptionalPassNames = std::to_array<std::string_view>({
     "restrict_top_n_scans",
     // views
     "use_materialized_views",
+    "view_coalesce",
+    "view_counts_without_nulls",
+    "view_date_bounds",
+    "view_local_periods",
+    "view_time_buckets",
     // worker: passes
     "add_rank_filters",
     "choose_build_sides",

@@ -85,12 +85,8 @@ std::string FormatOrders(const proto::TableSchema& table, const std::vector<duck
 
 class ShapeBuilder {
 public:
-    ShapeBuilder(duckdb::ClientContext& context, const ScanUse& use)
-        : context_(context),
-          use_(use),
-          table_(use.scan->table),
-          uses_utc_calendar_(UsesUtcCalendar(context)),
-          keys_(uses_utc_calendar_) {}
+    ShapeBuilder(MatchingRules& rules, const ScanUse& use)
+        : context_(rules.GetContext()), use_(use), table_(use.scan->table), rules_(rules), keys_(rules) {}
 
     RedactedShape BuildShape() {
         shape_.set_table_name(table_.name());
@@ -144,11 +140,13 @@ private:
         if (!ReadsBaseColumn(expression)) {
             return;
         }
-        if (const auto function = MatchPeriodFunction(expression);
-            function &&
-            (uses_utc_calendar_ || function->column->return_type.id() != duckdb::LogicalTypeId::TIMESTAMP_TZ) &&
-            TryAddTimeKey(*function->column, function->grain)) {
-            return;
+        if (const auto function = MatchPeriodFunction(expression)) {
+            // The periods of a local time zone consist of shorter ones of UTC.
+            for (const TimeGrain grain : {function->grain, TimeGrain::kHour, TimeGrain::kMinute}) {
+                if (rules_.IsConstantInPeriods(*function, grain) && TryAddTimeKey(*function->column, grain)) {
+                    return;
+                }
+            }
         }
         if (const auto* column = MatchAlignedComparison(expression, TimeGrain::kDay);
             column != nullptr && TryAddTimeKey(*column, TimeGrain::kDay)) {
@@ -223,7 +221,7 @@ private:
             return make_column(GetStateType(state));
         };
         AggregateRollup rollup(
-            context_,
+            rules_,
             {.read_value =
                  [&](const Expression& value) { return keys_.RewriteExpression(value, use_.is_padded, read_key); },
              .read_state = read_state,
@@ -258,7 +256,7 @@ private:
     duckdb::ClientContext& context_;
     const ScanUse& use_;
     const proto::TableSchema& table_;
-    bool uses_utc_calendar_;
+    MatchingRules& rules_;
     KeySet keys_;
     proto::ScanShape shape_;
     std::vector<ColumnLiteral> literals_;
@@ -288,13 +286,16 @@ void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder
     std::vector<RedactedShape>* shapes = options.shapes;
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
-        if (scan == nullptr || shapes == nullptr || shapes->size() == kMaxShapeCount) {
+        // A new view helps neither a session that ignores views nor a past snapshot.
+        if (scan == nullptr || shapes == nullptr || shapes->size() == kMaxShapeCount || !options.list_views ||
+            scan->at_snapshot_id) {
             return;
         }
         const OperatorPath path = FindOperatorPath(plan, *scan);
-        auto reducing_use = FindReducingUse(path);
+        MatchingRules rules(builder.GetContext(), builder.GetOptions(), *scan);
+        auto reducing_use = FindReducingUse(path, rules);
         const ScanUse use = reducing_use ? std::move(*reducing_use) : DescribeFilteredScan(path);
-        proto::ScanShape& shape = shapes->emplace_back(ShapeBuilder(builder.GetContext(), use).BuildShape()).shape;
+        proto::ScanShape& shape = shapes->emplace_back(ShapeBuilder(rules, use).BuildShape()).shape;
         shape.set_row_count(scan->estimated_cardinality);
         shape.set_key_selectivity(static_cast<float>(EstimateIndexSelectivity(builder, use)));
     });
@@ -303,7 +304,8 @@ void RecordScanShapes(const ViewOptions& options, staging::StageBuilder& builder
 void RecordViewUses(const ViewOptions& options, OperatorPointer& plan) {
     VisitOperators(*plan, [&](duckdb::LogicalOperator& node) {
         const auto* scan = dynamic_cast<LogicalRemoteScan*>(&node);
-        if (scan != nullptr && scan->view_id && options.shapes != nullptr && !options.shapes->empty()) {
+        if (scan != nullptr && scan->view_id && options.shapes != nullptr) {
+            options.shapes->resize(std::max<size_t>(options.shapes->size(), 1));
             options.shapes->front().shape.add_view_ids(*scan->view_id);
         }
     });

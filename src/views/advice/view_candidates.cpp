@@ -153,7 +153,7 @@ public:
         if (!shape.filters().empty()) {
             ScanShape projection = shape;
             projection.set_kind(ScanShape::PROJECTION);
-            AddView(std::move(projection));
+            AddView(projection);
         }
         if (shape.kind() == ScanShape::PROJECTION) {
             return;
@@ -165,7 +165,7 @@ public:
                  (grain >= kDay || !workload_.table.columns.at(shape.time_column()).is_date))) {
                 ScanShape view = shape;
                 view.set_grain(static_cast<uint32_t>(grain));
-                AddView(std::move(view));
+                AddView(view);
             }
         }
     }
@@ -211,7 +211,7 @@ private:
         return {.shape = std::move(view), .query = std::move(query), .row_fraction = row_fraction};
     }
 
-    void AddView(ScanShape view) {
+    void AddView(const ScanShape& view) {
         const double row_fraction = BoundRowFraction(workload_.table, view);
         if ((row_fraction >= kMaxRowFractionBound && view.kind() != ScanShape::PROJECTION) ||
             !row_descriptions_.insert(DescribeViewRows(view)).second) {

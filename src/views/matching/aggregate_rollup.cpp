@@ -77,6 +77,25 @@ const duckdb::BoundFunctionExpression* MatchProduct(const Expression& expression
                                                                                                          : nullptr;
 }
 
+/// `coalesce(operand, replacement)`, where `replacement` is a number that no row count can make overflow.
+struct NullReplacement {
+    const Expression* operand = nullptr;
+    Value replacement;
+};
+
+std::optional<NullReplacement> MatchNullReplacement(const Expression& expression) {
+    const LogicalType& type = expression.return_type;
+    if (expression.type != duckdb::ExpressionType::OPERATOR_COALESCE || !(IsExact(type) || IsDouble(type))) {
+        return std::nullopt;
+    }
+    const ExpressionList& children = expression.Cast<duckdb::BoundOperatorExpression>().children;
+    const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(children.back().get());
+    return children.size() == 2 && constant != nullptr && !constant->value.IsNull() &&
+                   std::abs(constant->value.GetValue<double>()) < GetMagnitudeLimit(type)
+               ? std::optional(NullReplacement{.operand = children[0].get(), .replacement = constant->value})
+               : std::nullopt;
+}
+
 /// Returns a condition that is true unless `value` is NULL. A worker's kernels compare numbers, but lack IS NOT NULL.
 ExpressionPointer MakeHasValue(ExpressionPointer value) {
     return value->return_type.IsNumeric()
@@ -210,6 +229,12 @@ ExpressionPointer AggregateRollup::ComputeCount(const Expression& argument, Expr
     if (auto state = ReadState("count", &argument)) {
         return state;
     }
+    if (rules_.IsColumnWithoutNulls(argument)) {
+        return ReadState("count_star", nullptr);  // It is NULL for a padded row.
+    }
+    if (MatchNullReplacement(argument)) {
+        return ComputeSumOfCoalesce(argument) ? ReadRowCount() : nullptr;  // The sum proves that no row fails.
+    }
     const Expression* operand = MatchNumberCast(argument);
     if (const auto* product = MatchProduct(argument)) {
         for (size_t index = 0; index < 2 && operand == nullptr; ++index) {
@@ -243,6 +268,8 @@ ExpressionPointer AggregateRollup::ComputeSum(const Expression& argument) {
         return AddCast(std::move(state), GetSumType(type));
     } else if (argument.type == duckdb::ExpressionType::CASE_EXPR) {
         return ComputeSumOfCase(argument);
+    } else if (MatchNullReplacement(argument)) {
+        return ComputeSumOfCoalesce(argument);
     } else if (const Expression* operand = MatchNumberCast(argument)) {
         // The values that are added are the rounded ones.
         constexpr double kMaxExactDouble = 0x1p53;
@@ -268,6 +295,30 @@ ExpressionPointer AggregateRollup::ComputeSumOfCase(const Expression& argument) 
     }
     result->else_expr = ComputeSum(*source.else_expr);
     return result->else_expr ? std::move(result) : nullptr;
+}
+
+ExpressionPointer AggregateRollup::ComputeSumOfCoalesce(const Expression& argument) {
+    const auto match = MatchNullReplacement(argument);
+    // Otherwise a group can have no row.
+    auto sum = match && state_filter_ == nullptr && !group_.is_padded ? ComputeSum(*match->operand) : nullptr;
+    if (!match || !sum || !rules_.TryUseRule("view_coalesce")) {
+        return nullptr;
+    }
+    const LogicalType type = GetSumType(argument.return_type);
+    sum = MakeCoalesce(
+        MakeExpressionList(AddCast(std::move(sum), type), MakeConstant(Value::INTEGER(0).DefaultCastAs(type))));
+    if (match->replacement.GetValue<double>() == 0) {
+        return sum;
+    }
+    ExpressionList conditions;
+    auto value_count = ComputeCount(*match->operand, conditions);
+    auto row_count = ReadRowCount();
+    if (!value_count || !row_count || !conditions.empty()) {
+        return nullptr;
+    }
+    auto null_count = BindScalarCall(context_, "-", MakeExpressionList(std::move(row_count), std::move(value_count)));
+    auto replaced_sum = AddCast(MultiplyNumbers(MakeConstant(match->replacement), std::move(null_count)), type);
+    return AddCast(BindScalarCall(context_, "+", MakeExpressionList(std::move(sum), std::move(replaced_sum))), type);
 }
 
 ExpressionPointer AggregateRollup::ComputeSumOfProduct(const Expression& argument) {

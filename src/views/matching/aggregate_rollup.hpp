@@ -2,6 +2,7 @@
 #pragma once
 
 #include "plan/plan_builder.hpp"
+#include "views/matching/matching_rules.hpp"
 
 namespace splitplan::views {
 
@@ -22,8 +23,8 @@ struct GroupColumns {
 /// Results are exact, except that a floating-point sum is rounded at other steps. Equal calls are computed once.
 class AggregateRollup {
 public:
-    AggregateRollup(duckdb::ClientContext& context, GroupColumns group, duckdb::idx_t aggregate_index)
-        : context_(context), group_(std::move(group)), aggregate_index_(aggregate_index) {}
+    AggregateRollup(MatchingRules& rules, GroupColumns group, duckdb::idx_t aggregate_index)
+        : rules_(rules), context_(rules.GetContext()), group_(std::move(group)), aggregate_index_(aggregate_index) {}
 
     /// Returns an expression over the columns of `aggregate_index` with the value and type of `call`, or null.
     ExpressionPointer RewriteCall(const duckdb::Expression& call);
@@ -47,10 +48,12 @@ private:
     ExpressionPointer ComputeCount(const duckdb::Expression& argument, ExpressionList& conditions);
     ExpressionPointer ComputeSum(const duckdb::Expression& argument);
     ExpressionPointer ComputeSumOfCase(const duckdb::Expression& argument);
+    ExpressionPointer ComputeSumOfCoalesce(const duckdb::Expression& argument);
     ExpressionPointer ComputeSumOfProduct(const duckdb::Expression& argument);
     ExpressionPointer MultiplyNumbers(ExpressionPointer left, ExpressionPointer right);
     ExpressionPointer AddCast(ExpressionPointer operand, const duckdb::LogicalType& type);
 
+    MatchingRules& rules_;
     duckdb::ClientContext& context_;
     GroupColumns group_;
     duckdb::idx_t aggregate_index_;

@@ -1,6 +1,5 @@
 #include "views/matching/key_set.hpp"
 
-#include <duckdb/main/client_context.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
@@ -8,7 +7,6 @@
 
 #include "plan/column_references.hpp"
 #include "plan/expression_identity.hpp"
-#include "plan/plan_codec.hpp"
 #include "views/matching/scan_use.hpp"
 
 namespace splitplan::views {
@@ -16,27 +14,19 @@ namespace {
 
 using duckdb::Expression;
 
-const Expression* FindPeriodColumn(const Expression& expression, TimeGrain grain, bool uses_utc_calendar) {
+bool IsConstantInPeriods(const Expression& expression, const Expression& column, TimeGrain grain,
+                         MatchingRules& rules) {
     if (IsNullTest(expression)) {
-        return expression.Cast<duckdb::BoundOperatorExpression>().children[0].get();
+        return AreIdentical(*expression.Cast<duckdb::BoundOperatorExpression>().children[0], column);
     }
     if (const auto function = MatchPeriodFunction(expression)) {
-        const bool follows_periods =
-            uses_utc_calendar || function->column->return_type.id() != duckdb::LogicalTypeId::TIMESTAMP_TZ;
-        return follows_periods && IsNestedGrain(grain, function->grain) ? function->column : nullptr;
+        return AreIdentical(*function->column, column) && rules.IsConstantInPeriods(*function, grain);
     }
-    return MatchAlignedComparison(expression, grain);
+    const Expression* operand = MatchAlignedComparison(expression, grain);
+    return operand != nullptr && AreIdentical(*operand, column);
 }
 
 }  // namespace
-
-bool UsesUtcCalendar(duckdb::ClientContext& context) {
-    const PlanSettings settings = CapturePlanSettings(context);
-    const auto has_value = [&](const char* name, const char* value) {
-        return settings.contains(name) && duckdb::StringUtil::CIEquals(settings.at(name), value);
-    };
-    return (has_value("TimeZone", "UTC") || has_value("TimeZone", "Etc/UTC")) && has_value("Calendar", "gregorian");
-}
 
 const duckdb::BoundComparisonExpression* MatchFixedColumn(const Expression& predicate) {
     const auto* equality = dynamic_cast<const duckdb::BoundComparisonExpression*>(&predicate);
@@ -72,13 +62,20 @@ void KeySet::AddFixedColumns(const ViewDefinition& view) {
 }
 
 const KeySet::Key* KeySet::FindKey(const Expression& expression, bool is_padded) const {
-    const auto key = std::ranges::find_if(keys_, [&](const Key& candidate) {
-        const Expression* operand =
-            candidate.grain ? FindPeriodColumn(expression, *candidate.grain, uses_utc_calendar_) : &expression;
-        return operand != nullptr && AreIdentical(*candidate.expression, *operand) &&
-               (!is_padded || PropagatesNull(*operand));
-    });
-    return key != keys_.end() ? &*key : nullptr;
+    for (const Key& key : keys_) {
+        if ((!is_padded || PropagatesNull(*key.expression)) &&
+            (key.grain ? IsConstantInPeriods(expression, *key.expression, *key.grain, *rules_)
+                       : AreIdentical(*key.expression, expression))) {
+            return &key;
+        }
+    }
+    for (const Key& key : keys_) {
+        if (const auto bucket = MatchTimeBucket(*key.expression);
+            bucket && IsConstantInBuckets(expression, *bucket) && rules_->TryUseRule("view_time_buckets")) {
+            return &key;
+        }
+    }
+    return nullptr;
 }
 
 std::optional<uint32_t> KeySet::FindMissingColumn(const Expression& expression, bool is_padded) const {
@@ -106,8 +103,10 @@ ExpressionPointer KeySet::RewriteExpression(const Expression& expression, bool i
             duckdb::ExpressionIterator::EnumerateChildren(*node, replace_keys);
         } else if (key->grain) {
             node = ReplaceReferences(*node, read_key);
-        } else {
+        } else if (AreIdentical(*key->expression, *node)) {
             node = read_key(*key->expression);
+        } else {
+            node = ReplaceReferences(*node, [&](const auto& /*column*/) { return read_key(*key->expression); });
         }
     };
     auto result = expression.Copy();

@@ -3,12 +3,10 @@
 
 #include <duckdb/planner/expression/bound_comparison_expression.hpp>
 
+#include "views/matching/matching_rules.hpp"
 #include "views/view_definition.hpp"
 
 namespace splitplan::views {
-
-/// Returns true if the session's functions of a TIMESTAMPTZ follow the periods of TimeGrain.
-bool UsesUtcCalendar(duckdb::ClientContext& context);
 
 /// Matches `column = constant`, if the constant is then the column's only possible value.
 const duckdb::BoundComparisonExpression* MatchFixedColumn(const duckdb::Expression& predicate);
@@ -21,7 +19,7 @@ class KeySet {
 public:
     using KeyReader = std::function<ExpressionPointer(const duckdb::Expression& key)>;
 
-    explicit KeySet(bool uses_utc_calendar) : uses_utc_calendar_(uses_utc_calendar) {}
+    explicit KeySet(MatchingRules& rules) : rules_(&rules) {}
 
     /// With a `grain`, only the period of the column `key` is known.
     void AddKey(const duckdb::Expression& key, std::optional<TimeGrain> grain = std::nullopt);
@@ -42,10 +40,10 @@ private:
         std::optional<TimeGrain> grain;
     };
 
-    /// Returns the key that equals `expression`, or whose period determines it.
+    /// Returns the key that equals `expression`, or whose period or bucket determines it.
     [[nodiscard]] const Key* FindKey(const duckdb::Expression& expression, bool is_padded) const;
 
-    bool uses_utc_calendar_;
+    MatchingRules* rules_;
     std::vector<Key> keys_;
 };
 

@@ -55,7 +55,8 @@ public:
         return std::move(use_);
     }
 
-    std::optional<ScanUse> BuildReducingUse() {
+    std::optional<ScanUse> BuildReducingUse(MatchingRules& rules) {
+        rules_ = &rules;
         for (size_t index = 1; index < path_.size() && is_valid_ && use_.consumer == RowConsumer::kAllRows; ++index) {
             is_valid_ = !HasVolatileExpression(GetNode(index));
             VisitOperator(index);
@@ -100,16 +101,55 @@ private:
         use_.row_limit = row_limit;
     }
 
+    /// Makes `operand comparison other` a function of the day of `operand`, if that is equivalent.
+    void TruncateOperand(ExpressionPointer& operand, duckdb::ExpressionType comparison,
+                         const duckdb::Expression& other) {
+        auto truncated = operand->Copy();
+        if (rules_ != nullptr && TryTruncateToDay(rules_->GetContext(), truncated, comparison, other) &&
+            ReadsBaseColumn(*operand) && rules_->TryUseRule("view_date_bounds")) {
+            operand = std::move(truncated);
+        }
+    }
+
+    void TruncateOperands(ExpressionPointer& left, duckdb::ExpressionType comparison, ExpressionPointer& right) {
+        TruncateOperand(left, comparison, *right);
+        TruncateOperand(right, duckdb::FlipComparisonExpression(comparison), *left);
+    }
+
+    /// `sources` are the expressions of `node` from which those of `step` were inlined.
+    void TruncateTimes(LogicalOperator& node, const std::vector<ExpressionPointer*>& sources, RowStep& step) {
+        for (const ExpressionPointer& expression : step.expressions) {
+            ForEachSubexpression(*expression, [&](duckdb::Expression& child) {
+                if (auto* comparison = dynamic_cast<duckdb::BoundComparisonExpression*>(&child)) {
+                    TruncateOperands(comparison->left, comparison->type, comparison->right);
+                }
+            });
+        }
+        // An ASOF join also orders by its operands.
+        if (node.type != LOGICAL_COMPARISON_JOIN) {
+            return;
+        }
+        const auto find_operand = [&](ExpressionPointer& source) -> ExpressionPointer& {
+            return step.expressions[std::ranges::find(sources, &source) - sources.begin()];
+        };
+        for (duckdb::JoinCondition& condition : node.Cast<duckdb::LogicalComparisonJoin>().conditions) {
+            TruncateOperands(find_operand(condition.left), condition.comparison, find_operand(condition.right));
+        }
+    }
+
     void AddStep(size_t index) {
         RowStep step{.path_index = index, .child_index = GetChildIndex(index), .is_padded = use_.is_padded};
         const bool is_join = IsJoin(GetNode(index));
+        std::vector<ExpressionPointer*> sources;
         duckdb::LogicalOperatorVisitor::EnumerateExpressions(GetNode(index), [&](ExpressionPointer* expression) {
+            sources.push_back(expression);
             step.expressions.push_back(InlineExpression(**expression));
             // A join operand without a column would belong to neither side.
             is_valid_ &=
                 !is_join || ListReferences(**expression).empty() || !ListReferences(*step.expressions.back()).empty();
         });
         if (is_join || !use_.steps.empty()) {
+            TruncateTimes(GetNode(index), sources, step);
             use_.steps.push_back(std::move(step));
             return;
         }
@@ -224,6 +264,7 @@ private:
     duckdb::column_binding_set_t other_columns_;
     int64_t remaining_node_count_ = 4000;  ///< Each projection can multiply the size of the expressions.
     bool is_valid_ = true;
+    MatchingRules* rules_ = nullptr;  ///< Only for a reducing use.
 };
 
 }  // namespace
@@ -245,8 +286,8 @@ ScanUse DescribeFilteredScan(const OperatorPath& path, const ListFinder& find_li
     return UseBuilder(path, find_list).BuildFilteredScan();
 }
 
-std::optional<ScanUse> FindReducingUse(const OperatorPath& path, const ListFinder& find_list) {
-    return UseBuilder(path, find_list).BuildReducingUse();
+std::optional<ScanUse> FindReducingUse(const OperatorPath& path, MatchingRules& rules, const ListFinder& find_list) {
+    return UseBuilder(path, find_list).BuildReducingUse(rules);
 }
 
 bool PropagatesNull(const duckdb::Expression& expression) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "plan/plan_leaves.hpp"
+#include "views/matching/matching_rules.hpp"
 #include "views/view_definition.hpp"
 
 namespace splitplan::views {
@@ -50,7 +51,8 @@ using ListFinder = std::function<ExpressionPointer(const duckdb::Expression& ope
 ScanUse DescribeFilteredScan(const OperatorPath& path, const ListFinder& find_list = nullptr);
 
 /// Returns nullopt unless the rows of the scan reach another kind of consumer through projections and steps.
-std::optional<ScanUse> FindReducingUse(const OperatorPath& path, const ListFinder& find_list = nullptr);
+std::optional<ScanUse> FindReducingUse(const OperatorPath& path, MatchingRules& rules,
+                                       const ListFinder& find_list = nullptr);
 
 /// Returns true if `expression` is known to be NULL whenever all of the scan's columns are.
 bool PropagatesNull(const duckdb::Expression& expression);

@@ -94,8 +94,45 @@ std::optional<PeriodFunction> MakePeriodFunction(const Expression& argument, std
                : std::nullopt;
 }
 
+/// Returns the width of a time_bucket with the default origin, in either months or microseconds.
+std::optional<duckdb::interval_t> FindBucketWidth(const duckdb::BoundFunctionExpression& call) {
+    constexpr int32_t kMaxBucketDayCount = 100'000;
+    const duckdb::Value* value =
+        call.function.name == "time_bucket" && call.children.size() == 2 ? FindConstant(*call.children[0]) : nullptr;
+    if (value == nullptr || value->type().id() != LogicalTypeId::INTERVAL) {
+        return std::nullopt;
+    }
+    duckdb::interval_t width = duckdb::IntervalValue::Get(*value);
+    const std::array<int64_t, 3> fields = {width.months, width.days, width.micros};
+    if (std::ranges::count(fields, 0) != 2 || std::ranges::min(fields) < 0 || width.days > kMaxBucketDayCount) {
+        return std::nullopt;
+    }
+    width.micros += std::exchange(width.days, 0) * duckdb::Interval::MICROS_PER_DAY;
+    return width;
+}
+
+/// Buckets start at 2000-01-01 if they are months, and otherwise at Monday, 2000-01-03.
+std::optional<TimeGrain> FindBucketGrain(duckdb::interval_t width) {
+    for (const TimeGrain grain : {kYear, kQuarter, kMonth, kWeek, kDay, kHour, kMinute}) {
+        const GrainProperties& period = GetProperties(grain);
+        if (period.month_count > 0
+                ? width.months > 0 && width.months % period.month_count == 0
+                : width.micros % (period.max_minute_count * duckdb::Interval::MICROS_PER_MINUTE) == 0) {
+            return grain;
+        }
+    }
+    return std::nullopt;
+}
+
 std::optional<PeriodFunction> MatchCall(const duckdb::BoundFunctionExpression& call) {
     const std::string& name = call.function.name;
+    if (const auto width = FindBucketWidth(call)) {
+        auto function = MakePeriodFunction(*call.children[1], FindBucketGrain(*width));
+        if (function) {
+            function->is_bucket = true;
+        }
+        return function;
+    }
     if (call.children.size() == 1) {
         return MakePeriodFunction(*call.children[0], FindPartGrain(name));
     }
@@ -115,15 +152,41 @@ std::optional<PeriodFunction> MatchCall(const duckdb::BoundFunctionExpression& c
     return name == "strftime" ? MakePeriodFunction(argument, FindFormatGrain(text->ToString())) : std::nullopt;
 }
 
+using PeriodStartTest = std::function<bool(int64_t time, const duckdb::LogicalType& type)>;
+
 /// Returns true if a period starts at `bound`, or with `is_last_time` directly after it.
-bool IsPeriodBound(const Expression& bound, const duckdb::LogicalType& type, TimeGrain grain, bool is_last_time) {
+bool IsPeriodBound(const Expression& bound, const duckdb::LogicalType& type, const PeriodStartTest& is_period_start,
+                   bool is_last_time) {
     const duckdb::Value* value = FindConstant(bound);
     const auto time = value != nullptr && value->type() == type ? MapToInteger(*value) : std::nullopt;
     if (!time || *time == INT64_MAX) {
         return false;
     }
-    const int64_t start = *time + (is_last_time ? 1 : 0);
-    return RoundTimeDown(start, type, grain) == start;
+    return is_period_start(*time + (is_last_time ? 1 : 0), type);
+}
+
+const BoundColumnRefExpression* MatchPeriodBounds(const Expression& expression,
+                                                  const PeriodStartTest& is_period_start) {
+    const auto match_bound = [&](const Expression& operand, const Expression& bound, bool is_last_time) {
+        const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&operand);
+        return IsTimeType(operand.return_type) &&
+                       IsPeriodBound(bound, operand.return_type, is_period_start, is_last_time)
+                   ? column
+                   : nullptr;
+    };
+    if (const auto* range = dynamic_cast<const duckdb::BoundBetweenExpression*>(&expression)) {
+        return match_bound(*range->input, *range->lower, !range->lower_inclusive) != nullptr
+                   ? match_bound(*range->input, *range->upper, range->upper_inclusive)
+                   : nullptr;
+    }
+    const bool is_last_time = expression.type == ExpressionType::COMPARE_GREATERTHAN ||
+                              expression.type == ExpressionType::COMPARE_LESSTHANOREQUALTO;
+    if (!is_last_time && expression.type != ExpressionType::COMPARE_GREATERTHANOREQUALTO &&
+        expression.type != ExpressionType::COMPARE_LESSTHAN) {
+        return nullptr;
+    }
+    const auto& comparison = expression.Cast<duckdb::BoundComparisonExpression>();
+    return match_bound(*comparison.left, *comparison.right, is_last_time);
 }
 
 }  // namespace
@@ -180,25 +243,53 @@ std::optional<PeriodFunction> MatchPeriodFunction(const Expression& expression) 
 }
 
 const BoundColumnRefExpression* MatchAlignedComparison(const Expression& expression, TimeGrain grain) {
-    const auto match_bound = [grain](const Expression& operand, const Expression& bound, bool is_last_time) {
-        const auto* column = dynamic_cast<const BoundColumnRefExpression*>(&operand);
-        return IsTimeType(operand.return_type) && IsPeriodBound(bound, operand.return_type, grain, is_last_time)
-                   ? column
-                   : nullptr;
-    };
-    if (const auto* range = dynamic_cast<const duckdb::BoundBetweenExpression*>(&expression)) {
-        return match_bound(*range->input, *range->lower, !range->lower_inclusive) != nullptr
-                   ? match_bound(*range->input, *range->upper, range->upper_inclusive)
-                   : nullptr;
+    return MatchPeriodBounds(expression, [grain](int64_t time, const duckdb::LogicalType& type) {
+        return RoundTimeDown(time, type, grain) == time;
+    });
+}
+
+std::optional<TimeBucket> MatchTimeBucket(const Expression& expression) {
+    const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
+    const auto width = call != nullptr ? FindBucketWidth(*call) : std::nullopt;
+    if (!width || width->months > 0 || duckdb::Interval::MICROS_PER_DAY % width->micros != 0) {
+        return std::nullopt;
     }
-    const bool is_last_time = expression.type == ExpressionType::COMPARE_GREATERTHAN ||
-                              expression.type == ExpressionType::COMPARE_LESSTHANOREQUALTO;
-    if (!is_last_time && expression.type != ExpressionType::COMPARE_GREATERTHANOREQUALTO &&
-        expression.type != ExpressionType::COMPARE_LESSTHAN) {
-        return nullptr;
+    const auto* column = dynamic_cast<const BoundColumnRefExpression*>(call->children[1].get());
+    return column != nullptr && column->return_type.id() == LogicalTypeId::TIMESTAMP
+               ? std::optional(TimeBucket{.column = column, .width_microseconds = width->micros})
+               : std::nullopt;
+}
+
+bool IsConstantInBuckets(const Expression& expression, const TimeBucket& bucket) {
+    const auto is_multiple = [&](int64_t microseconds) { return microseconds % bucket.width_microseconds == 0; };
+    const BoundColumnRefExpression* column = nullptr;
+    if (const auto other = MatchTimeBucket(expression)) {
+        column = is_multiple(other->width_microseconds) ? other->column : nullptr;
+    } else if (const auto function = MatchPeriodFunction(expression)) {
+        const int64_t minute_count = GetProperties(std::min(function->grain, kDay)).max_minute_count;
+        column = is_multiple(minute_count * duckdb::Interval::MICROS_PER_MINUTE) ? function->column : nullptr;
+    } else {
+        column = MatchPeriodBounds(expression, [&](int64_t time, const duckdb::LogicalType& type) {
+            return RoundTimeDown(time, type, kDay) && is_multiple(time);
+        });
     }
-    const auto& comparison = expression.Cast<duckdb::BoundComparisonExpression>();
-    return match_bound(*comparison.left, *comparison.right, is_last_time);
+    return column != nullptr && column->binding == bucket.column->binding;
+}
+
+bool TryTruncateToDay(duckdb::ClientContext& context, duckdb::unique_ptr<Expression>& time, ExpressionType comparison,
+                      const Expression& bound) {
+    using duckdb::BoundCastExpression;
+    const auto* cast = dynamic_cast<const BoundCastExpression*>(&bound);
+    if ((comparison != ExpressionType::COMPARE_GREATERTHANOREQUALTO &&
+         comparison != ExpressionType::COMPARE_LESSTHAN) ||
+        time->type != ExpressionType::BOUND_COLUMN_REF || time->return_type.id() != LogicalTypeId::TIMESTAMP ||
+        cast == nullptr || cast->child->return_type.id() != LogicalTypeId::DATE) {
+        return false;
+    }
+    time = BoundCastExpression::AddCastToType(
+        context, BoundCastExpression::AddCastToType(context, std::move(time), LogicalTypeId::DATE),
+        LogicalTypeId::TIMESTAMP);
+    return true;
 }
 
 }  // namespace splitplan::views

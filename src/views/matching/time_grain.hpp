@@ -33,7 +33,24 @@ struct PeriodFunction {
     const duckdb::BoundColumnRefExpression* column = nullptr;
     TimeGrain grain = TimeGrain::kMinute;
     bool is_truncation = false;  ///< It yields the start of the period.
+    bool is_bucket = false;      ///< It is a time_bucket.
 };
+
+/// States that an expression is `time_bucket(width, column)`, for a TIMESTAMP and a width that divides a day.
+struct TimeBucket {
+    const duckdb::BoundColumnRefExpression* column = nullptr;
+    int64_t width_microseconds = 0;
+};
+
+std::optional<TimeBucket> MatchTimeBucket(const duckdb::Expression& expression);
+
+/// Returns true if `expression` reads only the column of `bucket`, and has one value in each of its buckets.
+bool IsConstantInBuckets(const duckdb::Expression& expression, const TimeBucket& bucket);
+
+/// If `time comparison bound` depends only on the day of `time`, a TIMESTAMP column, because `bound` is a DATE,
+/// replaces `time` by the start of its day.
+bool TryTruncateToDay(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::Expression>& time,
+                      duckdb::ExpressionType comparison, const duckdb::Expression& bound);
 
 /// For a TIMESTAMPTZ column, the result holds only in the time zone UTC and the Gregorian calendar.
 std::optional<PeriodFunction> MatchPeriodFunction(const duckdb::Expression& expression);

@@ -16,11 +16,7 @@ using duckdb::Expression;
 class ViewMatcher {
 public:
     ViewMatcher(const MatchContext& context, const ScanUse& use, const ViewDefinition& view)
-        : context_(context),
-          use_(use),
-          view_(view),
-          group_keys_(context.uses_utc_calendar),
-          stored_keys_(context.uses_utc_calendar) {
+        : context_(context), use_(use), view_(view), group_keys_(context.rules), stored_keys_(context.rules) {
         for (const ViewKey& key : view.keys) {
             group_keys_.AddKey(*key.expression, key.grain);
         }
@@ -169,7 +165,7 @@ private:
             return reference;
         };
         AggregateRollup rollup(
-            context_.client,
+            context_.rules,
             {.read_value = [&](const Expression& value) { return RewriteExpression(value, use_.is_padded, columns); },
              .read_state = read_state,
              .is_bounded = context_.is_bounded,

@@ -35,7 +35,7 @@ struct ViewMatch {
 
 struct MatchContext {
     duckdb::ClientContext& client;
-    bool uses_utc_calendar = false;
+    MatchingRules& rules;
     duckdb::idx_t relation_index = 0;
     duckdb::idx_t aggregate_index = 0;
     decltype(GroupColumns::is_bounded) is_bounded;

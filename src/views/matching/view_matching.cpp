@@ -42,9 +42,10 @@ public:
           builder_(builder),
           path_(std::move(path)),
           filtered_scan_(DescribeFilteredScan(path_, find_list)),
-          reducing_use_(FindReducingUse(path_, find_list).value_or(DescribeFilteredScan(path_, find_list))),
+          rules_(builder.GetContext(), builder.GetOptions(), *filtered_scan_.scan),
+          reducing_use_(FindReducingUse(path_, rules_, find_list).value_or(DescribeFilteredScan(path_, find_list))),
           context_{.client = builder.GetContext(),
-                   .uses_utc_calendar = UsesUtcCalendar(builder.GetContext()),
+                   .rules = rules_,
                    .relation_index = builder.AllocateTableIndex(),
                    .aggregate_index = builder.AllocateTableIndex(),
                    .is_bounded = std::bind_front(&ScanRewriter::IsBounded, this),
@@ -86,6 +87,7 @@ public:
             }
         }
         if (!best.sources.empty()) {
+            rules_.CountRuleUses();
             ApplyChoice(best);
         }
         return reasons;
@@ -192,6 +194,7 @@ private:
     staging::StageBuilder& builder_;
     OperatorPath path_;
     ScanUse filtered_scan_;
+    MatchingRules rules_;
     ScanUse reducing_use_;  ///< Equals `filtered_scan_` if the scan has no such use.
     MatchContext context_;
 };

@@ -24,7 +24,7 @@ struct ViewOptions {
     std::function<std::optional<double>(const LogicalInput& input, size_t column_index)> measure_upload;
     /// Receives one entry for each view of each scan.
     ViewDecisions* decisions = nullptr;
-    /// Receives one entry for each scan, whether or not its table has views.
+    /// Receives one entry for each scan that a new view could answer, whether or not its table has views.
     std::vector<RedactedShape>* shapes = nullptr;
 };
 
