@@ -17,6 +17,7 @@
 #include "rpc/server.hpp"
 #include "transport/worker_client.hpp"
 #include "views/advice/view_advice_service.hpp"
+#include "views/maintenance/view_correction.hpp"
 #include "views/maintenance/view_tasks.hpp"
 #include "views/view_service.hpp"
 #include "write/manifest_service.hpp"
@@ -103,8 +104,10 @@ void ServeDatabase(const proto::NodeConfig& config, uint32_t core_count) {
                          .observe_segments = [&](uint64_t table_id, std::span<const proto::Segment> segments) {
                              environment.commit_prefetcher.PrefetchSegments(table_id, segments, SchedulerClock::now());
                          }});
-    const WorkerAccess workers{
-        .directory = worker_directory, .queries = environment.resources, .cover_new_segments = CoverNewSegments};
+    const WorkerAccess workers{.directory = worker_directory,
+                               .queries = environment.resources,
+                               .cover_new_segments = CoverNewSegments,
+                               .correct_view_parts = CorrectViewParts};
     const auto write_service =
         CreateWriteService(config, tokens, database, *object_store, workers, committer,
                            std::bind_front(&CommitPrefetcher::WarmRewrittenSegments, &environment.commit_prefetcher));

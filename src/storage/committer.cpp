@@ -14,6 +14,7 @@
 #include "storage/fault_point.hpp"
 #include "storage/object_keys.hpp"
 #include "storage/segment_store.hpp"
+#include "storage/view_change.hpp"
 
 namespace splitplan {
 namespace {
@@ -166,7 +167,9 @@ proto::CommitRecord Committer::RunProtocol(Commit& commit) {
             if (observer_.observe_segments) {
                 observer_.observe_segments(record->table_id(), commit.change.added_segments);
                 for (const ViewEdit& edit : commit.change.view_edits) {
-                    observer_.observe_segments(edit.view_id, edit.outputs);
+                    if (!KeepsInputs(edit)) {
+                        observer_.observe_segments(edit.view_id, edit.outputs);
+                    }
                 }
             }
             ReachFaultPoint("commit.before_record");
@@ -259,7 +262,9 @@ void Committer::CheckSegmentsStored(LeaseId lease_id, const TableChange& change)
     absl::flat_hash_set<std::string> distinct_keys;
     std::vector segment_lists{&change.added_segments, &change.rewritten_segments};
     for (const ViewEdit& edit : change.view_edits) {
-        segment_lists.push_back(&edit.outputs);
+        if (!KeepsInputs(edit)) {
+            segment_lists.push_back(&edit.outputs);
+        }
     }
     for (const auto* segments : segment_lists) {
         for (const auto& segment : *segments) {

@@ -94,7 +94,7 @@ bool TryApplyEdit(const ViewEdit& edit, std::span<const proto::Segment> new_segm
         case ViewEdit::Kind::kMerge:
             return editor.TryMergeSegments(edit.inputs, edit.outputs);
         case ViewEdit::Kind::kCorrect:
-            return false;
+            return editor.TryCorrectPart(edit.corrected_segments, edit.inputs, edit.outputs);
         case ViewEdit::Kind::kDiscard:
             std::ranges::for_each(edit.inputs, std::bind_front(&ViewEditor::DiscardSegment, &editor));
     }
@@ -109,6 +109,9 @@ void RemoveBaseSegments(const TableChange& change, std::span<const proto::Segmen
     };
     std::map<std::string_view, PartitionRewrite> partitions;
     for (const auto& segment : change.removed_segments) {
+        if (editor.IsCorrected(segment)) {
+            continue;
+        }
         PartitionRewrite& rewrite = partitions[segment.partition_value()];
         rewrite.inputs.push_back(&segment);
         rewrite.removed_row_count += CountLiveRows(segment);
@@ -138,22 +141,44 @@ void EditView(const TableChange& change, std::span<const proto::Segment> new_seg
         ValidateSegments(view.schema(), edit.outputs);
         view.set_upkeep_read_row_count(view.upkeep_read_row_count() + edit.read_row_count);
         for (const proto::Segment& output : edit.outputs) {
-            view.set_upkeep_written_byte_count(view.upkeep_written_byte_count() + output.byte_count());
+            const uint64_t byte_count = KeepsInputs(edit) ? 0 : output.byte_count();
+            view.set_upkeep_written_byte_count(view.upkeep_written_byte_count() + byte_count);
         }
-        // With an uncovered input, a compaction would discard the parts of its other inputs.
-        if (!TryApplyEdit(edit, new_segments, editor) && change.operation == TableOperation::kCompact &&
-            !std::ranges::all_of(edit.inputs, std::bind_front(&ViewEditor::IsCovered, &editor))) {
+        // Skipping the edit of a correction discards its part. So does a compaction with an uncovered input, for the
+        // parts of its other inputs.
+        if (!TryApplyEdit(edit, new_segments, editor) &&
+            (edit.kind == ViewEdit::Kind::kCorrect ||
+             (change.operation == TableOperation::kCompact &&
+              !std::ranges::all_of(edit.inputs, std::bind_front(&ViewEditor::IsCovered, &editor))))) {
             throw Error(ErrorCode::kCommitConflict,
                         "a concurrent commit changed materialized view \"{}\"; repeat the operation", view.name());
         }
     }
     RemoveBaseSegments(change, new_segments, editor);
+    // A discarded part restores its segments as they were in the parent, so all discards precede the other changes.
     for (const auto& [segment, deletion_vector] : change.updated_segments) {
-        editor.DeleteBaseRows(segment, deletion_vector);
+        if (!editor.IsCorrected(segment)) {
+            editor.DeleteBaseRows(segment, deletion_vector);
+        }
+    }
+    for (const auto& [segment, deletion_vector] : change.updated_segments) {
+        if (editor.IsCorrected(segment)) {
+            editor.DeleteBaseRows(segment, deletion_vector);
+        }
+    }
+    for (const proto::Segment& segment : change.removed_segments) {
+        if (editor.IsCorrected(segment)) {
+            editor.RemoveBaseSegment(segment);
+        }
     }
 }
 
 }  // namespace
+
+bool KeepsInputs(const ViewEdit& edit) {
+    return edit.kind == ViewEdit::Kind::kCorrect &&
+           std::ranges::equal(edit.inputs, edit.outputs, {}, &proto::Segment::object_key, &proto::Segment::object_key);
+}
 
 std::optional<ViewLocation> FindView(const PinnedSnapshot& snapshot, std::string_view name) {
     for (const auto& table : snapshot.GetManifest().tables()) {

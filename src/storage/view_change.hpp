@@ -13,6 +13,9 @@ struct ViewLocation {
     const proto::ViewState* view = nullptr;
 };
 
+/// Returns true for a correction whose outputs are its inputs, which it only requires to be still in their part.
+bool KeepsInputs(const ViewEdit& edit);
+
 /// Ignores ASCII case.
 std::optional<ViewLocation> FindView(const PinnedSnapshot& snapshot, std::string_view name);
 

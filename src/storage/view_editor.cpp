@@ -79,12 +79,23 @@ void ViewEditor::AddBaseSegment(const proto::Segment& segment) {
 }
 
 void ViewEditor::RemoveBaseSegment(const proto::Segment& segment) {
-    DiscardPart(OpenPart(&Part::base_segments, segment.segment_id()));
+    const auto part = OpenPart(&Part::base_segments, segment.segment_id());
+    if (part != open_parts_.end() && IsCorrected(segment) && part->base_segments.size() > 1) {
+        part->base_segments.erase(segment.segment_id());
+        part->base_row_count -= CountLiveRows(segment);
+        return;
+    }
+    DiscardPart(part);
     uncovered_changes_.RemoveSegment(segment);
 }
 
 void ViewEditor::DeleteBaseRows(const proto::Segment& segment, const proto::DeletionVector& deletion_vector) {
-    DiscardPart(OpenPart(&Part::base_segments, segment.segment_id()));
+    const auto part = OpenPart(&Part::base_segments, segment.segment_id());
+    if (part != open_parts_.end() && IsCorrected(segment)) {
+        part->base_row_count -= deletion_vector.row_count() - segment.deletion_vector().row_count();
+        return;
+    }
+    DiscardPart(part);
     if (const auto added = uncovered_changes_.additions.find(segment.segment_id());
         added != uncovered_changes_.additions.end()) {
         *added->second.mutable_deletion_vector() = deletion_vector;
@@ -141,6 +152,33 @@ bool ViewEditor::TryMergeSegments(std::span<const proto::Segment> inputs, std::s
         segment_changes_.RemoveSegment(input);
     }
     AddViewSegments(*part, outputs);
+    return true;
+}
+
+bool ViewEditor::TryCorrectPart(std::span<const proto::Segment> base_segments, std::span<const proto::Segment> inputs,
+                                std::span<const proto::Segment> outputs) {
+    const auto part = OpenPart(&Part::base_segments, base_segments.front().segment_id());
+    const auto has_base_segment = [&](const proto::Segment& segment) {
+        return part->base_segments.contains(segment.segment_id());
+    };
+    const auto has_view_segment = [&](const proto::Segment& segment) {
+        return part->view_segments.contains(segment.segment_id()) &&
+               ContainsSegment(view_.segment_root(), segment_changes_, segment);
+    };
+    if (part == open_parts_.end() || !std::ranges::all_of(base_segments, has_base_segment) ||
+        !std::ranges::all_of(inputs, has_view_segment)) {
+        return false;
+    }
+    for (const proto::Segment& segment : base_segments) {
+        corrected_segment_ids_.insert(segment.segment_id());
+    }
+    if (!std::ranges::equal(inputs, outputs, {}, &proto::Segment::object_key, &proto::Segment::object_key)) {
+        for (const proto::Segment& input : inputs) {
+            part->view_segments.erase(input.segment_id());
+            segment_changes_.RemoveSegment(input);
+        }
+        AddViewSegments(*part, outputs);
+    }
     return true;
 }
 

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "storage/segment_tree.hpp"
 
@@ -21,7 +22,8 @@ public:
     }
 
     void AddBaseSegment(const proto::Segment& segment);
-    /// Both discard the part that covers `segment`.
+    /// Both discard the part that covers `segment`, unless TryCorrectPart has removed the deleted rows from it. Call
+    /// them for those segments last.
     void RemoveBaseSegment(const proto::Segment& segment);
     void DeleteBaseRows(const proto::Segment& segment, const proto::DeletionVector& deletion_vector);
     /// Removes `inputs`, whose rows the added base segments `outputs` hold. If parts cover all inputs, their union
@@ -33,6 +35,13 @@ public:
     bool TryAddPart(std::span<const proto::Segment> base_segments, std::span<const proto::Segment> view_segments);
     /// Replaces view segments and unites their parts. Returns false, and changes nothing, if an input is absent.
     bool TryMergeSegments(std::span<const proto::Segment> inputs, std::span<const proto::Segment> outputs);
+    /// Replaces the view segments `inputs` of the part that covers `base_segments`, unless `outputs` are the same.
+    /// Returns false, and changes nothing, unless one part has all of `inputs` and `base_segments`.
+    bool TryCorrectPart(std::span<const proto::Segment> base_segments, std::span<const proto::Segment> inputs,
+                        std::span<const proto::Segment> outputs);
+    [[nodiscard]] bool IsCorrected(const proto::Segment& base_segment) const {
+        return corrected_segment_ids_.contains(base_segment.segment_id());
+    }
     /// Discards the part that holds `view_segment`, if one does.
     void DiscardSegment(const proto::Segment& view_segment);
 
@@ -73,6 +82,7 @@ private:
     proto::ViewState& view_;
     const proto::NodeReference& base_root_;
     std::map<uint64_t, proto::Segment> new_base_segments_;
+    std::set<uint64_t> corrected_segment_ids_;
     std::list<Part> open_parts_;  ///< New parts, and those that were removed from the tree to be changed.
     TreeChanges segment_changes_;
     TreeChanges uncovered_changes_;

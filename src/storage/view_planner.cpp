@@ -28,13 +28,11 @@ constexpr MergeLimits kConcatenationLimits{.row_count = kViewSegmentRowCount, .b
 constexpr double kMaxRemainingShare = 0.75;
 /// A larger segment is rewritten only together with half as many other rows, which bounds the rewrites of a row.
 constexpr uint64_t kSmallSegmentRowCount = uint64_t{64} << 10;
-/// Bounds the base rows that one correction uncovers, unless one partition or period has more.
-constexpr uint64_t kMaxLinkedBaseRowCount = uint64_t{2} << 30;
 
 /// Disjoint sets of parts that compaction can unite, because they cover common partitions.
 class LinkedParts {
 public:
-    explicit LinkedParts(const SegmentList& parts) {
+    LinkedParts(const SegmentList& parts, uint64_t max_row_count) : max_row_count_(max_row_count) {
         for (const proto::Segment& entry : parts) {
             const size_t part_index = AddPart(entry.view_part().base_row_count());
             for (const auto& range : entry.view_part().base_segments()) {
@@ -55,7 +53,7 @@ public:
 
     bool CanLinkParts(size_t left, size_t right) {
         return FindRoot(left) == FindRoot(right) ||
-               base_row_counts_[FindRoot(left)] + base_row_counts_[FindRoot(right)] <= kMaxLinkedBaseRowCount;
+               base_row_counts_[FindRoot(left)] + base_row_counts_[FindRoot(right)] <= max_row_count_;
     }
 
     void LinkParts(size_t left, size_t right) {
@@ -65,7 +63,6 @@ public:
         }
     }
 
-private:
     size_t FindRoot(size_t index) {
         while (parents_[index] != index) {
             index = parents_[index] = parents_[parents_[index]];
@@ -73,6 +70,8 @@ private:
         return index;
     }
 
+private:
+    uint64_t max_row_count_;
     std::map<std::string_view, size_t> part_by_partition_;
     std::vector<size_t> parents_;
     std::vector<uint64_t> base_row_counts_;  ///< At a root, the sum over its set.
@@ -96,6 +95,7 @@ struct Candidate {
     // The positions of the bounds of the first sort column.
     double first_key = 0;
     double last_key = 0;
+    size_t merge_set = 0;  ///< Equal for candidates whose parts can all be linked.
 
     [[nodiscard]] auto GetTimeOrder() const {
         return std::tuple(periods, partition_value.size(), partition_value, segment->segment_id());
@@ -179,12 +179,14 @@ double EstimateDuplicateCount(const Candidates& group) {
 /// Each merge reduces the number of segments or the overlap of their keys, so merging ends.
 class MergePlanner {
 public:
-    explicit MergePlanner(const SegmentList& parts) : links_(parts) {}
+    explicit MergePlanner(const ViewLayout& layout) : links_(layout.parts, layout.max_linked_row_count) {}
 
     void PlanReductions(Candidates candidates, uint32_t key_column_id) {
         LocateKeys(candidates, key_column_id);
-        std::ranges::stable_sort(candidates, {},
-                                 [](const Candidate& candidate) { return candidate.first_key + candidate.last_key; });
+        AssignMergeSets(candidates);
+        std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+            return std::pair(candidate.merge_set, candidate.first_key + candidate.last_key);
+        });
         for (const Candidates& group : GroupNeighbors(candidates, kReductionLimits)) {
             if (EstimateDuplicateCount(group) > (1 - kMaxRemainingShare) * static_cast<double>(SumRowCounts(group))) {
                 AddMerge(group);
@@ -213,7 +215,23 @@ public:
     [[nodiscard]] const SegmentGroups& GetMerges() const { return merges_; }
 
 private:
-    /// The groups respect kMaxLinkedBaseRowCount even if all of them are merged.
+    /// Divides `candidates`, which are in the order of time, into the fewest sets that the limit on links allows.
+    void AssignMergeSets(Candidates& candidates) const {
+        if (AreOnePeriod(candidates.front().periods, candidates.back().periods)) {
+            return;
+        }
+        LinkedParts links = links_;
+        for (size_t index = 1; index < candidates.size(); ++index) {
+            if (links.CanLinkParts(candidates[index - 1].part_index, candidates[index].part_index)) {
+                links.LinkParts(candidates[index - 1].part_index, candidates[index].part_index);
+            }
+        }
+        for (Candidate& candidate : candidates) {
+            candidate.merge_set = links.FindRoot(candidate.part_index);
+        }
+    }
+
+    /// The groups respect the limit on links even if all of them are merged.
     [[nodiscard]] std::vector<Candidates> GroupNeighbors(const Candidates& candidates,
                                                          const MergeLimits& limits) const {
         if (candidates.size() < 2) {
@@ -221,7 +239,8 @@ private:
         }
         LinkedParts links = links_;
         const auto can_link = [&](const Candidate& left, const Candidate& right) {
-            return AreOnePeriod(left.periods, right.periods) || links.CanLinkParts(left.part_index, right.part_index);
+            return left.merge_set == right.merge_set &&
+                   (AreOnePeriod(left.periods, right.periods) || links.CanLinkParts(left.part_index, right.part_index));
         };
         std::vector<Candidates> groups;
         MergeLimits size;
@@ -276,12 +295,10 @@ void SeparateSmallRuns(SegmentGroups& groups) {
 
 }  // namespace
 
-uint64_t GetMaxPartRowCount(size_t worker_count) {
-    return std::min(kMaxViewBuildRowCount * worker_count, kMaxLinkedBaseRowCount);
-}
+uint64_t GetMaxPartRowCount(size_t thread_count) { return kMaxViewBuildRowCount * thread_count; }
 
 SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const ViewBuildLayout& layout) {
-    LinkedParts links(layout.parts);
+    LinkedParts links(layout.parts, layout.max_linked_row_count);
     uint64_t total_row_count = 0;
     for (const proto::Segment& segment : segments) {
         links.AddPartition(links.AddPart(segment.row_count()), segment.partition_value());
@@ -292,7 +309,7 @@ SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const 
     uint64_t byte_count = 0;
     const auto can_extend_group = [&](const proto::Segment& segment, size_t part_index) {
         if (groups.empty() || groups.back().size() == kMaxBuildInputCount ||
-            row_count > GetMaxPartRowCount(layout.worker_count) || byte_count > kMaxBuildBytes * layout.worker_count) {
+            row_count > GetMaxPartRowCount(layout.thread_count) || byte_count > kMaxBuildBytes * layout.thread_count) {
             return false;
         }
         const proto::Segment& previous = groups.back().back();
@@ -324,7 +341,7 @@ SegmentGroups PlanViewBuilds(const std::vector<proto::Segment>& segments, const 
 
 SegmentGroups PlanViewMerges(const ViewLayout& layout) {
     const Candidates candidates = ListCandidates(layout);
-    MergePlanner planner(layout.parts);
+    MergePlanner planner(layout);
     for (auto begin = candidates.begin(); layout.merges_rows && begin != candidates.end();) {
         const auto end = std::ranges::upper_bound(begin, candidates.end(), begin->periods, {}, &Candidate::periods);
         const size_t merge_count = planner.GetMerges().size();

@@ -11,11 +11,14 @@ namespace splitplan {
 
 using SegmentGroups = std::vector<std::vector<proto::Segment>>;
 
-/// The most rows that one task reads per worker.
+/// The most rows that one task reads per thread of the workers.
 inline constexpr uint64_t kMaxViewBuildRowCount = uint64_t{32} << 20;
 
 /// A view segment is one row group, so that a merge can select a narrow range of keys from each of many parts.
 inline constexpr uint64_t kViewSegmentRowCount = uint64_t{1} << 20;
+
+/// Bounds the base rows that a discarded part uncovers, unless one partition or period has more.
+inline constexpr uint64_t kMaxLinkedBaseRowCount = uint64_t{2} << 30;
 
 /// The first and last period of the view's time key in some rows, if it has that key.
 using PeriodRange = std::optional<std::pair<int64_t, int64_t>>;
@@ -26,13 +29,14 @@ inline bool AreOnePeriod(const PeriodRange& left, const PeriodRange& right) {
 }
 
 /// Returns the most base rows of a new part.
-uint64_t GetMaxPartRowCount(size_t worker_count);
+uint64_t GetMaxPartRowCount(size_t thread_count);
 
 struct ViewBuildLayout {
     SegmentList parts;  ///< The entries of ViewState.part_root.
     bool merges_rows = false;
     PeriodFinder find_periods;  ///< Of a base segment.
-    size_t worker_count = 1;
+    size_t thread_count = 1;
+    uint64_t max_linked_row_count = kMaxLinkedBaseRowCount;
 };
 
 /// Divides uncovered base segments, in which those of a partition are adjacent, into the inputs of new parts. If the
@@ -45,6 +49,7 @@ struct ViewLayout {
     uint32_t key_column_id = 0;  ///< The first sort column, if there is one.
     bool merges_rows = false;    ///< False if a merge can only concatenate.
     PeriodFinder find_periods;
+    uint64_t max_linked_row_count = kMaxLinkedBaseRowCount;
 };
 
 /// Returns disjoint groups of two or more view segments. Repeated merging ends with an empty plan.

@@ -69,7 +69,8 @@ public:
         const std::set<uint32_t>& column_ids = statement_.GetNamedColumnIds();
         view_.base_column_ids.assign(column_ids.begin(), column_ids.end());
         const std::string select_sql = std::format("AS {} SELECT ", QuoteSqlIdentifier(statement_.GetTableAlias()));
-        view_.build_query = select_sql + absl::StrJoin(build_columns_, ", ") + where_sql + reduction_sql_;
+        view_.unreduced_query = select_sql + absl::StrJoin(build_columns_, ", ") + where_sql;
+        view_.build_query = view_.unreduced_query + reduction_sql_;
         view_.merge_query = select_sql + absl::StrJoin(merge_columns_, ", ") + reduction_sql_;
         return std::move(view_);
     }

@@ -52,8 +52,9 @@ struct ViewDefinition {
     std::vector<duckdb::BoundOrderByNode> orders;  ///< Of a kTopRows view.
     uint64_t row_limit = 0;                        ///< Of a kTopRows view.
 
-    std::string build_query;  ///< Use MakeBuildSql.
-    std::string merge_query;  ///< Use MakeMergeSql.
+    std::string build_query;      ///< Use MakeBuildSql.
+    std::string unreduced_query;  ///< Like `build_query`, without the row limit. Only for a kTopRows view.
+    std::string merge_query;      ///< Use MakeMergeSql.
 };
 
 /// Returns the type in which a part stores the aggregate `call`. An exact sum is a DECIMAL of 38 digits.

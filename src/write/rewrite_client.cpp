@@ -77,6 +77,15 @@ void RewriteClient::DistributeTasks(size_t task_count,
     });
 }
 
+size_t RewriteClient::CountThreads() const {
+    const auto workers = workers_.directory.ListNodes();
+    size_t thread_count = 0;
+    for (const NodeDescription& worker : *workers) {
+        thread_count += worker.thread_count;
+    }
+    return std::max<size_t>(thread_count, 1);
+}
+
 void RewriteClient::CheckNotCancelled() const {
     if (stop_token_.stop_requested() || (parent_call_ != nullptr && parent_call_->IsCancelled())) {
         throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");

@@ -30,6 +30,8 @@ struct WorkerAccess {
     std::function<void(Database& database, const PinnedSnapshot& head, const RewriteClient& rewrites, LeaseId lease_id,
                        TableChange& change)>
         cover_new_segments = [](auto&&...) {};
+    /// Adds edits to `change` that keep view parts valid although it deletes rows from their segments.
+    decltype(cover_new_segments) correct_view_parts = [](auto&&...) {};
     std::shared_ptr<RewritePlacement> rewrite_placement = std::make_shared<RewritePlacement>();
 };
 
@@ -62,6 +64,8 @@ public:
                          const std::function<void(size_t task_index, size_t worker_index)>& run_task) const;
     /// Returns at least 1.
     [[nodiscard]] size_t CountWorkers() const { return std::max<size_t>(workers_.directory.ListNodes()->size(), 1); }
+    /// Returns the sum over the workers, and at least 1.
+    [[nodiscard]] size_t CountThreads() const;
     [[nodiscard]] const WorkerAccess& GetWorkers() const { return workers_; }
     [[nodiscard]] const std::stop_token& GetStopToken() const { return stop_token_; }
     /// Throws CANCELLED if the operation must end.

@@ -17,6 +17,8 @@ namespace splitplan {
 namespace {
 
 constexpr int kMaxCommitAttemptCount = 50;
+/// Later attempts discard the view parts that they affect, so that merges of views cannot keep a correction out.
+constexpr int kMaxViewCorrectionCount = 3;
 /// The total time for which one correction yields to merges.
 constexpr std::chrono::seconds kMaxBarrierWait(60);
 constexpr size_t kMaxGroupSegmentCount = 32;
@@ -136,6 +138,9 @@ proto::CommitRecord CommitWithDeletion(Committer& committer, const RewriteClient
             }
             CheckNotCollected(committer.GetDatabase(), *head, error);
             throw;
+        }
+        if (attempt_count <= kMaxViewCorrectionCount) {
+            rewrites.GetWorkers().correct_view_parts(committer.GetDatabase(), *head, rewrites, write.lease_id, change);
         }
         WaitForCorrectionBarriers(committer.GetDatabase().GetCatalog().GetClient(), change.table.table_id(), rewrites,
                                   remaining_wait);

@@ -17,7 +17,7 @@ constexpr size_t kMaxMergesPerBatch = 64;
 constexpr uint64_t kBatchBytesPerWorker = uint64_t{1} << 30;
 constexpr uint64_t kMaxSmallMergeBytes = uint64_t{128} << 20;
 constexpr std::chrono::minutes kFailedMergeDelay(10);
-/// A merge with an uncovered input discards the view parts of its other inputs, so it omits new segments for this long.
+/// Views are about to cover new segments, and a merge would void that work, so it omits them for this long.
 constexpr std::chrono::seconds kViewGracePeriod(15);
 constexpr std::chrono::milliseconds kBusyPollInterval(100);
 
@@ -33,6 +33,55 @@ std::vector<PartitionRuns> ExcludeRuns(const TableLayout& layout, const std::set
         }
     }
     return partitions;
+}
+
+/// Returns the uncovered segments of each view of `table` that has both those and parts.
+std::vector<std::set<uint64_t>> ListUncoveredSegments(ManifestStore& manifests, const proto::TableState& table) {
+    std::vector<std::set<uint64_t>> segment_ids;
+    for (const proto::ViewState& view : table.views()) {
+        if (view.part_root().segment_count() > 0 && view.uncovered_root().segment_count() > 0) {
+            std::set<uint64_t>& ids = segment_ids.emplace_back();
+            VisitTree(manifests, view.uncovered_root(),
+                      {.visit_segment = [&](const proto::Segment& segment) { ids.insert(segment.segment_id()); }});
+        }
+    }
+    return segment_ids;
+}
+
+/// A merge with an uncovered input discards the view parts of its other inputs. So this merges only runs that the same
+/// views cover, and for each partition only those of one such class, because a commit unites a partition's merges.
+std::vector<PartitionRuns> PlanMergesByCoverage(const TableLayout& layout, const std::vector<PartitionRuns>& partitions,
+                                                const std::vector<std::set<uint64_t>>& uncovered_segment_ids,
+                                                const CompactionPolicy& policy) {
+    std::map<uint64_t, size_t> class_by_run;
+    size_t class_count = 1;
+    for (const PartitionRuns& partition : partitions) {
+        std::map<std::vector<bool>, size_t> class_by_coverage;
+        for (const RunSummary& run : partition.runs) {
+            std::vector<bool> coverage;
+            std::ranges::transform(uncovered_segment_ids, std::back_inserter(coverage),
+                                   [&](const auto& ids) { return layout.ContainsAnySegment(run, ids); });
+            class_by_run[run.first_segment_id] =
+                class_by_coverage.try_emplace(std::move(coverage), class_by_coverage.size()).first->second;
+        }
+        class_count = std::max(class_count, class_by_coverage.size());
+    }
+    std::vector<PartitionRuns> plans;
+    std::map<std::string, size_t> class_by_partition;
+    for (size_t class_index = 0; class_index < class_count; ++class_index) {
+        std::vector<PartitionRuns> class_partitions = partitions;
+        for (PartitionRuns& partition : class_partitions) {
+            for (RunSummary& run : partition.runs) {
+                run.is_excluded |= class_by_run.at(run.first_segment_id) != class_index;
+            }
+        }
+        for (PartitionRuns& plan : PlanCompaction(layout.GetTable(), class_partitions, policy)) {
+            if (class_by_partition.try_emplace(plan.partition_value, class_index).first->second == class_index) {
+                plans.push_back(std::move(plan));
+            }
+        }
+    }
+    return plans;
 }
 
 void LogFailure(const proto::TableSchema& table, const Error& error) {
@@ -139,7 +188,8 @@ bool TableCompactor::RunBackgroundMerges(const RewriteClient& rewrites, MergeCla
     return has_merged;
 }
 
-TableCompactor::SegmentIds TableCompactor::ListExcludedSegments(const proto::TableState& table) {
+TableCompactor::SegmentIds TableCompactor::ListExcludedSegments(const proto::TableState& table,
+                                                                const std::vector<SegmentIds>& uncovered_ids) {
     const auto now = Clock::now();
     std::unique_lock lock(mutex_);
     TableState& state = tables_[table.schema().table_id()];
@@ -163,16 +213,8 @@ TableCompactor::SegmentIds TableCompactor::ListExcludedSegments(const proto::Tab
     const uint64_t last_overdue_id = state.last_overdue_segment_id;
     lock.unlock();
 
-    for (const proto::ViewState& view : table.views()) {
-        if (view.part_root().segment_count() == 0 || table.last_segment_id() <= last_overdue_id) {
-            continue;
-        }
-        const auto visit_segment = [&](const proto::Segment& segment) {
-            if (segment.segment_id() > last_overdue_id) {
-                excluded_ids.insert(segment.segment_id());
-            }
-        };
-        VisitTree(committer_.GetDatabase().GetManifests(), view.uncovered_root(), {.visit_segment = visit_segment});
+    for (const SegmentIds& ids : uncovered_ids) {
+        excluded_ids.insert(ids.upper_bound(last_overdue_id), ids.end());
     }
     return excluded_ids;
 }
@@ -212,12 +254,15 @@ bool TableCompactor::RunBackgroundBatch(const RewriteClient& rewrites, const pro
 
     const SnapshotPointer head = committer_.GetDatabase().PinHead();
     const auto layout = ReadLayout(*head, listed_table.schema().name());
-    const SegmentIds excluded_ids = ListExcludedSegments(layout->GetTable());
-    std::vector<PartitionRuns> plans = PlanCompaction(layout->GetTable(), ExcludeRuns(*layout, excluded_ids), policy_);
+    const auto uncovered_ids = ListUncoveredSegments(committer_.GetDatabase().GetManifests(), layout->GetTable());
+    const SegmentIds excluded_ids = ListExcludedSegments(layout->GetTable(), uncovered_ids);
+    std::vector<PartitionRuns> plans =
+        PlanMergesByCoverage(*layout, ExcludeRuns(*layout, excluded_ids), uncovered_ids, policy_);
     std::erase_if(plans, [&](const PartitionRuns& plan) { return ClassifyMerge(plan) != merge_class; });
     if (plans.empty()) {
         lock.lock();
-        tables_[table_id].compacted_versions[merge_class] = excluded_ids.empty() ? version : "";
+        tables_[table_id].compacted_versions[merge_class] =
+            excluded_ids.empty() && uncovered_ids.empty() ? version : "";
         return false;
     }
     BatchResult batch = RunBatch(rewrites, *layout, std::move(plans), /*is_background=*/true);

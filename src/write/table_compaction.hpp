@@ -56,7 +56,7 @@ private:
     };
 
     /// Returns the segments that background merges must not read now.
-    SegmentIds ListExcludedSegments(const proto::TableState& table);
+    SegmentIds ListExcludedSegments(const proto::TableState& table, const std::vector<SegmentIds>& uncovered_ids);
     void RecordBackgroundResult(uint64_t table_id, BatchResult& batch);
     bool RunBackgroundBatch(const RewriteClient& rewrites, const proto::TableState& listed_table,
                             MergeClass merge_class);

@@ -13,7 +13,14 @@ QUERY_FAST_PATH_NAMES = [
     "top_n_threshold",
 ]
 # Those of fuzzer.views, sorted.
-VIEW_FAST_PATH_NAMES = []
+VIEW_FAST_PATH_NAMES = [
+    "view_coalesce",
+    "view_counts_without_nulls",
+    "view_date_bounds",
+    "view_local_periods",
+    "view_part_corrections",
+    "view_time_buckets",
+]
 OUTCOME_PREFIX = "fast path "
 
 

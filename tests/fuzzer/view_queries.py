@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 TIME_COLUMNS = {"f.sold_at": "TIMESTAMP", "f.paid_at": "TIMESTAMPTZ", "f.due_on": "DATE"}
 GRAINS = ["hour", "day", "week", "month", "quarter", "year"]
+BUCKET_WIDTHS = ["90 MINUTE", "6 HOUR", "1 DAY", "7 HOUR", "36 HOUR", "3 DAY", "14 DAY", "2 MONTH", "6 MONTH"]
 PREDICATES = {
     "f.store": ["{} < 7", "{} IN (1, 2, 3)", "{} IS NULL", "{} % 2 = 0", "{} IN (1, 2, 3, 4, 5, 6, 8, 9)"],
     "f.status": [
@@ -29,24 +30,25 @@ ROW_COLUMNS = ["f.store", "f.status", "f.hours", "f.quantity", "f.amount", "f.ra
 ORDERS = ["f.amount DESC, f.id", "f.amount, f.id", "f.amount DESC NULLS FIRST, f.id", "f.id DESC", "f.ratio, f.id DESC"]
 
 
-def render_fact_rows(seed, ids_sql, first_day, day_count):
+def render_fact_rows(seed, ids_sql, first_day, day_count, has_infinite_instants=True):
     """A few times are infinite or before 1970, and many are bounds of days. Sums of `large` are exact as floats."""
 
     def draw(salt, count, null_period=13):
         value = f"(hash(concat(id, ':{seed}:{salt}')) % {count})::BIGINT"
         return f"CASE WHEN hash(concat(id, '/{seed}/{salt}')) % {null_period} > 0 THEN {value} END"
 
-    def draw_time(salt):
+    def draw_time(salt, is_finite=False):
         offset = f"to_hours({first_day * 24} + 6 * {draw(salt, day_count * 4, 40)})"
         jitter = f"to_microseconds([0, 0, -1, 1, 5400000000][1 + {draw(salt + 1, 5, 1000)}])"
-        return f"""CASE {draw(salt + 2, 400)} WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity'
+        return f"""CASE {draw(salt + 2, 400)} + {2 * is_finite} WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity'
             WHEN 2 THEN '1969-12-31 23:00' ELSE TIMESTAMP '2025-12-10' + {offset} + {jitter} END"""
 
     return f"""SELECT id, {draw(1, 12)}::INTEGER AS store, ['sold', 'Sold', 'lost', ''][1 + {draw(2, 4)}] AS status,
         {draw(3, 6)}::SMALLINT AS hours, {draw(4, 2)} = 1 AS is_paid, ({draw(5, 200)} - 40)::INTEGER AS quantity,
         ({draw(6, 30000)} / 100 - 20)::DECIMAL(9, 2) AS amount, {draw(7, 4000)} / 8 - 50 AS ratio,
         {draw(8, 1000)} * {2**53} AS large, ({draw(9, 1000)} / 8)::DECIMAL(30, 4) AS wide,
-        {draw_time(10)} AS sold_at, timezone('UTC', {draw_time(20)}) AS paid_at, ({draw_time(30)})::DATE AS due_on
+        {draw_time(10)} AS sold_at, timezone('UTC', {draw_time(20, not has_infinite_instants)}) AS paid_at,
+        ({draw_time(30)})::DATE AS due_on
         FROM ({ids_sql}) ids(id)"""
 
 
@@ -73,6 +75,8 @@ class View:
     values: list[str] = field(default_factory=list)  # The arguments of an aggregate view, or else columns.
     order: str = ""
     row_limit: int = 0
+    functions: tuple[str, ...] = ("avg", "min", "max")
+    bucket_width: str = ""  # If set, the time key is a time_bucket instead of `grain`.
     sql: str = ""
 
 
@@ -91,6 +95,12 @@ class ViewGenerator:
     def generate_predicate(self, key):
         return self.choose(self.predicates[key]).format(key)
 
+    def generate_hourly_view(self, time_column):
+        view = View("aggregate", ["f.store"], [], time_column, "hour", self.random.sample(MEASURES, 3))
+        view.functions = ("avg",)
+        view.sql = self.render_view(view)
+        return view
+
     def generate_view(self, similar_view=None):
         """A view that differs from `similar_view` only in its grain can supply the edges of its time ranges."""
         if similar_view:
@@ -103,6 +113,9 @@ class ViewGenerator:
             if self.draw_flag(0.7):
                 view.time_column, view.grain = self.choose(list(TIME_COLUMNS)), self.choose([*GRAINS, "day", "month"])
             view.values = self.random.sample(MEASURES if view.kind == "aggregate" else ROW_COLUMNS, 3)
+            if view.time_column == "f.sold_at" and view.kind != "projection" and self.draw_flag(0.25):
+                view.grain, view.bucket_width = "hour", self.choose(BUCKET_WIDTHS[:3])
+            view.functions = self.choose([view.functions, ("avg",)])  # A correction can subtract from the second.
             view.order, view.row_limit = self.choose(ORDERS), self.choose([1, 3, 10])
             if view.kind == "projection":
                 view.predicates.append(self.generate_predicate(self.choose(["f.status", "f.hours"])))
@@ -111,12 +124,13 @@ class ViewGenerator:
         return view
 
     def render_view(self, view):
-        keys = view.keys + [f"date_trunc('{view.grain}', {view.time_column})"] * bool(view.time_column)
+        period = f"time_bucket(INTERVAL {view.bucket_width}" if view.bucket_width else f"date_trunc('{view.grain}'"
+        keys = view.keys + [f"{period}, {view.time_column})"] * bool(view.time_column)
         source = f"FROM facts f {'WHERE ' * bool(view.predicates)}{' AND '.join(view.predicates)}"
         if view.kind == "aggregate":
-            calls = [f"{name}({value})" for value in view.values for name in ("avg", "min", "max")]
-            calls += ["count(*) FILTER (f.quantity > 50)", f"sum({view.values[0]}) FILTER (f.quantity > 50)"]
-            calls += [f"max({view.time_column or 'f.status'})"]
+            calls = [f"{name}({value})" for value in view.values for name in view.functions]
+            calls += ["count(*) FILTER (f.quantity > 50)", f"avg({view.values[0]}) FILTER (f.quantity > 50)"]
+            calls += [f"max({view.time_column or 'f.status'})"] * ("max" in view.functions)
             return f"SELECT {', '.join(keys + calls)} {source} GROUP BY ALL"
         if view.kind == "top rows":
             partitions = f"PARTITION BY {', '.join(keys)}" if keys else ""
@@ -149,7 +163,9 @@ class ViewGenerator:
         grain = self.choose(GRAINS[GRAINS.index(view.grain) :] if self.draw_flag(0.9) else GRAINS)
         column = view.time_column
         rare = [f"{column}::DATE", f"strftime({column}, '%Y-%m')", f"dayname({column})", f"isoyear({column})"]
-        return self.choose([f"date_trunc('{grain}', {column})", f"{grain}({column})", self.choose(rare)]) + "::VARCHAR"
+        bucket = f"time_bucket(INTERVAL {self.choose(BUCKET_WIDTHS)}, {column})"
+        keys = [f"date_trunc('{grain}', {column})", f"{grain}({column})", self.choose(rare), bucket]
+        return self.choose(keys) + "::VARCHAR"
 
     def generate_condition(self, view, has_local):
         if has_local and self.draw_flag(0.4):
@@ -170,6 +186,8 @@ class ViewGenerator:
         rare += [f"max({view.time_column or 'f.status'})", "sum(DISTINCT f.store)", "bit_xor(f.store)"]
         if "f.status" in view.keys:
             rare += ["count(DISTINCT f.status COLLATE NOCASE)", "count(nullif(f.status COLLATE NOCASE, 'SOLD'))"]
+        replaced = f"{self.choose(['sum', 'avg', 'count'])}(coalesce({value}, {self.choose(['0', '0', '2', '-1.25'])}))"
+        rare += [replaced, replaced, "count(f.id)", "count(f.id)", f"count({self.choose(ROW_COLUMNS)})"]
         common = ["count(*)", f"{self.choose(['sum', 'avg', 'count', 'min', 'max'])}({value})"]
         call = self.choose(
             [*common * 2, f"sum({value} * {factor})", f"count(DISTINCT {key})", *self.draw_subset(rare, 4)]
@@ -187,7 +205,9 @@ class ViewGenerator:
     def generate_join_condition(self, view):
         extras = ["f.hours <= p.max_hours"] * ("f.hours" in view.keys)
         extras += [f"{view.time_column}::DATE {self.choose(['=', '>'])} p.day"] * (view.grain in ("hour", "day"))
-        extras = [extra for extra in extras if "None" not in extra and self.draw_flag(0.2)]
+        comparisons = self.random.choices([">=", ">=", "<", "<", ">", "<="], k=2 * (view.grain in ("hour", "day")))
+        extras += [f"{view.time_column} {sign} p.day + {20 * index}" for index, sign in enumerate(comparisons)]
+        extras = [extra for extra in extras if "None" not in extra and self.draw_flag(0.25)]
         return " AND ".join([f"f.store {self.choose(['='] * 5 + ['IS NOT DISTINCT FROM'])} p.store", *extras])
 
     def generate_source(self, view):

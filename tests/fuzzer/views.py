@@ -9,7 +9,6 @@ import json
 import random
 import re
 import tempfile
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -21,6 +20,7 @@ from fuzzer.runner import generate_cluster_arguments, run_seeds
 from fuzzer.view_queries import DIMENSION_SQL, ViewGenerator, render_fact_rows, render_local_rows
 from harness.cluster import connect_plain_duckdb, run_cluster
 from harness.configuration import write_settings
+from harness.polling import poll_until
 from harness.results import assert_results_equal, fetch_result
 
 DAY_COUNT = 120
@@ -29,7 +29,7 @@ MAX_VIEW_COUNT = 6
 AUTOMATIC_VIEW_SETTINGS = {
     "budget_percent": 1000,
     "min_recurrence_seconds": 0,
-    "max_unused_seconds": 20,
+    "max_unused_seconds": 40,
     "scan_overhead_value_count": 0,
 }
 LAST_QUERY_SQL = "SELECT max(query_id), max(materialized_views) FROM splitplan_last_query()"
@@ -87,7 +87,8 @@ class ViewFuzzer:
         return json.loads(self.cluster.run_command("materialized-view", *arguments).stdout)
 
     def load_rows(self, ids_sql, first_day, day_count, *arguments):
-        sql = render_fact_rows(f"{self.seed}.{self.change_count}", ids_sql, first_day, day_count)
+        # A view answers the periods of a local time zone only for finite instants.
+        sql = render_fact_rows(f"{self.seed}.{self.change_count}", ids_sql, first_day, day_count, self.seed % 2 == 0)
         sql = f"SELECT *, id % 3 AS added FROM ({sql})" if self.has_added_column else sql
         self.reference.execute(f"INSERT INTO wh.facts {sql}")
         snapshot_id = self.cluster.load_query("facts", sql, *arguments)["snapshot_id"]
@@ -136,22 +137,30 @@ class ViewFuzzer:
             del self.views[name]
         timed_views = [view for view in self.views.values() if view.time_column]
         similar_view = self.random.choice(timed_views) if timed_views and self.random.random() < 0.35 else None
-        view = self.views[f"view_{self.change_count}"] = self.generator.generate_view(similar_view)
+        # The first views reach the rules for local time zones, date bounds and corrections.
+        first_view = self.generator.generate_hourly_view("f.sold_at" if self.views else "f.paid_at")
+        view = first_view if len(self.views) < 2 else self.generator.generate_view(similar_view)
+        self.views[f"view_{self.change_count}"] = view
         self.run_view_command("create", f"view_{self.change_count}", "--query", view.sql)
 
     def complete_views(self):
         for name, view in self.views.items():
             self.run_view_command("create", name, "--query", view.sql)
 
+    def list_built_views(self):
+        return {view["name"] for view in self.run_view_command("list") if view["part_count"] > 0}
+
     def open_dashboard(self):
         view = self.generator.generate_view()
         templates = [self.generator.generate_query(view) for _ in range(4)]
         self.dashboards = [*self.dashboards[-2:], (view, templates)]
+        earlier_names = self.list_built_views()
         self.client.execute("SET splitplan_result_cache = false")
         for template in templates * 20:
             fetch_outcome(self.client, template.replace("{facts}", "wh.facts f"))
         self.client.execute(f"SET splitplan_result_cache = {self.uses_result_cache}")
-        time.sleep(1.5)
+        # Some dashboards repay no view.
+        poll_until(lambda: self.list_built_views() - earlier_names, timeout_seconds=5)
 
     def apply_change(self):
         changes = [self.append_recent_rows, self.append_late_rows, self.merge_rows, self.replace_rows, self.add_column]

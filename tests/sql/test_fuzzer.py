@@ -46,7 +46,8 @@ def test_queries_repeated_after_appends_equal_plain_duckdb():
 
 
 def test_queries_with_materialized_views_equal_plain_duckdb():
-    outcomes, failures = views.run_seed(1, change_count=20, query_count=15)
+    outcomes, failures = views.run_seed(1, change_count=20, query_count=30)
     assert not failures, "\n".join(failures)
     assert outcomes["used a view"] > 100
+    assert outcomes["used an automatic view"] > 0
     assert not list_unreached_fast_paths(VIEW_FAST_PATH_NAMES, outcomes)

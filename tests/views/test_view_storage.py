@@ -120,7 +120,7 @@ def test_new_rows_are_scanned_until_compaction_covers_them(sales):
 
 
 @pytest.mark.parametrize("predicate", ["id = 499", "amount > 100", "day = DATE '2026-01-31'"])
-def test_correction_discards_parts_only_in_later_snapshots(sales, predicate):
+def test_correction_changes_parts_only_in_later_snapshots(sales, predicate):
     snapshot_id = sales.list_views()[0]["snapshot_id"]
     sales.reference.execute("CREATE TABLE past_sales AS FROM sales")
     sales.replace_rows(predicate)

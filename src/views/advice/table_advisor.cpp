@@ -271,7 +271,7 @@ views::ViewSelection TableAdvisor::SelectViews(const RewriteClient& rewrites, co
 void TableAdvisor::MeasureViews(const RewriteClient& rewrites, const proto::TableState& table,
                                 const std::vector<ViewCandidate>& views, const std::vector<proto::Segment>& sample) {
     ViewTasks tasks(table);
-    const SegmentGroups groups = GroupSample(sample, GetMaxPartRowCount(rewrites.CountWorkers()));
+    const SegmentGroups groups = GroupSample(sample, GetMaxPartRowCount(rewrites.CountThreads()));
     std::vector<Error> errors;
     for (size_t index = 0; index < views.size(); ++index) {
         try {

@@ -23,15 +23,24 @@ PeriodFinder MakePeriodFinder(const views::ViewDefinition& definition, uint32_t 
         };
 }
 
+/// A view without a time key shrinks with every merge, so it trades size against the cost of a discarded part.
+uint64_t ChooseMaxLinkedRowCount(const views::ViewDefinition& definition, const proto::TableState& table) {
+    constexpr uint64_t kMinLinkedSetCount = 8;
+    return definition.kind == views::ViewKind::kProjection || definition.period
+               ? kMaxLinkedBaseRowCount
+               : std::max(kMaxLinkedBaseRowCount, table.root().row_count() / kMinLinkedSetCount);
+}
+
 }  // namespace
 
 ViewBuildLayout ReadBuildLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view,
-                                size_t worker_count) {
+                                size_t thread_count) {
     const auto definition = GetViewDefinition(view, table.schema());
     return {.parts = SearchTree(manifests, view.part_root(), {}),
             .merges_rows = definition->kind != views::ViewKind::kProjection,
             .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::base_column_id),
-            .worker_count = worker_count};
+            .thread_count = thread_count,
+            .max_linked_row_count = ChooseMaxLinkedRowCount(*definition, table)};
 }
 
 ViewLayout ReadMergeLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view) {
@@ -41,7 +50,8 @@ ViewLayout ReadMergeLayout(ManifestStore& manifests, const proto::TableState& ta
             .segments = SearchTree(manifests, view.segment_root(), {}),
             .key_column_id = key_ids.empty() ? 0 : key_ids[0],
             .merges_rows = definition->kind != views::ViewKind::kProjection,
-            .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::column_id)};
+            .find_periods = MakePeriodFinder(*definition, &views::ViewPeriod::column_id),
+            .max_linked_row_count = ChooseMaxLinkedRowCount(*definition, table)};
 }
 
 }  // namespace splitplan

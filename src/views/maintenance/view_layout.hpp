@@ -7,7 +7,7 @@
 namespace splitplan {
 
 ViewBuildLayout ReadBuildLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view,
-                                size_t worker_count);
+                                size_t thread_count);
 ViewLayout ReadMergeLayout(ManifestStore& manifests, const proto::TableState& table, const proto::ViewState& view);
 
 }  // namespace splitplan

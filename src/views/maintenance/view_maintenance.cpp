@@ -71,7 +71,8 @@ std::vector<std::vector<ViewMaintenance::UpdatedView>> ViewMaintenance::ListDueU
                                      .name = view.name(),
                                      .version = std::format("{}/{}/{}", table.root().digest(),
                                                             view.part_root().digest(), table.schema().schema_version()),
-                                     .uncovered_row_count = view.uncovered_root().row_count()};
+                                     .uncovered_row_count = view.uncovered_root().row_count(),
+                                     .was_built = view.was_built()};
             view_ids.insert(updated_view.view_id);
             ViewProgress& progress = progress_by_view_id_[updated_view.view_id];
             // A command has covered or deleted rows, which can be those that caused the crashes.
@@ -82,7 +83,8 @@ std::vector<std::vector<ViewMaintenance::UpdatedView>> ViewMaintenance::ListDueU
                 now < progress.next_update_time || !progress.crash_backoff.CanRun(now)) {
                 continue;
             }
-            (progress.is_isolated ? due_updates.emplace_back() : shared_update).push_back(std::move(updated_view));
+            (progress.is_isolated || !view.was_built() ? due_updates.emplace_back() : shared_update)
+                .push_back(std::move(updated_view));
         }
         if (!shared_update.empty()) {
             due_updates.push_back(std::move(shared_update));
@@ -125,6 +127,10 @@ void ViewMaintenance::FinishUpdate(Update& update) {
             ViewProgress& progress = progress_by_view_id_[view.view_id];
             if (result != ViewUpdateResult::kBusy) {
                 progress.crash_backoff = {};
+            }
+            // The tasks of a first build are background ones, which need no further limit.
+            if (result == ViewUpdateResult::kCommitted && !view.was_built) {
+                progress.next_update_time = now;
             }
             if (result == ViewUpdateResult::kComplete) {
                 progress.complete_version = view.version;

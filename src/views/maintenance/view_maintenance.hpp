@@ -14,7 +14,8 @@
 namespace splitplan {
 
 /// Runs on the one coordinator that wins an election, which only avoids duplicate work. Tables are updated
-/// concurrently. The views of one table share an update and its commit, unless that fails or is slow.
+/// concurrently. The views of one table share an update and its commit, unless that fails or is slow. A view's
+/// first build has updates of its own.
 class ViewMaintenance {
 public:
     ViewMaintenance(std::chrono::seconds interval, Committer& committer, const WorkerAccess& workers,
@@ -37,6 +38,7 @@ private:
         std::string name;
         std::string version;
         uint64_t uncovered_row_count = 0;
+        bool was_built = false;
     };
     struct Update {
         std::vector<UpdatedView> views;  ///< Of one table.

@@ -81,7 +81,7 @@ void CheckViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query) 
 
 SegmentGroup RunViewQuery(const RewriteClient& rewrites, const ViewQuery& view_query, LeaseId lease_id) {
     CheckNotCancelled(rewrites, view_query);
-    const StagedQuery staged{.query = PlanViewQuery(rewrites, view_query)};
+    StagedQuery staged{.query = PlanViewQuery(rewrites, view_query)};
     int attempt_count = 1;
     const QueryPlan plan{.plan_stages = [&](const ObservedRowCounts&) { return staged; },
                          .can_restart =

@@ -173,11 +173,11 @@ void CoverNewSegments(Database& database, const PinnedSnapshot& head, const Rewr
     ViewTasks tasks(*table);
     ManifestStore& manifests = database.GetManifests();
     for (const proto::ViewState& view : table->views()) {
-        if (!ResolveView(view, table->schema()).definition) {
+        if (!ResolveView(view, table->schema()).definition || (view.is_automatic() && !view.was_built())) {
             continue;
         }
         for (auto& group : PlanViewBuilds(SelectBuildInputs(manifests, view, change),
-                                          ReadBuildLayout(manifests, *table, view, rewrites.CountWorkers()))) {
+                                          ReadBuildLayout(manifests, *table, view, rewrites.CountThreads()))) {
             tasks.AddBuild(view, std::move(group), /*is_background=*/false);
         }
     }

@@ -4,6 +4,7 @@
 
 #include "base/digest.hpp"
 #include "catalog/leader_election.hpp"
+#include "storage/deletion_vector.hpp"
 #include "storage/fault_point.hpp"
 #include "storage/retention_check.hpp"
 #include "storage/segment_tree.hpp"
@@ -17,16 +18,19 @@ namespace {
 // These bound the work that a crash or a concurrent compaction loses.
 constexpr size_t kTaskCountPerWorker = 8;
 constexpr uint64_t kLargePartCount = 2;
+constexpr uint64_t kLargeBuildRowCount = 64 << 10;
 
 /// Adds the tasks of one view to an update.
 class UpdatePlanner {
 public:
-    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, size_t worker_count, ViewTasks& tasks)
+    UpdatePlanner(ManifestStore& manifests, const ViewLocation& location, const RewriteClient& rewrites,
+                  ViewTasks& tasks)
         : manifests_(manifests),
           table_(*location.table),
           view_(*location.view),
-          worker_count_(worker_count),
-          max_part_row_count_(GetMaxPartRowCount(worker_count)),
+          worker_count_(rewrites.CountWorkers()),
+          thread_count_(rewrites.CountThreads()),
+          max_part_row_count_(GetMaxPartRowCount(thread_count_)),
           tasks_(tasks),
           initial_task_count_(tasks.GetCount()) {}
 
@@ -72,7 +76,7 @@ private:
             SegmentGroup base_segments;
             SegmentGroup fine_segments;
         };
-        const PeriodFinder find_periods = ReadBuildLayout(manifests_, table_, view_, worker_count_).find_periods;
+        const PeriodFinder find_periods = ReadBuildLayout(manifests_, table_, view_, thread_count_).find_periods;
         std::map<PeriodRange, std::vector<Rollup>> rollups;  // The key is nullopt for a part with several periods.
         for (const proto::Segment& entry : SearchTree(manifests_, fine_view.part_root(), {})) {
             const proto::ViewPart& part = entry.view_part();
@@ -94,7 +98,7 @@ private:
             std::ranges::move(base_segments, std::back_inserter(group.back().base_segments));
             std::ranges::move(fine_segments, std::back_inserter(group.back().fine_segments));
         }
-        for (Rollup& rollup : rollups | std::views::values | std::views::join) {
+        for (Rollup& rollup : rollups | std::views::reverse | std::views::values | std::views::join) {
             if (!IsFull()) {
                 input_row_count_ += SumRowCounts(rollup.fine_segments);
                 tasks_.AddRollup(view_, std::move(rollup.base_segments), fine_view, std::move(rollup.fine_segments));
@@ -102,23 +106,49 @@ private:
         }
     }
 
-    void PlanBuilds(uint64_t last_segment_id) {
-        std::vector<proto::Segment> segments;
-        uint64_t row_count = 0;
-        const auto enter_node = [&](const proto::NodeReference& /*node*/) {
-            return row_count <= (kLargePartCount + 1) * max_part_row_count_;
+    /// Returns the uncovered segments up to `last_segment_id` among the last `row_count` uncovered rows, or slightly
+    /// more.
+    [[nodiscard]] SegmentGroup ListNewestSegments(uint64_t row_count, uint64_t last_segment_id) const {
+        uint64_t remaining_row_count = view_.uncovered_root().row_count();
+        const auto try_skip_rows = [&](uint64_t skipped_row_count) {
+            const bool is_skipped = remaining_row_count >= row_count + skipped_row_count;
+            remaining_row_count -= is_skipped ? skipped_row_count : 0;
+            return is_skipped;
+        };
+        SegmentGroup segments;
+        const auto enter_node = [&](const proto::NodeReference& node) {
+            return !segments.empty() || !try_skip_rows(node.row_count());
         };
         const auto visit_segment = [&](const proto::Segment& segment) {
-            // A compaction gives the rows a new segment_id.
-            const uint64_t arrival_id = segment.run().first_arrival_id();
-            if (segment.segment_id() <= last_segment_id || (arrival_id > 0 && arrival_id <= last_segment_id)) {
+            if (!segments.empty() || !try_skip_rows(CountLiveRows(segment))) {
                 segments.push_back(segment);
-                row_count += segment.row_count();
             }
         };
         VisitTree(manifests_, view_.uncovered_root(), {.enter_node = enter_node, .visit_segment = visit_segment});
-        for (auto& group : PlanViewBuilds(segments, ReadBuildLayout(manifests_, table_, view_, worker_count_))) {
-            if (!IsFull()) {
+        std::erase_if(segments, [&](const proto::Segment& segment) {
+            // A compaction gives the rows a new segment_id.
+            const uint64_t arrival_id = segment.run().first_arrival_id();
+            return segment.segment_id() > last_segment_id && (arrival_id == 0 || arrival_id > last_segment_id);
+        });
+        return segments;
+    }
+
+    /// Most queries read the latest partitions, so those come first.
+    void PlanBuilds(uint64_t last_segment_id) {
+        SegmentGroup segments;
+        for (uint64_t row_count = (kLargePartCount + 1) * max_part_row_count_;; row_count *= 2) {
+            segments = ListNewestSegments(row_count, last_segment_id);
+            if (!segments.empty() || row_count > view_.uncovered_root().row_count()) {
+                break;
+            }
+        }
+        SegmentGroups groups = PlanViewBuilds(segments, ReadBuildLayout(manifests_, table_, view_, thread_count_));
+        // Late rows keep uncovering small segments of recent partitions, which must not take every task.
+        const auto is_large = [](const SegmentGroup& group) { return SumRowCounts(group) >= kLargeBuildRowCount; };
+        const bool has_large_group = std::ranges::any_of(groups, is_large);
+        for (auto& group : std::views::reverse(groups)) {
+            const bool has_spare_task = !has_large_group || CountTasks() < kTaskCountPerWorker * worker_count_ / 2;
+            if (!IsFull() && (has_spare_task || is_large(group))) {
                 input_row_count_ += SumRowCounts(group);
                 tasks_.AddBuild(view_, std::move(group), /*is_background=*/!view_.was_built());
             }
@@ -137,6 +167,7 @@ private:
     const proto::TableState& table_;
     const proto::ViewState& view_;
     size_t worker_count_;
+    size_t thread_count_;
     uint64_t max_part_row_count_;
     uint64_t input_row_count_ = 0;
     ViewTasks& tasks_;
@@ -166,7 +197,7 @@ ViewUpdateResult RunViewUpdate(Committer& committer, const RewriteClient& rewrit
     SnapshotPointer head = database.PinHead();
     const auto plan_tasks = [&](const ViewLocation& location, ViewTasks& tasks) {
         ReadRetainedSnapshot(database, *head, [&] {
-            UpdatePlanner(database.GetManifests(), location, rewrites.CountWorkers(), tasks).PlanTasks(last_segment_id);
+            UpdatePlanner(database.GetManifests(), location, rewrites, tasks).PlanTasks(last_segment_id);
         });
     };
     const std::string table_name = LocateView(*head, names.front()).table->schema().name();

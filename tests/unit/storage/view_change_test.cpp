@@ -109,6 +109,37 @@ struct ViewChangeTest : testing::TestWithParam<int> {
         WriteRows(RowIds{next_row_id++}, segment.partition_value(), change.added_segments);
     }
 
+    /// Removes the rows that `change` deletes from some of the parts that hold them.
+    void AddCorrections(const proto::ViewState& view, TableChange& change) {
+        for (const auto& entry : ListSegments(view.part_root())) {
+            ViewEdit edit{.kind = ViewEdit::Kind::kCorrect, .view_id = view.schema().table_id()};
+            std::set<int> deleted_rows;
+            for (const auto& segment :
+                 FindSegmentsById(manifests, GetTable().root(), entry.view_part().base_segments())) {
+                const RowIds rows = ReadRows({segment});
+                const bool is_removed =
+                    std::ranges::count(change.removed_segments, segment.segment_id(), &proto::Segment::segment_id) > 0;
+                const bool is_updated = std::ranges::any_of(change.updated_segments, [&](const SegmentUpdate& update) {
+                    return update.segment.segment_id() == segment.segment_id();
+                });
+                if (is_removed || is_updated) {
+                    edit.corrected_segments.push_back(segment);
+                    deleted_rows.insert(rows.begin(), is_removed ? rows.end() : rows.begin() + 1);
+                }
+            }
+            const auto is_deleted = [&](int row) { return deleted_rows.contains(row); };
+            edit.inputs = FindSegmentsById(manifests, view.segment_root(), entry.view_part().view_segments());
+            std::erase_if(edit.inputs,
+                          [&](const auto& segment) { return std::ranges::none_of(ReadRows({segment}), is_deleted); });
+            RowIds remaining_rows = ReadRows(edit.inputs);
+            std::erase_if(remaining_rows, is_deleted);
+            if (!deleted_rows.empty() && DrawIndex(4) > 0) {
+                WriteRows(remaining_rows, "", edit.outputs);
+                change.view_edits.push_back(std::move(edit));
+            }
+        }
+    }
+
     void AddRandomEdits(const proto::ViewState& view, TableChange& change) {
         for (const Segments& inputs :
              {SampleSegments(view.uncovered_root()), change.added_segments, change.rewritten_segments}) {
@@ -136,11 +167,14 @@ struct ViewChangeTest : testing::TestWithParam<int> {
             }
             return {.operation = TableOperation::kDropView, .table = change.table, .view = GetTable().views(0)};
         }
-        if (choice < 6 && GetTable().root().segment_count() > 0) {
+        if (choice < 9 && GetTable().root().segment_count() > 0) {
             change.operation = TableOperation::kReplace;
             change.last_examined_segment_id = UINT64_MAX;
             for (const auto& segment : SampleSegments(GetTable().root())) {
                 CorrectRow(segment, change);
+            }
+            for (const auto& view : GetTable().views()) {
+                AddCorrections(view, change);
             }
         } else if (choice < 20) {
             change = PrepareCompaction(SampleSegments(GetTable().root()));
@@ -224,13 +258,19 @@ TEST_P(ViewChangeTest, CompactionKeepsTheSegmentsOfAView) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ViewChangeTest, testing::Range(0, 8));
 
-/// Returns the sizes of the merges of a view with one segment for each of 60 daily partitions.
+/// Returns the sizes of the merges of a view with one segment for each of 60 daily partitions. A view without a time
+/// key has days_per_period=0.
 std::vector<size_t> PlanDailyMerges(uint64_t base_row_count, uint64_t view_row_count, int64_t days_per_period,
-                                    uint64_t key_range_count = 1) {
+                                    uint64_t key_range_count = 1,
+                                    uint64_t max_linked_row_count = kMaxLinkedBaseRowCount) {
     ViewLayout layout{.key_column_id = 1, .merges_rows = true, .find_periods = [&](const proto::Segment& segment) {
                           const int64_t period = static_cast<int64_t>(segment.segment_id()) / days_per_period;
                           return std::pair(period, period);
                       }};
+    layout.max_linked_row_count = max_linked_row_count;
+    if (days_per_period == 0) {
+        layout.find_periods = [](const proto::Segment& /*segment*/) { return std::nullopt; };
+    }
     for (uint64_t day = 0; day < 60; ++day) {
         const auto segment = std::make_shared<proto::Segment>();
         segment->set_segment_id(day);
@@ -267,7 +307,7 @@ TEST(ViewPlannerTest, MergesOtherSegmentsOnlyToFillARowGroup) {
 }
 
 /// Returns the sizes of the builds of 60 daily partitions, each of which has a large and a small run.
-std::vector<size_t> PlanDailyBuilds(int64_t days_per_period, size_t worker_count, bool merges_rows = true) {
+std::vector<size_t> PlanDailyBuilds(int64_t days_per_period, size_t thread_count, bool merges_rows = true) {
     std::vector<proto::Segment> segments(120);
     for (size_t index = 0; index < segments.size(); ++index) {
         segments[index].set_segment_id(index);
@@ -279,7 +319,7 @@ std::vector<size_t> PlanDailyBuilds(int64_t days_per_period, size_t worker_count
         return std::pair(period, period);
     };
     const ViewBuildLayout layout{
-        .merges_rows = merges_rows, .find_periods = find_periods, .worker_count = worker_count};
+        .merges_rows = merges_rows, .find_periods = find_periods, .thread_count = thread_count};
     std::vector<size_t> sizes;
     std::ranges::transform(PlanViewBuilds(segments, layout), std::back_inserter(sizes), std::ranges::size);
     return sizes;
@@ -293,6 +333,12 @@ TEST(ViewPlannerTest, BuildsTheLargeAndTheSmallRunsOfAPeriodSeparately) {
 TEST(ViewPlannerTest, BuildsEachPartitionAloneUnlessItsRowsMergeWithOthers) {
     EXPECT_EQ(PlanDailyBuilds(1, 4), std::vector<size_t>(60, 2));
     EXPECT_EQ(PlanDailyBuilds(30, 4, /*merges_rows=*/false), std::vector<size_t>(60, 2));
+}
+
+TEST(ViewPlannerTest, MergesAViewWithoutTimeKeyUpToItsLimit) {
+    constexpr uint64_t kDayRowCount = uint64_t{5} << 29;
+    EXPECT_TRUE(PlanDailyMerges(kDayRowCount, kViewSegmentRowCount, 0, 2).empty());
+    EXPECT_EQ(PlanDailyMerges(kDayRowCount, kViewSegmentRowCount, 0, 2, 15 * kDayRowCount), std::vector<size_t>(4, 15));
 }
 
 TEST(ViewPlannerTest, BoundsTheBaseRowsOfAPart) {

@@ -1,0 +1,73 @@
+# Views that create themselves
+
+## Problem
+
+Without views the disks cap the main job at about 15 queries per second, and a view existed only if an expert made it. Five
+views made for the freight queries answered none of 236 unseen dashboard queries. `suggest` read a history that holds minutes at
+peak, and 8 of its 15 proposals served statements that ran once.
+
+## Decisions
+
+The alternatives below were rejected by reasoning and not built, unless they have figures.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is recorded | Sums per scan shape that halve every 4 days, 1 MiB of shapes per coordinator | A longer history, which grows with the traffic |
+| Across coordinators | The leader asks its peers. Each process also checkpoints under its own id, so nothing is loaded at startup and nothing counts twice. | One shared object, which needs conditional writes; the catalog, which every query depends on |
+| The cost of a scan | Rows scanned times columns, as measured while no view served the shape | Task CPU time, which no longer shows the base cost once a view exists, and includes joins that no view saves |
+| When to create | The saving so far, times `min(scan_count / 4, 32)`, exceeds the build and the upkeep of the same period | The saving so far alone: q03 would wait for about 600 executions. A rate times a horizon: three runs of an exploration look like hundreds a day. |
+| Small tables | No scan counts as cheaper than 2 million values, and a build has a fixed cost of 1,000 such scans | A minimum table size |
+| Generality | A view counts as at least 1/24 of the budget, so among small views the one that answers the most wins | Saving per byte alone, which takes a month, a week and a day view of the same keys |
+| Sizes | A bound for uniform keys. Only a view that is selected with an optimistic size and whose bound exceeds 0.2% of the rows is sampled. | Sampling all 48 candidates in each pass |
+
+The constants of the build's cost are from the table in [view-maintenance.md](view-maintenance.md#builds-are-queries).
+
+## Measurements
+
+Slice 1/12,000 (30.6 million rows), two workers of one thread, three clients in a closed loop, no writer, one run each, on a machine
+with a load average of 100 to 150. `scan_overhead_value_count` was 10,666, the default scaled from the slice 1/64. Each figure is a mean over
+requests with other plans and literals, whose answers were equal with and without views. The mix lacked q08 and q09.
+
+| Query | First read a view after, s | Rows scanned without views | With | Task CPU ms without | With |
+|---|---|---|---|---|---|
+| q01 | 77 | 782,453 | 1,045 | 14.8 | 3.2 |
+| q03 | 94 | 210,727 | 38,583 | 10.3 | 6.4 |
+| q04 | 92 | 755,945 | 2,007 | 20.6 | 2.8 |
+| q05 | 89 | 139,922 | 1,181 | 8.9 | 4.7 |
+| q07 | 77 | 1,566,280 | 533 | 29.4 | 3.4 |
+| q10 | 110 | 30,553,762 | 41,500 | 174.6 | 5.2 |
+
+The five views took 1.05% of the table: totals by route and day, and by route and carrier; the lost rows; the top 100 by route and month, and by
+route and week. The monthly top 100 came first, and was dropped once the weekly one had superseded it.
+
+**Missed: the dashboards of the ad hoc tuning half read 62% of their rows, not 20%.** That was after 180 s of 17 of its templates on the same cluster,
+with eight views of 3.9%. a01, a04 and a05 read under 1%, and a02, a08 and a09 31% to 55%. a03, a06 and a10 need customers by day. The slice has
+143,000 rows a day for 200,000 customers, so that view hardly reduces it; at 1/64 its bound is 0.5% of the rows. One view by quarter was created and never read,
+probably because a scan's row count includes whole segments, which understates the edges of its range.
+
+Not measured: the slice 1/64, the peak, the share of upkeep beside a writer, and the cost of the loop for traffic that never repeats.
+
+## Corrections
+
+A correction discarded every part that it touched, which at 60 TB is a month of a monthly view.
+
+| Option | Assessment |
+|---|---|
+| Store negative rows, and merge them later | Every query would have to remove the groups whose count is 0, also below `DISTINCT` and semi joins. |
+| Keep a stale part, and repair it after the commit | Needs a new state in the format, and queries scan the part's rows until the repair. |
+| Recompute the affected groups from the table | Exact for every view, but reads a whole partition for a view without the cluster key. It remains the way to keep floating-point sums and deleted extremes. |
+| **Subtract before the commit, and replace the affected view segments in it** | Chosen. It needs no new stored state, and its fallback is the old behaviour. |
+
+The deleted rows are the same file with the complement of its deletion vector. Their view rows are stored with one more column, which the
+part's segments read as NULL, so that one scan reads both. The added latency of a correction was not measured.
+
+## Compaction and large tables
+
+A merge of a covered and an uncovered run discarded the covered one's part. Background merges now combine only runs that the same views cover.
+A build that commits during such a merge can still cause a discard.
+
+A view without a time key now links parts up to an eighth of its table instead of 2 Gi rows, so q10's view at 60 TB should have 8 to 16 times its least size
+instead of 340 times. Without a limit, one discard would uncover the whole table. A part's size follows the workers' threads instead of their number, and is no longer capped at 2 Gi rows.
+Only the planner's unit tests cover these sizes.
+
+Not built: one scan for all new views, which needs a query with several results.
