@@ -26,8 +26,15 @@ def create_database(dataset: DenseDataset, path: Path) -> None:
             DELETE FROM route_slots
                 WHERE route_id NOT IN (SELECT route_id FROM wh.route_plan) AND hash(route_id) % 50 > 0;
             CREATE TABLE wh.shipments AS FROM {rows} WHERE NOT is_late(shipment_id, {dataset.seed})
-                ORDER BY (row_number() OVER (ORDER BY shipped_at::DATE, route_id) - 1) // {SEGMENT_ROW_COUNT},
-                         route_id, shipped_at""")
+                ORDER BY shipped_at::DATE, route_id, shipped_at""")
+
+
+def convert_to_scan_stage(sql: str) -> str:
+    """Files become tables, and aggregates become the partial ones that the stage planner gives a scan task."""
+    sql = re.sub(r"'(\w+)\.csv'", r"\1", sql.replace("wh.", ""))
+    sql = re.sub(r"avg(\([^)]*\))", r"sum\1 / count\1", sql)
+    sql = re.sub(r"count\(DISTINCT ([^)]*)\)", r"len(__splitplan_collect_set(\1))", sql)
+    return re.sub(r"median\(([^)]*)\)", r"len(__splitplan_collect_histogram(\1))", sql)
 
 
 def main() -> None:
@@ -48,11 +55,9 @@ def main() -> None:
     query_paths = []
     for query in list_queries():
         if re.search(options.queries, query.name):
-            # Files become tables, and avg is decomposed as the stage planner does it.
-            sql = re.sub(r"'(\w+)\.csv'", r"\1", query.template.replace("wh.", ""))
             query_paths.append(dataset.directory / f"{query.name}.sql")
-            query_paths[-1].write_text(re.sub(r"avg(\([^)]*\))", r"sum\1 / count\1", sql))
-    arguments.append(f"--segment-rows={SEGMENT_ROW_COUNT}")
+            query_paths[-1].write_text(convert_to_scan_stage(query.template))
+    arguments += [f"--segment-rows={SEGMENT_ROW_COUNT}", "--partition-by=shipped_at::DATE"]
     binary_path = BUILD_DIRECTORY / "bin" / "scan_benchmark"
     subprocess.run([binary_path, database_path, "shipments", *query_paths, *arguments], check=True)
 

@@ -6,6 +6,7 @@
 #include <ctime>
 #include <iostream>
 
+#include "plan/value_summaries.hpp"
 #include "unit/worker/scan_harness.hpp"
 
 namespace splitplan::test {
@@ -36,6 +37,7 @@ struct BenchmarkOptions {
     std::string table;
     std::vector<std::filesystem::path> query_paths;
     uint64_t segment_row_count = 8'000'000;
+    std::string partition_sql = "true";
     size_t repeat_count = 5;
     std::vector<std::string> variant_names;  ///< Besides the default. Empty selects all.
     bool reads_from_disk = false;
@@ -76,7 +78,9 @@ void RunBenchmark(const BenchmarkOptions& options) {
     duckdb::DuckDB database(options.database_path, &config);
     duckdb::Connection peer(database);
     RunSql(peer, "SET autoinstall_known_extensions = false");
-    ScanHarness harness(database, options.table, options.segment_row_count, 1 << 20);
+    RegisterSummaryFunctions(*database.instance);
+    ScanHarness harness(database, options.table, options.segment_row_count, 1 << 20, uint64_t{16} << 30,
+                        options.partition_sql);
     RunSql(peer, "SET threads = 1");
     duckdb::Connection parquet_peer(database);
     RunSql(parquet_peer, std::format("CREATE TEMPORARY VIEW {} AS FROM '{}/*.parquet'", options.table,
@@ -102,7 +106,7 @@ void RunBenchmark(const BenchmarkOptions& options) {
             return MeasureCpuMilliseconds(
                 [&] { harness.ExecutePlan(plan, *variant.options, [](duckdb::DataChunk&) {}); });
         };
-        std::cout << std::format("\n{:<24}{:>9.1f}", path.stem().string(), measure_variant(variants[0]));
+        std::cout << std::format("\n{:<24}{:>9.1f}", path.stem().string(), measure_variant(variants[0])) << std::flush;
         std::vector<std::vector<double>> samples(variants.size());
         std::vector<std::vector<double>> disk_samples(variants.size());
         for (size_t index = 0; index < options.repeat_count * variants.size(); ++index) {
@@ -134,6 +138,7 @@ int main(int argument_count, char** arguments) try {
     application.add_option("table", options.table, "The table to scan")->required();
     application.add_option("queries", options.query_paths, "Files with one query each")->required();
     application.add_option("--segment-rows", options.segment_row_count)->check(CLI::PositiveNumber);
+    application.add_option("--partition-by", options.partition_sql, "An expression by which the table is sorted");
     application.add_option("--repeats", options.repeat_count, "The median is printed")->check(CLI::PositiveNumber);
     application.add_option("--variants", options.variant_names, "Measure only these and the default")->delimiter(',');
     application.add_flag_callback("--default-only", [&] { options.variant_names = {"default"}; }, "For profiling");

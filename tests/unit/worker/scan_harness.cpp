@@ -52,15 +52,19 @@ void CountOutputRows(PlanPointer& plan, uint64_t& row_count) {
 }  // namespace
 
 ScanHarness::ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count,
-                         uint32_t row_group_size, uint64_t task_memory_bytes)
+                         uint32_t row_group_size, uint64_t task_memory_bytes, const std::string& partition_sql)
     : connection_(database),
       table_(std::move(table)),
       cache_(std::make_unique<ColumnCache>(segments_, ColumnCacheOptions{.memory_capacity_bytes = kMemoryLimitBytes})),
       executor_(task_memory_bytes, "") {
-    const auto row_count = RunSql(connection_, "SELECT count(*) FROM " + table_)->GetValue<uint64_t>(0, 0);
-    for (uint64_t first_row = 0; first_row < row_count; first_row += segment_row_count) {
-        const auto query =
-            std::format("FROM {} WHERE rowid >= {} AND rowid < {}", table_, first_row, first_row + segment_row_count);
+    const auto row_ranges = RunSql(connection_, std::format(R"(
+        SELECT first_row, least(first_row + {0}, end_row) FROM (
+            SELECT unnest(range(min(rowid), max(rowid) + 1, {0})) AS first_row, max(rowid) + 1 AS end_row
+            FROM (SELECT rowid, {1} AS partition FROM {2}) GROUP BY partition) ORDER BY ALL)",
+                                                            segment_row_count, partition_sql, table_));
+    for (const auto& range : *row_ranges) {
+        const auto query = std::format("FROM {} WHERE rowid >= {} AND rowid < {}", table_, range.GetValue<uint64_t>(0),
+                                       range.GetValue<uint64_t>(1));
         proto::Split& split = *splits_.Add();
         *split.mutable_segment() = segments_.WriteSegment(connection_, query, row_group_size);
         split.set_row_group_count(split.segment().row_group_row_counts_size());

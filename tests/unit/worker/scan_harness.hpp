@@ -22,9 +22,10 @@ struct ScanExecution {
 
 class ScanHarness {
 public:
-    /// Writes `table` in its storage order, as segments of `segment_row_count` rows.
+    /// Writes `table` in its storage order, as segments of `segment_row_count` rows. Each value of the
+    /// expression `partition_sql` must have consecutive rows, and starts a new segment.
     ScanHarness(duckdb::DuckDB& database, std::string table, uint64_t segment_row_count, uint32_t row_group_size,
-                uint64_t task_memory_bytes = uint64_t{16} << 30);
+                uint64_t task_memory_bytes = uint64_t{16} << 30, const std::string& partition_sql = "true");
 
     [[nodiscard]] const std::filesystem::path& GetSegmentDirectory() const { return segments_.path; }
     [[nodiscard]] std::filesystem::path GetCacheDirectory() const { return segments_.path / "cache"; }
